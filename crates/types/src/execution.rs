@@ -1,0 +1,74 @@
+//! What executing a block produces, and the records of the block log.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::merkle::{MerkleTree, hash_leaf};
+use crate::{Block, CertifiedBlock, Hash, TransactionId, hash_value};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionResult {
+    pub state_root: Hash,
+    /// Root of [`Receipts::build_tree`].
+    pub receipts_root: Hash,
+}
+
+/// The application-encoded receipts of a block in transaction order, in one buffer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipts {
+    bytes: Vec<u8>,
+    end_offsets: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionOutput {
+    pub result: ExecutionResult,
+    pub receipts: Receipts,
+}
+
+/// One write to the block log.
+#[derive(Clone, Debug)]
+pub enum BlockRecord {
+    /// An undecided block, stored before the precommit for it leaves the process.
+    Body(Arc<Block>),
+    /// A decided block. `output` is `None` for history that precedes a restored snapshot.
+    Commit { certified: CertifiedBlock, output: Option<Arc<ExecutionOutput>> },
+}
+
+impl ExecutionResult {
+    /// Returns the `result_hash` that precommits sign.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("result", self)
+    }
+}
+
+/// Returns the leaf that proves both the inclusion of a transaction and its receipt.
+pub fn hash_receipt(transaction_id: TransactionId, receipt: &[u8]) -> Hash {
+    hash_leaf([&transaction_id.0, receipt])
+}
+
+impl Receipts {
+    pub fn push_receipt(&mut self, receipt: &impl BorshSerialize) {
+        receipt.serialize(&mut self.bytes).expect("writing to a Vec cannot fail");
+        self.end_offsets
+            .push(u32::try_from(self.bytes.len()).expect("receipts of one block are below 4 GiB"));
+    }
+
+    pub fn get_receipt(&self, index: usize) -> Option<&[u8]> {
+        let end = *self.end_offsets.get(index)?;
+        let start = index.checked_sub(1).map_or(0, |previous| self.end_offsets[previous]);
+        self.bytes.get(start as usize..end as usize)
+    }
+
+    pub fn iter_receipts(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.end_offsets.len()).map_while(|index| self.get_receipt(index))
+    }
+
+    pub fn build_tree(&self, block: &Block) -> MerkleTree {
+        let pairs = block.get_transactions().iter().zip(self.iter_receipts());
+        MerkleTree::new(
+            pairs.map(|(transaction, receipt)| hash_receipt(transaction.get_id(), receipt)).collect(),
+        )
+    }
+}

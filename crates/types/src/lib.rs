@@ -1,0 +1,46 @@
+//! Wire types, hashing, signatures, certificates and limits that every other crate shares.
+
+mod block;
+mod certificate;
+mod crypto;
+mod execution;
+mod genesis;
+mod hash;
+pub mod limits;
+pub mod merkle;
+mod proposal;
+mod scalar;
+mod signing_state;
+mod telemetry;
+pub mod testing;
+mod time;
+mod topology;
+mod transaction;
+mod validators;
+mod vote;
+
+pub use block::*;
+pub use certificate::*;
+pub use crypto::*;
+pub use execution::*;
+pub use genesis::*;
+pub use hash::{BlockId, ChainId, Hash, TransactionId, hash_parts, hash_value};
+pub use proposal::*;
+pub use scalar::*;
+pub use signing_state::*;
+pub use telemetry::*;
+pub use time::*;
+pub use topology::*;
+pub use transaction::*;
+pub use validators::*;
+pub use vote::*;
+
+/// Encodes `value` in the canonical binary format (Borsh) of the wire and the disk.
+pub fn encode_value<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to a Vec cannot fail")
+}
+
+/// Removes the UTF-8 byte order mark that some editors write at the start of a text file.
+pub fn strip_byte_order_mark(text: &str) -> &str {
+    text.strip_prefix('\u{feff}').unwrap_or(text)
+}

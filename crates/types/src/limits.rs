@@ -1,0 +1,18 @@
+//! Protocol limits. All validators must agree on them, because they decide validity.
+
+use std::time::Duration;
+
+pub const MAX_VALIDATOR_COUNT: usize = 1024;
+/// Size limit of one signed transaction: a 4 KiB memo plus its operations.
+pub const MAX_TRANSACTION_BYTES: usize = 8 * 1024;
+/// Longest validity window of a transaction, and so the depth of the replay protection.
+pub const MAX_VALIDITY_WINDOW: Duration = Duration::from_secs(120);
+pub const MAX_BLOCK_TRANSACTIONS: usize = 65_536;
+/// Limit on the summed sizes of a block's transactions.
+pub const MAX_BLOCK_BYTES: usize = 16 << 20;
+/// Transactions per fragment. Only the last fragment of a block has fewer.
+pub const FRAGMENT_TRANSACTIONS: usize = 64;
+/// Size limit of one peer message: a full block with its length prefixes and certificates.
+pub const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
+/// Largest gossip and shard relay group.
+pub const MAX_GROUP_SIZE: usize = 25;

@@ -1,0 +1,62 @@
+//! What a node reports about itself. None of it is certified.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Height, Round, Timestamp, ValidatorIndex};
+
+/// Monotonic counters since the start of the process, by name.
+pub type Counters = BTreeMap<String, u64>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodePhase {
+    /// The start-up handshake is incomplete. The node neither signs nor serves.
+    #[default]
+    Recovering,
+    /// A higher certified block exists than the node has committed, and it is fetching blocks.
+    Syncing,
+    /// No quorum is reachable, or no block has committed recently. Submissions are refused.
+    Stalled,
+    Active,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct EngineStatus {
+    pub phase: NodePhase,
+    /// Highest committed height.
+    pub height: Height,
+    /// Round in progress at the next height.
+    pub round: Round,
+    /// Highest height at which this validator has sent a vote since it started.
+    pub last_vote_height: Height,
+    /// Includes this validator.
+    pub reachable_validator_count: usize,
+    pub pending_transaction_count: usize,
+    pub counters: Counters,
+}
+
+/// When one node finished each stage of a committed block, by its own wall clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BlockTimeline {
+    pub height: Height,
+    /// Round of the commit certificate.
+    pub round: Round,
+    pub proposer: ValidatorIndex,
+    pub transaction_count: u32,
+    pub body_bytes: u32,
+    /// The block time, by the proposer's clock.
+    pub proposed_at: Timestamp,
+    pub first_shard_at: Option<Timestamp>,
+    pub decoded_at: Option<Timestamp>,
+    pub reconstructed_at: Option<Timestamp>,
+    pub prevoted_at: Option<Timestamp>,
+    pub executed_at: Option<Timestamp>,
+    pub body_synced_at: Option<Timestamp>,
+    pub prevote_quorum_at: Option<Timestamp>,
+    pub precommitted_at: Option<Timestamp>,
+    pub committed_at: Timestamp,
+}

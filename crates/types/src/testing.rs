@@ -1,0 +1,70 @@
+//! Seed-derived keys and the reference network, for tests and test networks. Anyone can derive these keys.
+
+use std::time::Duration;
+
+use crate::{
+    Certificate, ChainId, Genesis, Hash, SigningKey, Timestamp, Transaction, Validator, ValidatorIndex,
+    ValidatorSet, ValidityWindow, Vote,
+};
+
+pub const REGION_NAMES: [&str; 4] = ["us-east", "us-west", "europe", "asia"];
+
+/// Round trips between `REGION_NAMES`, rounded from public AWS measurements.
+const ROUND_TRIPS_MS: [[u64; 4]; 4] =
+    [[3, 64, 92, 148], [64, 3, 142, 98], [92, 142, 3, 226], [148, 98, 226, 3]];
+
+/// Returns the one-way delay between two regions of the reference network, if it has both.
+pub fn get_reference_delay(from_region: &str, to_region: &str) -> Option<Duration> {
+    let find_region = |region| REGION_NAMES.iter().position(|name| *name == region);
+    Some(Duration::from_millis(ROUND_TRIPS_MS[find_region(from_region)?][find_region(to_region)?]) / 2)
+}
+
+pub fn derive_validator_key(seed: u64, index: ValidatorIndex) -> SigningKey {
+    SigningKey::derive_for_test("validator", seed, index.0.into())
+}
+
+pub fn derive_account_key(seed: u64, account_index: u64) -> SigningKey {
+    SigningKey::derive_for_test("account", seed, account_index)
+}
+
+/// Builds a genesis whose validators fill the four regions in consecutive runs.
+pub fn build_genesis(
+    seed: u64,
+    validator_count: usize,
+    block_interval: Duration,
+    state_root: Hash,
+) -> Genesis {
+    let build_validator = |index: usize| Validator {
+        name: format!("validator-{index}"),
+        public_key: derive_validator_key(seed, ValidatorIndex(index as u16)).get_public_key(),
+        region: REGION_NAMES[index * REGION_NAMES.len() / validator_count].to_owned(),
+    };
+    let validators: Vec<_> = (0..validator_count).map(build_validator).collect();
+    let validators = ValidatorSet::try_from(validators).expect("validator_count is within the limits");
+    Genesis { chain_name: format!("insecure-testnet-{seed}"), block_interval, state_root, validators }
+}
+
+/// Signs `vote` with the derived keys of `signers`.
+pub fn sign_certificate(
+    seed: u64,
+    chain_id: ChainId,
+    vote: Vote,
+    signers: impl IntoIterator<Item = ValidatorIndex>,
+) -> Certificate {
+    let sign_vote =
+        |signer| (signer, vote.sign_as(signer, &derive_validator_key(seed, signer), chain_id).signature);
+    Certificate { vote, signatures: signers.into_iter().map(sign_vote).collect() }
+}
+
+/// Signs a transaction of account `account_index` (seed 0) that is valid for 60 s from `valid_from`.
+pub fn sign_transaction(
+    chain_id: ChainId,
+    account_index: u64,
+    nonce: u64,
+    valid_from: Timestamp,
+    payload: &[u8],
+) -> Transaction {
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(60) };
+    Transaction::sign_payload(&derive_account_key(0, account_index), chain_id, nonce, window, payload)
+        .expect("payload is within the size limit")
+}

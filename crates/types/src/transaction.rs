@@ -1,0 +1,241 @@
+//! The signed transaction envelope. Its payload belongs to the application.
+//!
+//! Encoding: `version (1) ‖ signer (32) ‖ nonce (8) ‖ valid_from (8) ‖ expires_at (8) ‖ payload ‖
+//! signature (64)`, with little-endian integers. The signature covers all that precedes it.
+
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{MAX_TRANSACTION_BYTES, MAX_VALIDITY_WINDOW};
+use crate::{
+    Address, ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Timestamp,
+    TransactionId, build_signed_bytes, hash_parts, verify_signatures,
+};
+
+const FORMAT_VERSION: u8 = 1;
+const SIGNATURE_BYTES: usize = 64;
+const NONCE_KEY_OFFSET: usize = 32;
+const ENCODING_OFFSET: usize = NONCE_KEY_OFFSET + 16;
+const SIGNER_OFFSET: usize = ENCODING_OFFSET + 1;
+const NONCE_OFFSET: usize = SIGNER_OFFSET + 32;
+const VALID_FROM_OFFSET: usize = NONCE_OFFSET + 8;
+const EXPIRES_AT_OFFSET: usize = VALID_FROM_OFFSET + 8;
+const PAYLOAD_OFFSET: usize = EXPIRES_AT_OFFSET + 8;
+/// Size of a transaction with an empty payload.
+pub const TRANSACTION_ENVELOPE_BYTES: usize = PAYLOAD_OFFSET - ENCODING_OFFSET + SIGNATURE_BYTES;
+
+/// A well-formed transaction whose signature is not yet verified.
+///
+/// One shared allocation holds `ID ‖ nonce key ‖ encoding`, so a clone copies a pointer and nothing
+/// is hashed twice.
+#[derive(Clone)]
+pub struct Transaction(Arc<[u8]>);
+
+/// A transaction whose signature this process has verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedTransaction(Transaction);
+
+/// 128-bit digest of `(signer, nonce)`: the unit of replay protection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NonceKey(pub [u8; 16]);
+
+/// A block may include a transaction when `valid_from <= block time < expires_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValidityWindow {
+    pub valid_from: Timestamp,
+    pub expires_at: Timestamp,
+}
+
+/// Proposer policy: `High` goes ahead of other accounts' `Normal` transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    High,
+    Normal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransactionError {
+    #[error("transaction of {0} bytes is shorter than the {TRANSACTION_ENVELOPE_BYTES}-byte envelope")]
+    Truncated(usize),
+    #[error("transaction of {0} bytes exceeds the limit of {MAX_TRANSACTION_BYTES} bytes")]
+    Oversized(usize),
+    #[error("unsupported transaction format version {0}")]
+    UnsupportedVersion(u8),
+    #[error("expires_at must be after valid_from by at most {MAX_VALIDITY_WINDOW:?}")]
+    InvalidWindow,
+    #[error("the signer is a small-order key, which cannot own an account")]
+    SmallOrderSigner,
+    #[error("the signature is invalid for this signer and chain")]
+    InvalidSignature,
+}
+
+impl ValidityWindow {
+    pub fn contains_time(&self, time: Timestamp) -> bool {
+        (self.valid_from..self.expires_at).contains(&time)
+    }
+}
+
+impl Transaction {
+    pub fn sign_payload(
+        key: &SigningKey,
+        chain_id: ChainId,
+        nonce: u64,
+        window: ValidityWindow,
+        payload: &[u8],
+    ) -> Result<Self, TransactionError> {
+        let fields = (FORMAT_VERSION, key.get_public_key(), nonce, window.valid_from, window.expires_at);
+        let mut bytes = crate::encode_value(&fields);
+        bytes.extend_from_slice(payload);
+        let signature = key.sign_message(SignatureDomain::Transaction, chain_id, &bytes);
+        bytes.extend_from_slice(&signature.0);
+        Self::from_bytes(&bytes)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, TransactionError> {
+        let mut buffer = allocate_buffer(bytes.len())?;
+        get_unique_bytes(&mut buffer)[ENCODING_OFFSET..].copy_from_slice(bytes);
+        Self::from_buffer(buffer)
+    }
+
+    fn from_buffer(mut buffer: Arc<[u8]>) -> Result<Self, TransactionError> {
+        let bytes = get_unique_bytes(&mut buffer);
+        let id = hash_parts(&[&bytes[ENCODING_OFFSET..]]);
+        let nonce_digest = hash_parts(&[&bytes[SIGNER_OFFSET..VALID_FROM_OFFSET]]);
+        bytes[..NONCE_KEY_OFFSET].copy_from_slice(&id.0);
+        bytes[NONCE_KEY_OFFSET..ENCODING_OFFSET].copy_from_slice(&nonce_digest.0[..16]);
+        let transaction = Self(buffer);
+        let window = transaction.get_window();
+        let window_length = window.expires_at - window.valid_from;
+        match transaction.0[ENCODING_OFFSET] {
+            FORMAT_VERSION if window_length.is_zero() || window_length > MAX_VALIDITY_WINDOW => {
+                Err(TransactionError::InvalidWindow)
+            }
+            FORMAT_VERSION if transaction.get_signer().is_small_order() => {
+                Err(TransactionError::SmallOrderSigner)
+            }
+            FORMAT_VERSION => Ok(transaction),
+            version => Err(TransactionError::UnsupportedVersion(version)),
+        }
+    }
+
+    fn read_field<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
+        *self.0[offset..].first_chunk().expect("the constructor checked the envelope length")
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0[ENCODING_OFFSET..]
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.0.len() - ENCODING_OFFSET
+    }
+
+    pub fn get_id(&self) -> TransactionId {
+        TransactionId(self.read_field(0))
+    }
+
+    pub fn get_nonce_key(&self) -> NonceKey {
+        NonceKey(self.read_field(NONCE_KEY_OFFSET))
+    }
+
+    pub fn get_signer(&self) -> Address {
+        PublicKey(self.read_field(SIGNER_OFFSET))
+    }
+
+    pub fn get_nonce(&self) -> u64 {
+        u64::from_le_bytes(self.read_field(NONCE_OFFSET))
+    }
+
+    pub fn get_window(&self) -> ValidityWindow {
+        let read_time = |offset| Timestamp(u64::from_le_bytes(self.read_field(offset)));
+        ValidityWindow { valid_from: read_time(VALID_FROM_OFFSET), expires_at: read_time(EXPIRES_AT_OFFSET) }
+    }
+
+    pub fn get_payload(&self) -> &[u8] {
+        &self.0[PAYLOAD_OFFSET..self.0.len() - SIGNATURE_BYTES]
+    }
+
+    fn build_signature_check(&self, chain_id: ChainId) -> SignatureCheck {
+        let signature_offset = self.0.len() - SIGNATURE_BYTES;
+        let message = &self.0[ENCODING_OFFSET..signature_offset];
+        SignatureCheck {
+            public_key: self.get_signer(),
+            signature: Signature(self.read_field(signature_offset)),
+            signed_bytes: build_signed_bytes(SignatureDomain::Transaction, chain_id, message),
+        }
+    }
+}
+
+fn allocate_buffer(size: usize) -> Result<Arc<[u8]>, TransactionError> {
+    match size {
+        ..TRANSACTION_ENVELOPE_BYTES => Err(TransactionError::Truncated(size)),
+        TRANSACTION_ENVELOPE_BYTES..=MAX_TRANSACTION_BYTES => {
+            Ok(std::iter::repeat_n(0, ENCODING_OFFSET + size).collect())
+        }
+        _ => Err(TransactionError::Oversized(size)),
+    }
+}
+
+fn get_unique_bytes(buffer: &mut Arc<[u8]>) -> &mut [u8] {
+    Arc::get_mut(buffer).expect("a buffer under construction has one owner")
+}
+
+/// Verifies the signatures as one batch. Each result is the transaction, or its ID if forged.
+pub fn verify_transactions(
+    chain_id: ChainId,
+    transactions: Vec<Transaction>,
+) -> Vec<Result<VerifiedTransaction, TransactionId>> {
+    let checks: Vec<_> = transactions.iter().map(|item| item.build_signature_check(chain_id)).collect();
+    let verdicts = transactions.into_iter().zip(verify_signatures(&checks));
+    verdicts
+        .map(|(item, is_valid)| if is_valid { Ok(VerifiedTransaction(item)) } else { Err(item.get_id()) })
+        .collect()
+}
+
+impl VerifiedTransaction {
+    pub fn into_inner(self) -> Transaction {
+        self.0
+    }
+}
+
+impl Deref for VerifiedTransaction {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        &self.0
+    }
+}
+
+impl PartialEq for Transaction {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_id() == other.get_id()
+    }
+}
+
+impl Eq for Transaction {}
+
+impl std::fmt::Debug for Transaction {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Transaction({:?})", self.get_id())
+    }
+}
+
+/// Inside other values a transaction has a 16-bit length prefix.
+impl BorshSerialize for Transaction {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.get_size() as u16).serialize(writer)?;
+        writer.write_all(self.as_bytes())
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut buffer =
+            allocate_buffer(u16::deserialize_reader(reader)?.into()).map_err(io::Error::other)?;
+        reader.read_exact(&mut get_unique_bytes(&mut buffer)[ENCODING_OFFSET..])?;
+        Self::from_buffer(buffer).map_err(io::Error::other)
+    }
+}
