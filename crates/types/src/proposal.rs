@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Binds the encoded announcement and its erasure-coded shards to the proposer's signature.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct AnnouncementCommitment {
     pub payload_hash: Hash,
     pub payload_bytes: u32,
@@ -16,7 +16,7 @@ pub struct AnnouncementCommitment {
 }
 
 /// An honest proposer signs at most one proposal per `(height, round, parent_id)`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub height: Height,
     pub round: Round,
@@ -27,7 +27,7 @@ pub struct Proposal {
     pub announcement: AnnouncementCommitment,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct SignedProposal {
     pub proposal: Proposal,
     pub signer: ValidatorIndex,

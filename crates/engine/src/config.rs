@@ -1,0 +1,75 @@
+//! Local tuning of the engine. Validators need not agree on any of it.
+
+use std::time::Duration;
+
+use jonquil_consensus::Step;
+use jonquil_mempool::{GossipConfig, MempoolConfig};
+use jonquil_propagation::PropagationConfig;
+use jonquil_types::Round;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EngineConfig {
+    pub consensus: ConsensusConfig,
+    pub sync: SyncConfig,
+    /// For the caller that builds `BootState::mempool`.
+    pub mempool: MempoolConfig,
+    pub gossip: GossipConfig,
+    pub propagation: PropagationConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConsensusConfig {
+    /// Wait for the proposal of round 0, counted from when it is due.
+    #[serde(with = "humantime_serde")]
+    pub propose_timeout: Duration,
+    /// Longest extension of the propose timeout while a reconstruction makes progress.
+    #[serde(with = "humantime_serde")]
+    pub propose_extension: Duration,
+    /// Wait in round 0 for the remaining votes after a quorum of differing votes.
+    #[serde(with = "humantime_serde")]
+    pub vote_timeout: Duration,
+    /// Added to each timeout per round.
+    #[serde(with = "humantime_serde")]
+    pub timeout_increment: Duration,
+    /// A peer that sends nothing for this long counts as unreachable.
+    #[serde(with = "humantime_serde")]
+    pub silence_timeout: Duration,
+    /// Announce the next height after the precommit instead of after the commit.
+    pub pipelining: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SyncConfig {
+    /// A node that is more blocks behind than this restores a snapshot instead of executing them.
+    pub snapshot_threshold: u64,
+}
+
+impl Default for ConsensusConfig {
+    fn default() -> Self {
+        Self {
+            propose_timeout: Duration::from_millis(300),
+            propose_extension: Duration::from_millis(500),
+            vote_timeout: Duration::from_millis(200),
+            timeout_increment: Duration::from_millis(100),
+            silence_timeout: Duration::from_millis(700),
+            pipelining: true,
+        }
+    }
+}
+
+impl Default for SyncConfig {
+    fn default() -> Self {
+        Self { snapshot_threshold: 1024 }
+    }
+}
+
+impl ConsensusConfig {
+    pub(crate) fn get_timeout(&self, step: Step, round: Round) -> Duration {
+        let base = if step == Step::Propose { self.propose_timeout } else { self.vote_timeout };
+        base.saturating_add(self.timeout_increment.saturating_mul(round.0))
+    }
+}

@@ -1,0 +1,159 @@
+//! The contract between the engine and its driver: events in, actions out.
+//!
+//! The driver performs the actions of one kind in order. Different kinds may run concurrently.
+
+use std::sync::Arc;
+
+use jonquil_mempool::{AdmissionError, Inserted, Mempool};
+use jonquil_types::{
+    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Evidence, ExecutionOutput, Hash,
+    Height, SigningState, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+};
+
+use crate::{Message, SnapshotManifest, SyncRequest, VerifiedMessage};
+
+/// What a node recovered from its disk. The application state is at the last of `recent_blocks`.
+pub struct BootState {
+    /// `None` if the vote log is missing, or damaged before its tail.
+    pub signing_state: Option<SigningState>,
+    /// The last two committed blocks in ascending order; fewer only below height 2.
+    pub recent_blocks: Vec<CertifiedBlock>,
+    /// The bodies stored for the next height.
+    pub undecided_blocks: Vec<Arc<Block>>,
+    /// Empty of transactions, with the replay set of the committed chain.
+    pub mempool: Mempool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The time of `Engine::get_next_deadline` has come.
+    Timeout,
+    /// The consensus connection to a peer is established, or has replaced an older one.
+    PeerConnected(ValidatorIndex),
+    PeerDisconnected(ValidatorIndex),
+    Message {
+        from: ValidatorIndex,
+        message: VerifiedMessage,
+    },
+    /// A frame of this peer did not decode or verify.
+    InvalidMessage(ValidatorIndex),
+    /// Client transactions, answered by `Action::Admitted` with the same `token`.
+    Submit {
+        token: u64,
+        transactions: Vec<VerifiedTransaction>,
+    },
+    /// Answers `Action::VerifyTransactions` with the output of `jonquil_types::verify_transactions`.
+    TransactionsVerified {
+        source: TransactionSource,
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+    },
+    /// Answers `Action::VerifyCertificate` with the verdict of `Verifier::is_valid_certificate`.
+    CertificateVerified {
+        block_id: BlockId,
+        is_valid: bool,
+    },
+    /// Every `Action::WriteVoteLog` up to this sequence number is fsynced.
+    VoteLogSynced(u64),
+    /// Every `Action::WriteBlockLog` up to this sequence number is fsynced.
+    BlockLogSynced(u64),
+    Executed {
+        block_id: BlockId,
+        output: Arc<ExecutionOutput>,
+    },
+    /// Answers `ExecutionJob::RestoreChunk`. `is_valid` also covers the manifest's `chunk_count`.
+    ChunkRestored {
+        height: Height,
+        index: u32,
+        is_valid: bool,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Best effort, on `message.get_channel()`. `to` never includes this validator.
+    Send {
+        to: Vec<ValidatorIndex>,
+        message: Message,
+    },
+    VerifyTransactions {
+        source: TransactionSource,
+        transactions: Vec<Transaction>,
+    },
+    /// On the critical path of the prevote, and never dropped.
+    VerifyCertificate {
+        block_id: BlockId,
+        certificate: Certificate,
+    },
+    /// A state replaces all earlier ones, so only the newest of a queue needs writing.
+    WriteVoteLog {
+        sequence: u64,
+        state: SigningState,
+    },
+    /// Commit heights ascend. They jump only for the history of a snapshot.
+    WriteBlockLog {
+        sequence: u64,
+        record: BlockRecord,
+    },
+    Execute(ExecutionJob),
+    /// The driver reads the answer from its disk and sends `Message::SyncResponse` to `to`. The engine
+    /// limits the request rate of each peer; the driver may drop requests when its queue is full.
+    Serve {
+        to: ValidatorIndex,
+        request: SyncRequest,
+    },
+    /// One result per transaction of `Event::Submit`, as of committed height `height`.
+    Admitted {
+        token: u64,
+        height: Height,
+        results: Vec<Result<Inserted, SubmissionError>>,
+    },
+    RecordTimeline(BlockTimeline),
+    StoreEvidence(Evidence),
+    /// The node must stop. The engine ignores all later events.
+    Halt(HaltReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionSource {
+    /// May be dropped under overload. Jobs of one origin complete in order.
+    Gossip { origin: ValidatorIndex },
+    /// On the critical path of the prevote, and never dropped.
+    Repair { block_id: BlockId },
+}
+
+#[derive(Clone, Debug)]
+pub enum ExecutionJob {
+    /// Executes a child of the committed block into an overlay, and answers with `Event::Executed`.
+    Execute(Arc<Block>),
+    Discard(BlockId),
+    /// Applies the overlay of this block, which exists, and drops all others.
+    Commit(CertifiedBlock),
+    /// Starts a restore and abandons any earlier one. The committed state stays in use.
+    BeginRestore(Arc<SnapshotManifest>),
+    RestoreChunk {
+        index: u32,
+        bytes: Vec<u8>,
+    },
+    AbortRestore,
+    /// Every chunk was valid and the history is in the block log: replaces the committed state, drops
+    /// all overlays and writes a checkpoint.
+    FinishRestore,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmissionError {
+    #[error("no quorum is reachable, or no block has committed recently")]
+    ChainStalled,
+    #[error("this node is catching up with the chain")]
+    NodeBehind,
+    #[error(transparent)]
+    Refused(#[from] AdmissionError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HaltReason {
+    #[error("execution result {local} at height {height} differs from the certified result {certified}")]
+    ResultMismatch { height: Height, local: Hash, certified: Hash },
+    #[error("the certified block at height {height} does not extend the local chain")]
+    ConflictingChain { height: Height },
+}

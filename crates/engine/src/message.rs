@@ -1,0 +1,101 @@
+//! The messages between validators. The encoding is Borsh.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_mempool::GossipMessage;
+use jonquil_propagation::PropagationMessage;
+use jonquil_types::{
+    Certificate, CertifiedBlock, CertifiedHeader, Channel, Hash, Header, Height, Round, SignedProposal,
+    SignedVote,
+};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The sender's own votes, or the newest vote of each validator for a peer in an earlier round.
+    Votes(Vec<SignedVote>),
+    Certificate(Certificate),
+    /// The heartbeat of a validator that has sent no vote recently.
+    Status(Progress),
+    /// Asks for the certificates and votes that the receiver has beyond this progress.
+    CatchUpRequest(Progress),
+    /// Opens the start-up handshake. The value is fresh for each start.
+    Challenge(Hash),
+    ChallengeAnswer(Box<ChallengeAnswer>),
+    SyncRequest(SyncRequest),
+    SyncResponse(SyncResponse),
+    Gossip(GossipMessage),
+    Propagation(PropagationMessage),
+}
+
+/// An unproven claim about the sender. It only selects the peers to ask for certificates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// The lowest height without a known commit certificate.
+    pub height: Height,
+    pub round: Round,
+    /// Round of the highest prevote certificate at `height`.
+    pub valid_round: Option<Round>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChallengeAnswer {
+    pub challenge: Hash,
+    /// The sender's highest commit certificate.
+    pub certificate: Option<Certificate>,
+    /// The newest vote that the sender holds from the challenger.
+    pub vote: Option<SignedVote>,
+    /// The newest proposal that the sender holds from the challenger.
+    pub proposal: Option<SignedProposal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncRequest {
+    Block(Height),
+    /// The manifest of the newest checkpoint.
+    Manifest,
+    Chunk {
+        height: Height,
+        index: u32,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SyncResponse {
+    Block(CertifiedBlock),
+    /// `earliest_height` starts the sender's newest contiguous run of blocks.
+    BlockUnavailable {
+        height: Height,
+        earliest_height: Height,
+    },
+    /// `None` if the sender has no checkpoint.
+    Manifest(Option<Arc<SnapshotManifest>>),
+    /// `bytes` is `None` if the sender lacks the chunk.
+    Chunk {
+        height: Height,
+        index: u32,
+        bytes: Option<Vec<u8>>,
+    },
+}
+
+/// Describes a checkpoint, and the blocks that a node needs with it to rebuild the replay set.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotManifest {
+    pub checkpoint: CertifiedHeader,
+    pub chunk_count: u32,
+    /// The first block of the history: the block at height 1, or one that is below the checkpoint and
+    /// at least `MAX_VALIDITY_WINDOW` older.
+    pub history_header: Header,
+    pub history_certificate: Certificate,
+}
+
+impl Message {
+    pub fn get_channel(&self) -> Channel {
+        match self {
+            Self::SyncResponse(_) => Channel::Bulk,
+            Self::Gossip(message) => message.get_channel(),
+            Self::Propagation(message) => message.get_channel(),
+            _ => Channel::Consensus,
+        }
+    }
+}
