@@ -1,1 +1,26 @@
+//! The files of a node: vote log, block log, checkpoints and evidence, over a swappable [`Disk`].
+//!
+//! Every file is append-only, carries a format version and consists of checksummed frames. A failed
+//! write or fsync is an error after which the caller must stop; opening the files again recovers.
+//! `docs/storage.md` describes the formats.
 
+mod block_log;
+mod chain_marker;
+mod checkpoint;
+mod disk;
+mod error;
+mod evidence;
+mod frame;
+#[cfg(feature = "simulation")]
+mod simulated_disk;
+mod vote_log;
+
+pub use block_log::{BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, StoredCommit};
+pub use chain_marker::bind_chain;
+pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, CheckpointWriter};
+pub use disk::{Disk, DiskFile, FileSystemDisk};
+pub use error::{StorageError, StorageResult, discard_damage};
+pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
+#[cfg(feature = "simulation")]
+pub use simulated_disk::SimulatedDisk;
+pub use vote_log::{VOTE_LOG_PATH, VoteLog, VoteLogContent};

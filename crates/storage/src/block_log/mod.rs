@@ -1,0 +1,190 @@
+//! The block log: bodies, commit certificates and receipts, in append-only segments.
+//!
+//! A segment is never appended to after a restart, so a torn tail needs no repair. A commit that does
+//! not follow the previous one starts a new segment; where segments overlap, the newest copy wins.
+
+mod reader;
+mod segment;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use jonquil_types::{Block, BlockId, BlockRecord, CertifiedBlock, ExecutionOutput, Height};
+use parking_lot::RwLock;
+
+pub use self::reader::BlockReader;
+use self::reader::Catalog;
+pub use self::segment::StoredCommit;
+use self::segment::{
+    DIRECTORY, LOG_FORMAT, RecordKind, SegmentRange, UndecidedBody, UnsealedSegment, format_log_path,
+    open_log, parse_log_name, read_record,
+};
+use crate::disk::Disk;
+use crate::error::{IoContext, StorageResult, discard_damage};
+use crate::frame::{FrameWriter, prepare_directory};
+
+/// Also about the most that a start scans.
+pub const DEFAULT_SEGMENT_BYTES: u64 = 128 << 20;
+
+/// The writing end. After an error it must be dropped.
+pub struct BlockLog {
+    reader: BlockReader,
+    writer: FrameWriter,
+    segment_bytes: u64,
+}
+
+impl BlockLog {
+    /// Opens or creates the log. All that is readable afterwards is durable.
+    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> StorageResult<Self> {
+        let names = prepare_directory(&*disk, DIRECTORY)?;
+        let mut sequences: BTreeSet<u64> = names.iter().filter_map(|name| parse_log_name(name)).collect();
+        let indexed: Vec<_> = names.iter().filter_map(|name| SegmentRange::parse_index_name(name)).collect();
+        let last_sequence = sequences.iter().copied().chain(indexed.iter().map(|range| range.sequence)).max();
+        let (mut sealed, orphans): (Vec<_>, Vec<_>) =
+            indexed.into_iter().partition(|range| sequences.contains(&range.sequence));
+        orphans.iter().try_for_each(|range| range.remove_files(&*disk))?;
+        for range in &sealed {
+            sequences.remove(&range.sequence);
+        }
+        let unsealed: Vec<_> = sequences
+            .into_iter()
+            .map(|sequence| recover_segment(&*disk, sequence))
+            .collect::<Result<_, _>>()?;
+        let next_sequence = last_sequence.map_or(0, |sequence| sequence.saturating_add(1));
+        let (writer, active) = start_segment(&*disk, next_sequence, &unsealed)?;
+        for segment in &unsealed {
+            sealed.extend(segment.seal_files(&*disk)?);
+        }
+        sealed.sort_by_key(|range| range.sequence);
+        let catalog = Arc::new(RwLock::new(Catalog { sealed, active }));
+        Ok(Self { reader: BlockReader { disk, catalog }, writer, segment_bytes })
+    }
+
+    pub fn get_reader(&self) -> &BlockReader {
+        &self.reader
+    }
+
+    /// Writes `record`, which is durable after the next `sync_records`. A stored body is not written again.
+    pub fn append_record(&mut self, record: &BlockRecord) -> StorageResult<()> {
+        match record {
+            BlockRecord::Body(block) => self.append_body(block).map(drop),
+            BlockRecord::Commit { certified, output } => self.append_commit(certified, output.as_deref()),
+        }
+    }
+
+    pub fn sync_records(&mut self) -> StorageResult<()> {
+        self.writer.sync_data()
+    }
+
+    /// Returns the height and ID of each stored body above the last commit, oldest first.
+    pub fn list_undecided_blocks(&self) -> Vec<(Height, BlockId)> {
+        let catalog = self.reader.catalog.read();
+        catalog.active.undecided_bodies.iter().map(|body| (body.height, body.block_id)).collect()
+    }
+
+    pub fn read_undecided_block(&self, block_id: BlockId) -> StorageResult<Option<Arc<Block>>> {
+        let active = self.reader.catalog.read().active.clone();
+        let read_body =
+            |body: UndecidedBody| read_record(&open_log(&*self.reader.disk, active.sequence)?, body.offset);
+        active.find_body(block_id).map(read_body).transpose()
+    }
+
+    /// Durably discards the commits above `height`. Undecided bodies stay.
+    pub fn discard_commits_above(&mut self, height: Height) -> StorageResult<()> {
+        if self.reader.catalog.read().active.get_range().is_some() {
+            self.rotate_segment()?;
+        }
+        let disk = &*self.reader.disk;
+        let mut catalog = self.reader.catalog.write();
+        for range in catalog.sealed.extract_if(.., |range| range.first_height > height) {
+            range.remove_files(disk)?;
+        }
+        for range in catalog.sealed.iter_mut().filter(|range| range.last_height > height) {
+            *range = range.shorten_range(disk, height)?;
+        }
+        disk.sync_directory(DIRECTORY).add_context("sync", DIRECTORY)
+    }
+
+    fn append_body(&mut self, block: &Block) -> StorageResult<u64> {
+        let stored_body = self.reader.catalog.read().active.find_body(block.get_id());
+        let offset = match stored_body {
+            Some(body) => body.offset,
+            None => self.writer.append_value(&(RecordKind::Body, block))?,
+        };
+        let body = UndecidedBody { height: block.get_height(), block_id: block.get_id(), offset };
+        self.reader.catalog.write().active.add_body(body);
+        Ok(offset)
+    }
+
+    fn append_commit(
+        &mut self,
+        certified: &CertifiedBlock,
+        output: Option<&ExecutionOutput>,
+    ) -> StorageResult<()> {
+        let height = certified.block.get_height();
+        if !self.reader.catalog.read().active.accepts_height(height) {
+            self.rotate_segment()?;
+        }
+        let body_offset = self.append_body(&certified.block)?;
+        let append_receipts =
+            |output: &ExecutionOutput| self.writer.append_value(&(RecordKind::Receipts, &output.receipts));
+        let commit = StoredCommit {
+            header: certified.block.get_header().clone(),
+            certificate: certified.certificate.clone(),
+            result: output.map(|output| output.result),
+            body_offset,
+            receipts_offset: output.map(append_receipts).transpose()?,
+        };
+        let offset = self.writer.append_value(&(RecordKind::Commit, commit))?;
+        self.reader.catalog.write().active.add_commit(height, offset);
+        // Right after a commit there is normally no undecided body to copy.
+        if self.writer.get_size() >= self.segment_bytes { self.rotate_segment() } else { Ok(()) }
+    }
+
+    fn rotate_segment(&mut self) -> StorageResult<()> {
+        self.writer.sync_data()?;
+        let disk = &*self.reader.disk;
+        let previous = self.reader.catalog.read().active.clone();
+        let (writer, active) =
+            start_segment(disk, previous.sequence.saturating_add(1), std::slice::from_ref(&previous))?;
+        let range = previous.seal_files(disk)?;
+        self.writer = writer;
+        let mut catalog = self.reader.catalog.write();
+        catalog.sealed.extend(range);
+        catalog.active = active;
+        Ok(())
+    }
+}
+
+/// Scans a segment that has no index, and fsyncs what a killed process left in the page cache.
+fn recover_segment(disk: &dyn Disk, sequence: u64) -> StorageResult<UnsealedSegment> {
+    let Some(log) = discard_damage(open_log(disk, sequence))? else {
+        return Ok(UnsealedSegment::new(sequence));
+    };
+    log.sync_data()?;
+    UnsealedSegment::scan_log(sequence, &log)
+}
+
+/// Durably creates a segment with copies of the undecided bodies of `predecessors`, which can then be
+/// sealed: a start never looks for bodies in a sealed segment.
+fn start_segment(
+    disk: &dyn Disk,
+    sequence: u64,
+    predecessors: &[UnsealedSegment],
+) -> StorageResult<(FrameWriter, UnsealedSegment)> {
+    let mut writer = FrameWriter::create_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
+    let mut segment = UnsealedSegment::new(sequence);
+    for predecessor in predecessors {
+        for body in &predecessor.undecided_bodies {
+            if segment.find_body(body.block_id).is_some() {
+                continue;
+            }
+            let payload = open_log(disk, predecessor.sequence).and_then(|log| log.read_payload(body.offset));
+            if let Some(payload) = discard_damage(payload)? {
+                segment.add_body(UndecidedBody { offset: writer.append_payload(&payload)?, ..*body });
+            }
+        }
+    }
+    writer.publish_file(disk)?;
+    Ok((writer, segment))
+}

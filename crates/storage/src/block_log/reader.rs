@@ -1,0 +1,128 @@
+//! Lookup by height and deletion of old segments, from any thread.
+
+use std::sync::Arc;
+
+use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
+use parking_lot::RwLock;
+
+use super::segment::{SegmentRange, StoredCommit, UnsealedSegment, open_log, read_record};
+use crate::disk::Disk;
+use crate::error::{StorageError, StorageResult};
+use crate::frame::FrameReader;
+
+#[derive(Default)]
+pub(super) struct Catalog {
+    /// In ascending order of sequence. Ranges overlap where heights were written again.
+    pub sealed: Vec<SegmentRange>,
+    pub active: UnsealedSegment,
+}
+
+/// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
+/// certificate already proves it. Every read returns `None` for a height that is not stored, and an
+/// error, never the data, for one that is damaged.
+#[derive(Clone)]
+pub struct BlockReader {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) catalog: Arc<RwLock<Catalog>>,
+}
+
+impl Catalog {
+    /// Newest segment first.
+    fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
+        self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
+    }
+}
+
+impl BlockReader {
+    /// Returns the height of the commit that was written last.
+    pub fn get_last_height(&self) -> Option<Height> {
+        self.catalog.read().iter_ranges().next().map(|range| range.last_height)
+    }
+
+    /// Returns the lowest height from which every block up to the last height is stored.
+    pub fn get_earliest_height(&self) -> Option<Height> {
+        let catalog = self.catalog.read();
+        let mut ranges = catalog.iter_ranges();
+        let first_height = ranges.next()?.first_height;
+        Some(ranges.fold(first_height, |earliest, range| {
+            if range.contains_height(earliest - 1) { range.first_height } else { earliest }
+        }))
+    }
+
+    /// Reads the header, the certificate and the result, without the block's body.
+    pub fn read_commit(&self, height: Height) -> StorageResult<Option<StoredCommit>> {
+        self.read_newest_copy(height, |_, commit| Ok(Some(commit)))
+    }
+
+    /// Does not read the block's body. Returns `None` for history that precedes a restored snapshot.
+    pub fn read_certified_header(&self, height: Height) -> StorageResult<Option<CertifiedHeader>> {
+        self.read_newest_copy(height, |_, commit| Ok(commit.into_certified_header()))
+    }
+
+    pub fn read_block(&self, height: Height) -> StorageResult<Option<CertifiedBlock>> {
+        self.read_newest_copy(height, |log, commit| {
+            let block = read_record(log, commit.body_offset)?;
+            Ok(Some(CertifiedBlock { block, certificate: commit.certificate }))
+        })
+    }
+
+    /// Returns `None` for history that precedes a restored snapshot.
+    pub fn read_output(&self, height: Height) -> StorageResult<Option<ExecutionOutput>> {
+        self.read_newest_copy(height, |log, commit| {
+            let Some((result, offset)) = commit.result.zip(commit.receipts_offset) else { return Ok(None) };
+            Ok(Some(ExecutionOutput { result, receipts: read_record(log, offset)? }))
+        })
+    }
+
+    /// Deletes the sealed segments that lie wholly below `height`.
+    pub fn remove_blocks_below(&self, height: Height) -> StorageResult<()> {
+        let removed: Vec<_> =
+            self.catalog.write().sealed.extract_if(.., |range| range.last_height < height).collect();
+        removed.iter().try_for_each(|range| range.remove_files(&*self.disk))
+    }
+
+    fn read_newest_copy<T>(
+        &self,
+        height: Height,
+        read: impl Fn(&FrameReader, StoredCommit) -> StorageResult<Option<T>>,
+    ) -> StorageResult<Option<T>> {
+        let mut result = Ok(None);
+        for (range, known_offset) in self.locate_copies(height) {
+            match self.open_commit(range, known_offset, height).and_then(|(log, commit)| read(&log, commit)) {
+                Ok(Some(value)) => return Ok(Some(value)),
+                Ok(None) => {}
+                // Retention removed the segment after the lookup.
+                Err(error) if error.is_missing_file() => {}
+                Err(error @ StorageError::Damaged { .. }) => result = Err(error),
+                Err(error) => return Err(error),
+            }
+        }
+        result
+    }
+
+    /// Returns the segments that hold `height`, with the commit offset for the active one.
+    fn locate_copies(&self, height: Height) -> Vec<(SegmentRange, Option<u64>)> {
+        let catalog = self.catalog.read();
+        let active = &catalog.active;
+        let get_offset = || active.commit_offsets[(height.0 - active.first_height.0) as usize];
+        let ranges = catalog.iter_ranges().filter(|range| range.contains_height(height));
+        ranges.map(|range| (range, (range.sequence == active.sequence).then(get_offset))).collect()
+    }
+
+    fn open_commit(
+        &self,
+        range: SegmentRange,
+        known_offset: Option<u64>,
+        height: Height,
+    ) -> StorageResult<(FrameReader, StoredCommit)> {
+        let offset = known_offset.map_or_else(|| range.read_commit_offset(&*self.disk, height), Ok)?;
+        let log = open_log(&*self.disk, range.sequence)?;
+        let commit: StoredCommit = read_record(&log, offset)?;
+        if commit.header.height != height {
+            return Err(
+                log.build_damage_error(format!("the commit at offset {offset} is not of height {height}"))
+            );
+        }
+        Ok((log, commit))
+    }
+}

@@ -1,0 +1,198 @@
+//! The two files of a block log segment.
+//!
+//! `<sequence>.log` holds the records of one run of consecutive heights and refers to no other
+//! segment. `<sequence>-<first height>-<last height>.index` seals it: one fixed-size frame per height
+//! with the offset of the commit record. The heights are in the name so that a start only lists files.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_types::{BlockId, Certificate, CertifiedHeader, ExecutionResult, Header, Height};
+
+use crate::disk::Disk;
+use crate::error::{IoContext, StorageResult};
+use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_file};
+
+pub(super) const DIRECTORY: &str = "blocks";
+pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 1 };
+const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
+const INDEX_ENTRY_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
+
+/// The first byte of a record, followed by a `Block`, `Receipts` or `StoredCommit`.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum RecordKind {
+    Body,
+    Receipts,
+    Commit,
+}
+
+/// The small record that decides a height. The block and the receipts precede it in its segment.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredCommit {
+    pub header: Header,
+    pub certificate: Certificate,
+    /// `None` for history that precedes a restored snapshot.
+    pub result: Option<ExecutionResult>,
+    pub(super) body_offset: u64,
+    pub(super) receipts_offset: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SegmentRange {
+    pub sequence: u64,
+    pub first_height: Height,
+    pub last_height: Height,
+}
+
+/// A body without a commit record.
+#[derive(Clone, Copy)]
+pub(super) struct UndecidedBody {
+    pub height: Height,
+    pub block_id: BlockId,
+    pub offset: u64,
+}
+
+/// What is known about a segment without an index file.
+#[derive(Clone, Default)]
+pub(super) struct UnsealedSegment {
+    pub sequence: u64,
+    pub first_height: Height,
+    pub commit_offsets: Vec<u64>,
+    /// Oldest first.
+    pub undecided_bodies: Vec<UndecidedBody>,
+}
+
+/// Beyond it the oldest body is forgotten; it then comes from a peer, or is written again on commit.
+const MAX_UNDECIDED_BODIES: usize = 256;
+
+impl StoredCommit {
+    pub fn into_certified_header(self) -> Option<CertifiedHeader> {
+        Some(CertifiedHeader { result: self.result?, header: self.header, certificate: self.certificate })
+    }
+}
+
+pub(super) fn format_log_path(sequence: u64) -> String {
+    format!("{DIRECTORY}/{sequence:010}.log")
+}
+
+pub(super) fn parse_log_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".log")?.parse().ok()
+}
+
+pub(super) fn open_log(disk: &dyn Disk, sequence: u64) -> StorageResult<FrameReader> {
+    FrameReader::open_file(disk, &format_log_path(sequence), LOG_FORMAT)
+}
+
+pub(super) fn read_record<T: BorshDeserialize>(log: &FrameReader, offset: u64) -> StorageResult<T> {
+    log.read_value::<(RecordKind, T)>(offset).map(|(_, value)| value)
+}
+
+impl SegmentRange {
+    pub fn parse_index_name(name: &str) -> Option<Self> {
+        let mut fields = name.strip_suffix(".index")?.splitn(3, '-').map(|field| field.parse().ok());
+        Some(Self {
+            sequence: fields.next()??,
+            first_height: Height(fields.next()??),
+            last_height: Height(fields.next()??),
+        })
+    }
+
+    fn format_index_path(&self) -> String {
+        format!("{DIRECTORY}/{:010}-{}-{}.index", self.sequence, self.first_height, self.last_height)
+    }
+
+    pub fn contains_height(&self, height: Height) -> bool {
+        (self.first_height..=self.last_height).contains(&height)
+    }
+
+    pub fn read_commit_offset(&self, disk: &dyn Disk, height: Height) -> StorageResult<u64> {
+        let index = FrameReader::open_file(disk, &self.format_index_path(), INDEX_FORMAT)?;
+        let entry_offset = (height.0 - self.first_height.0).saturating_mul(INDEX_ENTRY_BYTES);
+        index.read_value(entry_offset.saturating_add(HEADER_BYTES))
+    }
+
+    /// Hides the heights above `last_height`.
+    pub fn shorten_range(self, disk: &dyn Disk, last_height: Height) -> StorageResult<Self> {
+        let (shortened, path) = (Self { last_height, ..self }, self.format_index_path());
+        disk.rename_file(&path, &shortened.format_index_path()).add_context("rename", &path)?;
+        Ok(shortened)
+    }
+
+    pub fn remove_files(&self, disk: &dyn Disk) -> StorageResult<()> {
+        remove_file(disk, &format_log_path(self.sequence))?;
+        remove_file(disk, &self.format_index_path())
+    }
+}
+
+impl UnsealedSegment {
+    pub fn new(sequence: u64) -> Self {
+        Self { sequence, ..Self::default() }
+    }
+
+    /// Reads the records up to the first that is torn or damaged.
+    pub fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<Self> {
+        let mut segment = Self::new(sequence);
+        log.scan_frames(|offset, mut payload| {
+            let kind = RecordKind::deserialize(&mut payload)?;
+            if kind == RecordKind::Receipts {
+                return Ok(());
+            }
+            // Both other records start with the header.
+            let header = Header::deserialize(&mut payload)?;
+            match kind {
+                RecordKind::Body => segment.add_body(UndecidedBody {
+                    height: header.height,
+                    block_id: header.compute_id(),
+                    offset,
+                }),
+                _ if segment.accepts_height(header.height) => segment.add_commit(header.height, offset),
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            }
+            Ok(())
+        })?;
+        Ok(segment)
+    }
+
+    /// Returns `None` before the first commit.
+    pub fn get_range(&self) -> Option<SegmentRange> {
+        let last_height = self.first_height + self.commit_offsets.len().checked_sub(1)? as u64;
+        Some(SegmentRange { sequence: self.sequence, first_height: self.first_height, last_height })
+    }
+
+    pub fn accepts_height(&self, height: Height) -> bool {
+        self.get_range().is_none_or(|range| range.last_height + 1 == height)
+    }
+
+    pub fn find_body(&self, block_id: BlockId) -> Option<UndecidedBody> {
+        self.undecided_bodies.iter().find(|body| body.block_id == block_id).copied()
+    }
+
+    pub fn add_body(&mut self, body: UndecidedBody) {
+        self.undecided_bodies.retain(|other| other.block_id != body.block_id);
+        if self.undecided_bodies.len() == MAX_UNDECIDED_BODIES {
+            self.undecided_bodies.remove(0);
+        }
+        self.undecided_bodies.push(body);
+    }
+
+    pub fn add_commit(&mut self, height: Height, offset: u64) {
+        if self.commit_offsets.is_empty() {
+            self.first_height = height;
+        }
+        self.commit_offsets.push(offset);
+        self.undecided_bodies.retain(|body| body.height > height);
+    }
+
+    /// Writes the index of the fsynced log, or removes a log without commits and returns `None`.
+    pub fn seal_files(&self, disk: &dyn Disk) -> StorageResult<Option<SegmentRange>> {
+        let Some(range) = self.get_range() else {
+            return remove_file(disk, &format_log_path(self.sequence)).map(|()| None);
+        };
+        let mut index = FrameWriter::create_temporary(disk, &range.format_index_path(), INDEX_FORMAT)?;
+        for offset in &self.commit_offsets {
+            index.append_value(offset)?;
+        }
+        index.publish_file(disk)?;
+        Ok(Some(range))
+    }
+}

@@ -1,0 +1,162 @@
+//! Checkpoints: opaque state chunks with the certified header that proves them. The genesis state
+//! file is the same container without a header.
+//!
+//! Frames: the chunks; the metadata with the chunk offsets; the offset of that frame. A file gets its
+//! name only when it is complete and durable.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_types::{CertifiedHeader, Height};
+use parking_lot::RwLock;
+
+use crate::disk::Disk;
+use crate::error::{IoContext, StorageResult};
+use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, prepare_directory, remove_file};
+
+const DIRECTORY: &str = "checkpoints";
+const EXTENSION: &str = ".checkpoint";
+const FORMAT: FileFormat = FileFormat { magic: *b"JQCP", version: 1 };
+const TRAILER_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
+const KEPT_CHECKPOINT_COUNT: usize = 2;
+/// Limits the dirty data that an fsync of a log can queue behind.
+const MAX_UNSYNCED_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CheckpointMetadata {
+    /// `None` in the genesis state file.
+    pub certified: Option<CertifiedHeader>,
+    /// First height of the blocks from which a node rebuilds the replay set.
+    pub history_start: Height,
+}
+
+pub struct CheckpointWriter {
+    disk: Arc<dyn Disk>,
+    writer: FrameWriter,
+    chunk_offsets: Vec<u64>,
+}
+
+/// An open checkpoint file. It stays readable after the file is removed.
+pub struct Checkpoint {
+    reader: FrameReader,
+    metadata: CheckpointMetadata,
+    chunk_offsets: Vec<u64>,
+}
+
+/// The checkpoints of a data directory. Clones share the store.
+#[derive(Clone)]
+pub struct CheckpointStore {
+    disk: Arc<dyn Disk>,
+    heights: Arc<RwLock<BTreeSet<Height>>>,
+}
+
+impl CheckpointMetadata {
+    pub const GENESIS: Self = Self { certified: None, history_start: Height(1) };
+
+    pub fn get_height(&self) -> Height {
+        self.certified.as_ref().map_or(Height(0), |certified| certified.header.height)
+    }
+}
+
+impl CheckpointWriter {
+    pub fn create_file(disk: Arc<dyn Disk>, path: &str) -> StorageResult<Self> {
+        let writer = FrameWriter::create_temporary(&*disk, path, FORMAT)?;
+        Ok(Self { disk, writer, chunk_offsets: Vec::new() })
+    }
+
+    /// Returns whether it fsynced, which is where a paced caller pauses.
+    pub fn append_chunk(&mut self, chunk: &[u8]) -> StorageResult<bool> {
+        self.chunk_offsets.push(self.writer.append_payload(chunk)?);
+        let needs_sync = self.writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES;
+        if needs_sync {
+            self.writer.sync_data()?;
+        }
+        Ok(needs_sync)
+    }
+
+    /// Completes the file and gives it its name, durably.
+    pub fn finish_file(mut self, metadata: &CheckpointMetadata) -> StorageResult<()> {
+        let table_offset = self.writer.append_value(&(metadata, &self.chunk_offsets))?;
+        self.writer.append_value(&table_offset)?;
+        self.writer.publish_file(&*self.disk)
+    }
+
+    /// Removes the incomplete file.
+    pub fn abort_file(self) -> StorageResult<()> {
+        remove_file(&*self.disk, self.writer.get_path())
+    }
+}
+
+impl Checkpoint {
+    /// Reads the metadata. Damage in a chunk shows only when that chunk is read.
+    pub fn open_file(disk: &dyn Disk, path: &str) -> StorageResult<Self> {
+        let reader = FrameReader::open_file(disk, path, FORMAT)?;
+        let table_offset = reader.read_value(reader.get_size().saturating_sub(TRAILER_BYTES))?;
+        let (metadata, chunk_offsets) = reader.read_value(table_offset)?;
+        Ok(Self { reader, metadata, chunk_offsets })
+    }
+
+    pub fn get_metadata(&self) -> &CheckpointMetadata {
+        &self.metadata
+    }
+
+    pub fn get_chunk_count(&self) -> usize {
+        self.chunk_offsets.len()
+    }
+
+    /// Returns `None` if `chunk_index` is out of range.
+    pub fn read_chunk(&self, chunk_index: usize) -> StorageResult<Option<Vec<u8>>> {
+        self.chunk_offsets.get(chunk_index).map(|&offset| self.reader.read_payload(offset)).transpose()
+    }
+
+    pub fn iter_chunks(&self) -> impl Iterator<Item = StorageResult<Vec<u8>>> {
+        self.chunk_offsets.iter().map(|&offset| self.reader.read_payload(offset))
+    }
+}
+
+fn format_path(height: Height) -> String {
+    format!("{DIRECTORY}/{:020}{EXTENSION}", height.0)
+}
+
+impl CheckpointStore {
+    pub fn open(disk: Arc<dyn Disk>) -> StorageResult<Self> {
+        let parse_height = |name: &String| name.strip_suffix(EXTENSION)?.parse().ok().map(Height);
+        let heights = prepare_directory(&*disk, DIRECTORY)?.iter().filter_map(parse_height).collect();
+        Ok(Self { disk, heights: Arc::new(RwLock::new(heights)) })
+    }
+
+    /// Returns the heights of the complete checkpoints, newest first.
+    pub fn list_heights(&self) -> Vec<Height> {
+        self.heights.read().iter().rev().copied().collect()
+    }
+
+    pub fn open_checkpoint(&self, height: Height) -> StorageResult<Checkpoint> {
+        Checkpoint::open_file(&*self.disk, &format_path(height))
+    }
+
+    /// Starts the checkpoint of `height`, which `finish_checkpoint` completes.
+    pub fn create_checkpoint(&self, height: Height) -> StorageResult<CheckpointWriter> {
+        CheckpointWriter::create_file(self.disk.clone(), &format_path(height))
+    }
+
+    /// Makes the checkpoint durable, then removes all but the two newest.
+    pub fn finish_checkpoint(
+        &self,
+        writer: CheckpointWriter,
+        metadata: &CheckpointMetadata,
+    ) -> StorageResult<()> {
+        writer.finish_file(metadata)?;
+        self.heights.write().insert(metadata.get_height());
+        self.list_heights()
+            .into_iter()
+            .skip(KEPT_CHECKPOINT_COUNT)
+            .try_for_each(|height| self.remove_checkpoint(height))
+    }
+
+    pub fn remove_checkpoint(&self, height: Height) -> StorageResult<()> {
+        self.heights.write().remove(&height);
+        remove_file(&*self.disk, &format_path(height))?;
+        self.disk.sync_directory(DIRECTORY).add_context("sync", DIRECTORY)
+    }
+}

@@ -1,0 +1,126 @@
+//! The file operations that storage needs, and their implementation on the real file system.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::error::{IoContext, StorageResult};
+
+const LOCK_FILE_NAME: &str = "lock";
+
+/// A directory tree. Paths are relative and separated by `/`; the root directory is `""`.
+/// Creating, renaming and removing a file are durable only after `sync_directory`.
+pub trait Disk: Send + Sync {
+    /// Durably creates `directory` unless it exists.
+    fn create_directory(&self, directory: &str) -> io::Result<()>;
+    /// Creates an empty file for appending, replacing any file at `path`.
+    fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
+    /// Opens a file for reading. The handle stays valid after the file is renamed or removed.
+    fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
+    /// Returns the names of the files in `directory`, in ascending order.
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>>;
+    /// Atomically replaces `to`, which is in the same directory as `from`.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+    fn sync_directory(&self, directory: &str) -> io::Result<()>;
+}
+
+/// An open file. Appended bytes are durable only after `sync_data`.
+pub trait DiskFile: Send + Sync {
+    fn get_size(&self) -> io::Result<u64>;
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+}
+
+pub(crate) fn get_parent_directory(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(directory, _)| directory)
+}
+
+/// A directory of the real file system.
+#[derive(Debug)]
+pub struct FileSystemDisk {
+    root: PathBuf,
+    _lock_file: Option<File>,
+}
+
+impl FileSystemDisk {
+    /// Uses the existing directory `root` without locking it.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        // The empty path, which is the parent of a bare file name, cannot be opened for fsync.
+        Self { root: Path::new(".").join(root.into()), _lock_file: None }
+    }
+
+    /// Creates `root` unless it exists, and locks it against other processes until the value is dropped.
+    pub fn open_exclusive(root: impl Into<PathBuf>) -> StorageResult<Self> {
+        let root = root.into();
+        let display_path = root.display().to_string();
+        let mut disk = Self::new(root);
+        disk.create_directory("").add_context("create", &display_path)?;
+        let lock_file = File::create(disk.root.join(LOCK_FILE_NAME)).add_context("lock", &display_path)?;
+        let lock_result = lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another process is using this data directory"),
+            TryLockError::Error(error) => error,
+        });
+        lock_result.add_context("lock", &display_path)?;
+        disk._lock_file = Some(lock_file);
+        Ok(disk)
+    }
+}
+
+impl Disk for FileSystemDisk {
+    fn create_directory(&self, directory: &str) -> io::Result<()> {
+        let path = self.root.join(directory);
+        fs::create_dir_all(&path)?;
+        File::open(path.join(".."))?.sync_all()
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(File::create(self.root.join(path))?))
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(File::open(self.root.join(path))?))
+    }
+
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(self.root.join(directory))? {
+            names.extend(entry?.file_name().into_string().ok());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        File::open(self.root.join(directory))?.sync_all()
+    }
+}
+
+impl DiskFile for File {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        File::sync_data(self)
+    }
+}

@@ -1,0 +1,274 @@
+//! The container that all files share: a versioned file header, then checksummed frames.
+//!
+//! Both headers are three little-endian `u32`. File header: magic, version, checksum. Frame header:
+//! payload length, payload checksum, checksum. A header's checksum also covers its file offset, so a
+//! frame is valid only where it was written. The file header's layout is the same in every version,
+//! which is what distinguishes an unknown version from damage.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::disk::{Disk, DiskFile, get_parent_directory};
+use crate::error::{IoContext, MEDIA_ERROR_CODE, StorageError, StorageResult};
+
+/// Size of the file header and of a frame header.
+pub(crate) const HEADER_BYTES: u64 = 12;
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+type HeaderBytes = [u8; HEADER_BYTES as usize];
+
+#[derive(Clone, Copy)]
+pub(crate) struct FileFormat {
+    pub magic: [u8; 4],
+    pub version: u32,
+}
+
+pub(crate) struct FrameWriter {
+    file: Box<dyn DiskFile>,
+    path: String,
+    size: u64,
+    synced_size: u64,
+    /// The kernel may drop the pages of a failed write and report success for the next fsync.
+    has_failed: bool,
+    buffer: Vec<u8>,
+}
+
+pub(crate) struct FrameReader {
+    file: Box<dyn DiskFile>,
+    path: String,
+    size: u64,
+}
+
+fn encode_header(offset: u64, fields: [u32; 2]) -> HeaderBytes {
+    let mut header = HeaderBytes::default();
+    header[..4].copy_from_slice(&fields[0].to_le_bytes());
+    header[4..8].copy_from_slice(&fields[1].to_le_bytes());
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(&header[..8]);
+    header[8..].copy_from_slice(&hasher.finalize().to_le_bytes());
+    header
+}
+
+fn decode_header(offset: u64, header: &HeaderBytes) -> Option<[u32; 2]> {
+    let (words, _) = header.as_chunks::<4>();
+    let fields = [u32::from_le_bytes(words[0]), u32::from_le_bytes(words[1])];
+    (encode_header(offset, fields) == *header).then_some(fields)
+}
+
+impl FrameWriter {
+    pub fn create_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
+        let mut file = disk.create_file(path).add_context("create", path)?;
+        let header = encode_header(0, [u32::from_le_bytes(format.magic), format.version]);
+        file.append_bytes(&header).add_context("write", path)?;
+        let path = path.to_owned();
+        Ok(Self { file, path, size: HEADER_BYTES, synced_size: 0, has_failed: false, buffer: Vec::new() })
+    }
+
+    /// Creates a file that appears at `path` only through `publish_file`.
+    pub fn create_temporary(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
+        Self::create_file(disk, &format!("{path}{TEMPORARY_SUFFIX}"), format)
+    }
+
+    /// Atomically and durably replaces `path` with a file whose only frame holds `value`.
+    pub fn replace_file(
+        disk: &dyn Disk,
+        path: &str,
+        format: FileFormat,
+        value: &impl BorshSerialize,
+    ) -> StorageResult<Self> {
+        let mut writer = Self::create_temporary(disk, path, format)?;
+        writer.append_value(value)?;
+        writer.publish_file(disk)?;
+        Ok(writer)
+    }
+
+    /// Makes the content durable, then the file's final name.
+    pub fn publish_file(&mut self, disk: &dyn Disk) -> StorageResult<()> {
+        self.sync_data()?;
+        if let Some(final_path) = self.path.strip_suffix(TEMPORARY_SUFFIX) {
+            disk.rename_file(&self.path, final_path).add_context("rename", &self.path)?;
+            self.path = final_path.to_owned();
+        }
+        disk.sync_directory(get_parent_directory(&self.path)).add_context("sync the directory of", &self.path)
+    }
+
+    pub fn get_path(&self) -> &str {
+        &self.path
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn get_unsynced_bytes(&self) -> u64 {
+        self.size - self.synced_size
+    }
+
+    /// Appends one frame and returns its offset.
+    pub fn append_value(&mut self, value: &impl BorshSerialize) -> StorageResult<u64> {
+        self.append_frame(|buffer| value.serialize(buffer))
+    }
+
+    /// Appends one frame and returns its offset.
+    pub fn append_payload(&mut self, payload: &[u8]) -> StorageResult<u64> {
+        self.append_frame(|buffer| io::Write::write_all(buffer, payload))
+    }
+
+    fn append_frame(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> StorageResult<u64> {
+        let offset = self.size;
+        self.run_operation("write", |writer| {
+            writer.buffer.clear();
+            writer.buffer.extend_from_slice(&HeaderBytes::default());
+            encode(&mut writer.buffer)?;
+            let (header, payload) = writer.buffer.split_at_mut(HEADER_BYTES as usize);
+            let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
+            header.copy_from_slice(&encode_header(offset, [length, crc32fast::hash(payload)]));
+            writer.file.append_bytes(&writer.buffer)
+        })?;
+        self.size += self.buffer.len() as u64;
+        Ok(offset)
+    }
+
+    pub fn sync_data(&mut self) -> StorageResult<()> {
+        if self.has_failed || self.synced_size < self.size {
+            self.run_operation("sync", |writer| writer.file.sync_data())?;
+            self.synced_size = self.size;
+        }
+        Ok(())
+    }
+
+    fn run_operation(
+        &mut self,
+        operation: &'static str,
+        run: impl FnOnce(&mut Self) -> io::Result<()>,
+    ) -> StorageResult<()> {
+        let result =
+            if self.has_failed { Err(io::Error::other("an earlier write failed")) } else { run(self) };
+        self.has_failed = result.is_err();
+        result.add_context(operation, &self.path)
+    }
+}
+
+impl FrameReader {
+    /// Opens a file and checks its header. The reader sees the frames that exist now.
+    pub fn open_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
+        let file = disk.open_file(path).add_context("open", path)?;
+        let size = file.get_size().add_context("open", path)?;
+        let reader = Self { file, path: path.to_owned(), size };
+        let [magic, version] = reader.read_header(0)?;
+        if magic.to_le_bytes() != format.magic {
+            return Err(reader.build_damage_error("the magic number is of another file type".to_owned()));
+        }
+        if version != format.version {
+            let supported_version = format.version;
+            return Err(StorageError::UnsupportedVersion { path: reader.path, version, supported_version });
+        }
+        Ok(reader)
+    }
+
+    /// Reads a file that `FrameWriter::replace_file` wrote.
+    pub fn read_file<T: BorshDeserialize>(
+        disk: &dyn Disk,
+        path: &str,
+        format: FileFormat,
+    ) -> StorageResult<T> {
+        Self::open_file(disk, path, format)?.read_value(HEADER_BYTES)
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn sync_data(&self) -> StorageResult<()> {
+        self.file.sync_data().add_context("sync", &self.path)
+    }
+
+    pub fn read_payload(&self, offset: u64) -> StorageResult<Vec<u8>> {
+        let [length, checksum] = self.read_header(offset)?;
+        let payload = self.read_range(offset + HEADER_BYTES, length.into())?;
+        if crc32fast::hash(&payload) != checksum {
+            return Err(self.build_damage_error(format!("payload checksum mismatch at offset {offset}")));
+        }
+        Ok(payload)
+    }
+
+    pub fn read_value<T: BorshDeserialize>(&self, offset: u64) -> StorageResult<T> {
+        borsh::from_slice(&self.read_payload(offset)?).map_err(|error| self.build_decode_error(offset, error))
+    }
+
+    /// Decodes and visits the frames in order, up to the first that is torn or damaged. Returns the end
+    /// offset of the last visited frame.
+    pub fn scan_frames(&self, mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>) -> StorageResult<u64> {
+        let mut offset = HEADER_BYTES;
+        loop {
+            match self.read_payload(offset) {
+                Ok(payload) if visit(offset, &payload).is_ok() => {
+                    offset += HEADER_BYTES + payload.len() as u64
+                }
+                Ok(_) | Err(StorageError::Damaged { .. }) => return Ok(offset),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Whether another frame was started after the invalid frame at `offset`.
+    pub fn has_later_frame(&self, offset: u64) -> StorageResult<bool> {
+        let bytes = self.read_range(offset, self.size - offset)?;
+        let mut headers = (offset..).zip(bytes.array_windows()).map(|(at, header)| decode_header(at, header));
+        Ok(match headers.next() {
+            Some(Some([length, _])) => offset + HEADER_BYTES + u64::from(length) < self.size,
+            _ => headers.any(|header| header.is_some()),
+        })
+    }
+
+    fn read_header(&self, offset: u64) -> StorageResult<[u32; 2]> {
+        let bytes = self.read_range(offset, HEADER_BYTES)?;
+        let fields = bytes.first_chunk().and_then(|header| decode_header(offset, header));
+        fields.ok_or_else(|| self.build_damage_error(format!("header checksum mismatch at offset {offset}")))
+    }
+
+    /// The file size limits the allocation.
+    fn read_range(&self, offset: u64, length: u64) -> StorageResult<Vec<u8>> {
+        if offset.saturating_add(length) > self.size {
+            return Err(
+                self.build_damage_error(format!("{length} bytes at offset {offset} exceed the file size"))
+            );
+        }
+        let mut bytes = vec![0; length as usize];
+        match self.file.read_bytes(offset, &mut bytes) {
+            Err(error) if error.raw_os_error() == Some(MEDIA_ERROR_CODE) => {
+                Err(self.build_damage_error(format!("offset {offset} is unreadable: {error}")))
+            }
+            result => result.map(|()| bytes).add_context("read", &self.path),
+        }
+    }
+
+    fn build_decode_error(&self, offset: u64, error: io::Error) -> StorageError {
+        self.build_damage_error(format!("the frame at offset {offset} does not decode: {error}"))
+    }
+
+    pub fn build_damage_error(&self, reason: String) -> StorageError {
+        StorageError::Damaged { path: self.path.clone(), reason }
+    }
+}
+
+/// Removes `path` if it exists.
+pub(crate) fn remove_file(disk: &dyn Disk, path: &str) -> StorageResult<()> {
+    match disk.remove_file(path).add_context("remove", path) {
+        Err(error) if error.is_missing_file() => Ok(()),
+        result => result,
+    }
+}
+
+/// Creates `directory` unless it exists, removes the temporary files that a crash left in it, and
+/// returns the names of the other files.
+pub(crate) fn prepare_directory(disk: &dyn Disk, directory: &str) -> StorageResult<Vec<String>> {
+    disk.create_directory(directory).add_context("create", directory)?;
+    let names = disk.list_files(directory).add_context("list", directory)?;
+    let (temporary_names, names): (Vec<_>, _) =
+        names.into_iter().partition(|name| name.ends_with(TEMPORARY_SUFFIX));
+    temporary_names.iter().try_for_each(|name| remove_file(disk, &format!("{directory}/{name}")))?;
+    Ok(names)
+}

@@ -1,0 +1,294 @@
+//! An in-memory [`Disk`] that loses exactly what POSIX allows it to lose, reproducibly from a seed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::disk::{Disk, DiskFile, get_parent_directory};
+use crate::error::MEDIA_ERROR_CODE;
+
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Default)]
+struct Inode {
+    /// Shared with snapshots until either side changes it.
+    bytes: Arc<Vec<u8>>,
+    synced_size: usize,
+}
+
+type SharedInode = Arc<Mutex<Inode>>;
+type Namespace = BTreeMap<String, SharedInode>;
+
+/// An atomic change of one directory: a creation, a removal or, with both fields, a rename.
+struct DirectoryOperation {
+    unlinked_path: Option<String>,
+    link: Option<(String, SharedInode)>,
+}
+
+#[derive(Default)]
+struct DiskState {
+    files: Namespace,
+    durable_files: Namespace,
+    unsynced_operations: Vec<DirectoryOperation>,
+    /// Incremented by a power loss, which invalidates all open files.
+    generation: u64,
+    operation_count: u64,
+    first_failing_operation: Option<u64>,
+    capacity_bytes: Option<u64>,
+}
+
+/// Clones are handles to the same disk; `take_snapshot` makes an independent copy.
+#[derive(Clone, Default)]
+pub struct SimulatedDisk(Arc<Mutex<DiskState>>);
+
+struct SimulatedFile {
+    disk: SimulatedDisk,
+    inode: SharedInode,
+    generation: u64,
+}
+
+fn build_io_error() -> io::Error {
+    io::Error::from_raw_os_error(MEDIA_ERROR_CODE)
+}
+
+fn build_synced_inode(bytes: Arc<Vec<u8>>) -> SharedInode {
+    Arc::new(Mutex::new(Inode { synced_size: bytes.len(), bytes }))
+}
+
+impl Inode {
+    fn lose_unsynced_data(&mut self, rng: &mut ChaCha8Rng) {
+        if self.synced_size < self.bytes.len() && rng.random_ratio(3, 4) {
+            let bytes = Arc::make_mut(&mut self.bytes);
+            if rng.random() {
+                bytes.truncate(rng.random_range(self.synced_size..=bytes.len()));
+            }
+            let loss_probability = [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)];
+            for sector_index in self.synced_size / SECTOR_BYTES..bytes.len().div_ceil(SECTOR_BYTES) {
+                let start = (sector_index * SECTOR_BYTES).max(self.synced_size);
+                let end = ((sector_index + 1) * SECTOR_BYTES).min(bytes.len());
+                if rng.random_bool(loss_probability) {
+                    bytes[start..end].fill(0);
+                }
+            }
+        }
+        self.synced_size = self.bytes.len();
+    }
+}
+
+impl DirectoryOperation {
+    fn apply_to(&self, files: &mut Namespace) {
+        if let Some(path) = &self.unlinked_path {
+            files.remove(path);
+        }
+        files.extend(self.link.clone());
+    }
+
+    fn is_in_directory(&self, directory: &str) -> bool {
+        let path = self.unlinked_path.as_ref().or(self.link.as_ref().map(|(path, _)| path));
+        path.is_some_and(|path| get_parent_directory(path) == directory)
+    }
+}
+
+impl DiskState {
+    fn count_operation(&mut self) -> io::Result<()> {
+        self.operation_count += 1;
+        let has_failed = self.first_failing_operation.is_some_and(|first| self.operation_count > first);
+        if has_failed { Err(build_io_error()) } else { Ok(()) }
+    }
+
+    fn change_directory(
+        &mut self,
+        unlinked_path: Option<&str>,
+        link: Option<(&str, SharedInode)>,
+    ) -> io::Result<()> {
+        self.count_operation()?;
+        let operation = DirectoryOperation {
+            unlinked_path: unlinked_path.map(str::to_owned),
+            link: link.map(|(path, inode)| (path.to_owned(), inode)),
+        };
+        operation.apply_to(&mut self.files);
+        self.unsynced_operations.push(operation);
+        Ok(())
+    }
+
+    fn get_inode(&self, path: &str) -> io::Result<SharedInode> {
+        self.files.get(path).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    fn compute_used_bytes(&self) -> u64 {
+        self.files.values().map(|inode| inode.lock().bytes.len() as u64).sum()
+    }
+}
+
+impl SimulatedDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn to_shared(&self) -> Arc<dyn Disk> {
+        Arc::new(self.clone())
+    }
+
+    /// Returns an independent disk with the current files, all durable, and no fault. Copies no file data.
+    pub fn take_snapshot(&self) -> Self {
+        let copy_file = |(path, inode): (&String, &SharedInode)| {
+            (path.clone(), build_synced_inode(inode.lock().bytes.clone()))
+        };
+        let files: Namespace = self.0.lock().files.iter().map(copy_file).collect();
+        Self(Arc::new(Mutex::new(DiskState { durable_files: files.clone(), files, ..DiskState::default() })))
+    }
+
+    /// Keeps a random subset of the unsynced directory operations and sectors, tears file tails,
+    /// invalidates open files, and ends the I/O errors of `fail_after_operations`.
+    pub fn lose_power(&self, seed: u64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let state = &mut *self.0.lock();
+        for operation in state.unsynced_operations.drain(..).filter(|_| rng.random()) {
+            operation.apply_to(&mut state.durable_files);
+        }
+        for inode in state.durable_files.values_mut() {
+            inode.lock().lose_unsynced_data(&mut rng);
+        }
+        state.files = state.durable_files.clone();
+        state.generation += 1;
+        state.first_failing_operation = None;
+    }
+
+    /// Lets `operation_count` more writes, fsyncs and directory operations succeed, then fails all of
+    /// them with an I/O error. `None` ends the fault.
+    pub fn fail_after_operations(&self, operation_count: Option<u64>) {
+        let mut state = self.0.lock();
+        state.first_failing_operation =
+            operation_count.map(|count| state.operation_count.saturating_add(count));
+    }
+
+    /// Returns the number of writes, fsyncs and directory operations so far.
+    pub fn get_operation_count(&self) -> u64 {
+        self.0.lock().operation_count
+    }
+
+    /// A write past `capacity_bytes` stores what fits and fails. `None` is unlimited.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.lock().compute_used_bytes()
+    }
+
+    /// Returns the path and size of every file, in ascending order of path.
+    pub fn list_file_sizes(&self) -> Vec<(String, usize)> {
+        self.0.lock().files.iter().map(|(path, inode)| (path.clone(), inode.lock().bytes.len())).collect()
+    }
+
+    /// Changes the durable content of a file, also for its open handles.
+    pub fn edit_file(&self, path: &str, edit: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let inode = self.0.lock().get_inode(path)?;
+        let mut inode = inode.lock();
+        edit(Arc::make_mut(&mut inode.bytes));
+        inode.synced_size = inode.synced_size.min(inode.bytes.len());
+        Ok(())
+    }
+
+    /// Flips one random bit of a random file whose path starts with `path_prefix`. Returns that path.
+    pub fn flip_random_bit(&self, path_prefix: &str, seed: u64) -> Option<String> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut files = self.list_file_sizes();
+        files.retain(|(path, size)| path.starts_with(path_prefix) && *size > 0);
+        let (path, size) = files.get(rng.random_range(0..files.len().max(1)))?;
+        self.edit_file(path, |bytes| bytes[rng.random_range(0..*size)] ^= 1 << rng.random_range(0..8))
+            .ok()?;
+        Some(path.clone())
+    }
+
+    fn build_handle(&self, inode: SharedInode) -> Box<dyn DiskFile> {
+        Box::new(SimulatedFile { disk: self.clone(), inode, generation: self.0.lock().generation })
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn create_directory(&self, _directory: &str) -> io::Result<()> {
+        self.0.lock().count_operation()
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        let inode = SharedInode::default();
+        self.0.lock().change_directory(None, Some((path, inode.clone())))?;
+        Ok(self.build_handle(inode))
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        let inode = self.0.lock().get_inode(path)?;
+        Ok(self.build_handle(inode))
+    }
+
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
+        let state = self.0.lock();
+        let paths = state.files.keys().filter(|path| get_parent_directory(path) == directory);
+        Ok(paths.map(|path| path[directory.len()..].trim_start_matches('/').to_owned()).collect())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        let inode = state.get_inode(from)?;
+        state.change_directory(Some(from), Some((to, inode)))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.get_inode(path)?;
+        state.change_directory(Some(path), None)
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        let state = &mut *self.0.lock();
+        state.count_operation()?;
+        for operation in
+            state.unsynced_operations.extract_if(.., |operation| operation.is_in_directory(directory))
+        {
+            operation.apply_to(&mut state.durable_files);
+        }
+        Ok(())
+    }
+}
+
+impl SimulatedFile {
+    fn lock_disk(&self) -> io::Result<parking_lot::MutexGuard<'_, DiskState>> {
+        Some(self.disk.0.lock())
+            .filter(|state| state.generation == self.generation)
+            .ok_or_else(|| io::Error::other("the file was opened before a power loss"))
+    }
+}
+
+impl DiskFile for SimulatedFile {
+    fn get_size(&self) -> io::Result<u64> {
+        let _state = self.lock_disk()?;
+        Ok(self.inode.lock().bytes.len() as u64)
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _state = self.lock_disk()?;
+        io::Read::read_exact(&mut self.inode.lock().bytes.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.lock_disk()?;
+        state.count_operation()?;
+        let free_bytes =
+            state.capacity_bytes.map(|capacity| capacity.saturating_sub(state.compute_used_bytes()));
+        let written_count = free_bytes.map_or(bytes.len(), |free_bytes| bytes.len().min(free_bytes as usize));
+        Arc::make_mut(&mut self.inode.lock().bytes).extend_from_slice(&bytes[..written_count]);
+        if written_count < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.lock_disk()?.count_operation()?;
+        let mut inode = self.inode.lock();
+        inode.synced_size = inode.bytes.len();
+        Ok(())
+    }
+}
