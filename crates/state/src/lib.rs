@@ -1,1 +1,28 @@
+//! The replicated state: one ordered, authenticated map in memory.
+//!
+//! [`execute_block`] runs an [`Application`] against a shared reference to the committed [`State`]
+//! and returns an [`Overlay`] with the new root. Only [`State::apply`], given a matching commit
+//! certificate, makes its writes visible to reads, range proofs and snapshots.
+//!
+//! Entries occupy the slots of a dense array and link to the slot of the next key. The root depends
+//! on the slots, and so on the history of blocks, not only on the entries.
 
+mod builder;
+mod delta;
+mod execution;
+mod index;
+mod pages;
+mod proof;
+mod record;
+mod restorer;
+mod snapshot;
+mod state;
+mod tree;
+
+pub use builder::OverlayBuilder;
+pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
+pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};
+pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+pub use restorer::SnapshotRestorer;
+pub use snapshot::{MAX_CHUNK_BYTES, Snapshot, SnapshotChunk, SnapshotError};
+pub use state::{ApplyError, EntryError, State};

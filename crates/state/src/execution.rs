@@ -1,0 +1,94 @@
+//! Speculative execution: a block and the committed state in, an overlay out.
+
+use std::fmt;
+use std::sync::Arc;
+
+use jonquil_types::merkle::MerkleTree;
+use jonquil_types::{
+    Block, BlockId, Decision, ExecutionOutput, ExecutionResult, Hash, Height, Priority, Receipts,
+};
+
+use crate::builder::OverlayBuilder;
+use crate::delta::Delta;
+use crate::state::State;
+
+/// The replicated state machine. All of its state, parameters included, is in the map.
+pub trait Application {
+    /// Returns the priority of a transaction with `payload`, which is untrusted.
+    fn classify_payload(payload: &[u8]) -> Priority;
+
+    /// Executes `block` deterministically and returns one receipt per transaction, in order.
+    fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts;
+}
+
+/// The effect of one undecided block. Its entries cannot be read: it is either dropped, or passed
+/// to [`State::apply`] with a commit certificate.
+pub struct Overlay {
+    pub(crate) height: Height,
+    pub(crate) parent_id: BlockId,
+    pub(crate) parent_root: Hash,
+    pub(crate) decision: Decision,
+    pub(crate) delta: Delta,
+    pub(crate) committed_output: CommittedOutput,
+}
+
+/// The output of a block that [`State::apply`] has committed.
+#[derive(Clone, Debug)]
+pub struct CommittedOutput {
+    pub output: Arc<ExecutionOutput>,
+    /// The tree whose root is `output.result.receipts_root`.
+    pub receipt_tree: Arc<MerkleTree>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the block at height {height} with parent {parent_id} does not extend the state at height {state_height}"
+)]
+pub struct ParentMismatch {
+    pub height: Height,
+    pub parent_id: BlockId,
+    pub state_height: Height,
+}
+
+/// Executes `block` on `state`, which must be the state of its parent, and computes the new roots.
+pub fn execute_block<A: Application>(
+    state: &State,
+    block: &Block,
+) -> Result<(Overlay, Arc<ExecutionOutput>), ParentMismatch> {
+    let (height, parent_id) = (block.get_height(), block.get_header().parent_id);
+    state.check_parent(height, parent_id)?;
+    let mut builder = OverlayBuilder::new(state);
+    let receipts = A::execute_block(block, &mut builder);
+    let delta = Delta::from_builder(&builder);
+    let receipt_tree = Arc::new(receipts.build_tree(block));
+    let result = ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root() };
+    let decision = Decision { block_id: block.get_id(), result_hash: result.compute_hash() };
+    let output = Arc::new(ExecutionOutput { result, receipts });
+    let committed_output = CommittedOutput { output: output.clone(), receipt_tree };
+    Ok((
+        Overlay { height, parent_id, parent_root: state.get_root(), decision, delta, committed_output },
+        output,
+    ))
+}
+
+impl Overlay {
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    pub fn get_block_id(&self) -> BlockId {
+        self.decision.block_id
+    }
+
+    /// Returns what a precommit for this overlay's block signs.
+    pub fn get_decision(&self) -> Decision {
+        self.decision
+    }
+}
+
+impl fmt::Debug for Overlay {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Overlay");
+        fields.field("height", &self.height).field("decision", &self.decision).finish_non_exhaustive()
+    }
+}

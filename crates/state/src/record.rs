@@ -1,0 +1,71 @@
+//! The encoding of one slot, which is the same in memory, in hashes, in proofs and in snapshots:
+//! `key_length: u8, value_length: u8, next: u32 (little-endian), key, value`.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+pub const MAX_KEY_BYTES: usize = 80;
+pub const MAX_VALUE_BYTES: usize = u8::MAX as usize;
+
+const HEADER_BYTES: usize = 6;
+pub(crate) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES;
+
+/// Index into the array of records.
+pub(crate) type Slot = u32;
+
+/// Holds the empty key, which precedes every entry. As a link, it ends a list.
+pub(crate) const SENTINEL: Slot = 0;
+
+pub(crate) type InlineKey = ArrayVec<u8, MAX_KEY_BYTES>;
+
+/// An entry that links to the entry with the next key. With an empty key it is the sentinel, or a
+/// free slot that links to the next free slot.
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a> {
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+    pub next: Slot,
+}
+
+pub(crate) fn is_within_limits(key: &[u8], value: &[u8]) -> bool {
+    (1..=MAX_KEY_BYTES).contains(&key.len()) && value.len() <= MAX_VALUE_BYTES
+}
+
+pub(crate) fn to_inline_key(key: &[u8]) -> InlineKey {
+    key.try_into().expect("stored keys are at most MAX_KEY_BYTES long")
+}
+
+/// Appends to `buffer` through `write` and returns the range of the new bytes.
+pub(crate) fn append_bytes(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> Range<usize> {
+    let start = buffer.len();
+    write(buffer);
+    start..buffer.len()
+}
+
+impl<'a> Record<'a> {
+    pub fn new_keyless(next: Slot) -> Self {
+        Self { key: &[], value: &[], next }
+    }
+
+    pub fn encode_into(&self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(&[self.key.len() as u8, self.value.len() as u8]);
+        buffer.extend_from_slice(&self.next.to_le_bytes());
+        buffer.extend_from_slice(self.key);
+        buffer.extend_from_slice(self.value);
+    }
+
+    /// Decodes the record at the start of untrusted `bytes` and advances `bytes` past it.
+    pub fn decode_next(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (&[key_length, value_length, next @ ..], rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let (key, rest) = rest.split_at_checked(key_length.into())?;
+        let (value, rest) = rest.split_at_checked(value_length.into())?;
+        *bytes = rest;
+        (key.len() <= MAX_KEY_BYTES).then_some(Self { key, value, next: Slot::from_le_bytes(next) })
+    }
+
+    /// Decodes a record that this crate has encoded or validated.
+    pub fn decode_trusted(mut bytes: &'a [u8]) -> Self {
+        Self::decode_next(&mut bytes).expect("stored records are well-formed")
+    }
+}

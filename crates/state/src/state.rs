@@ -1,0 +1,200 @@
+//! The committed state. [`State::apply`] is the only operation that changes it.
+
+use std::fmt;
+
+use jonquil_types::{BlockId, Certificate, Hash, Height};
+
+use crate::delta::Delta;
+use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
+use crate::index::KeyIndex;
+use crate::pages::RecordArray;
+use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
+use crate::snapshot::SnapshotRegistry;
+use crate::tree::{Layout, Node, Tree, hash_leaves};
+
+/// An ordered, authenticated map from short byte strings to short byte strings, at one height.
+#[derive(Clone)]
+pub struct State {
+    height: Height,
+    /// `None` until the first `apply`: neither genesis entries nor snapshots name their block.
+    block_id: Option<BlockId>,
+    root: Hash,
+    pub(crate) layout: Layout,
+    pub(crate) records: RecordArray,
+    pub(crate) index: KeyIndex,
+    pub(crate) tree: Tree,
+    pub(crate) snapshots: SnapshotRegistry,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EntryError {
+    #[error("the key of entry {index} is not greater than the key before it")]
+    Unordered { index: usize },
+    #[error(
+        "entry {index} has a {key_bytes}-byte key and a {value_bytes}-byte value; \
+         keys have 1 to {MAX_KEY_BYTES} bytes and values at most {MAX_VALUE_BYTES}"
+    )]
+    InvalidSize { index: usize, key_bytes: usize, value_bytes: usize },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    #[error(transparent)]
+    ParentMismatch(#[from] ParentMismatch),
+    #[error("the certificate does not commit block {block_id} at height {height}")]
+    BlockMismatch { height: Height, block_id: BlockId },
+    #[error("execution of height {height} gave result hash {local}, but {certified} is certified")]
+    ResultMismatch { height: Height, local: Hash, certified: Hash },
+}
+
+impl State {
+    /// Builds the state of height 0 from entries with strictly ascending keys.
+    pub fn from_entries(
+        entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<Self, EntryError> {
+        let mut records = RecordArray::default();
+        let mut encoded = Vec::new();
+        let mut push_record = |records: &mut RecordArray, key: &[u8], value: &[u8], is_last: bool| {
+            let slot = records.get_slot_count();
+            encoded.clear();
+            Record { key, value, next: if is_last { SENTINEL } else { slot + 1 } }.encode_into(&mut encoded);
+            records.set_encoded(slot, &encoded);
+        };
+        let mut entries = entries.into_iter().enumerate().peekable();
+        push_record(&mut records, &[], &[], entries.peek().is_none());
+        while let Some((index, (key, value))) = entries.next() {
+            let (key, value) = (key.as_ref(), value.as_ref());
+            if !is_within_limits(key, value) {
+                return Err(EntryError::InvalidSize {
+                    index,
+                    key_bytes: key.len(),
+                    value_bytes: value.len(),
+                });
+            }
+            if key <= records.get_record(records.get_slot_count() - 1).key {
+                return Err(EntryError::Unordered { index });
+            }
+            push_record(&mut records, key, value, entries.peek().is_none());
+        }
+        let layout = Layout { slot_count: records.get_slot_count(), first_free_slot: SENTINEL };
+        let leaves = hash_leaves(&records, 0);
+        Ok(Self::from_records(Height(0), layout, records, leaves).expect("the keys are ascending"))
+    }
+
+    /// Returns `None` unless every slot is either in the key list or in the free list.
+    pub(crate) fn from_records(
+        height: Height,
+        layout: Layout,
+        records: RecordArray,
+        leaves: Vec<Node>,
+    ) -> Option<Self> {
+        let tree = Tree::from_leaves(layout, leaves);
+        let index = KeyIndex::from_records(&records)?;
+        let is_free =
+            |slot| slot != SENTINEL && slot < layout.slot_count && records.get_record(slot).key.is_empty();
+        let mut free_slot = layout.first_free_slot;
+        for _ in index.get_entry_count() + 1..layout.slot_count as usize {
+            free_slot = is_free(free_slot).then(|| records.get_record(free_slot).next)?;
+        }
+        if free_slot != SENTINEL || !records.get_record(SENTINEL).key.is_empty() {
+            return None;
+        }
+        let (root, snapshots) = (tree.compute_root(layout), SnapshotRegistry::default());
+        Some(Self { height, block_id: None, root, layout, records, index, tree, snapshots })
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    pub fn get_root(&self) -> Hash {
+        self.root
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.index.get_entry_count()
+    }
+
+    pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
+        self.find_slot(key).map(|slot| self.records.get_record(slot).value)
+    }
+
+    /// Returns the entries whose keys are at least `start`, in ascending order.
+    pub fn iter_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
+        let follow_link =
+            |record: &Record| (record.next != SENTINEL).then(|| self.records.get_record(record.next));
+        let predecessor = self.records.get_record(self.find_predecessor(start));
+        std::iter::successors(follow_link(&predecessor), follow_link).map(|record| (record.key, record.value))
+    }
+
+    pub(crate) fn find_slot(&self, key: &[u8]) -> Option<Slot> {
+        self.index.find_slot(&self.records, key)
+    }
+
+    pub(crate) fn find_predecessor(&self, key: &[u8]) -> Slot {
+        self.index.find_predecessor(&self.records, key)
+    }
+
+    /// Checks that a block at `height` with `parent_id` is a child of this state's block.
+    pub(crate) fn check_parent(&self, height: Height, parent_id: BlockId) -> Result<(), ParentMismatch> {
+        if height == self.height + 1 && self.block_id.is_none_or(|block_id| block_id == parent_id) {
+            Ok(())
+        } else {
+            Err(ParentMismatch { height, parent_id, state_height: self.height })
+        }
+    }
+
+    /// Commits `overlay` if it was executed on this state and `certificate` names its block and its
+    /// result. The caller has verified the signatures. An error leaves the state unchanged.
+    pub fn apply(
+        &mut self,
+        overlay: Overlay,
+        certificate: &Certificate,
+    ) -> Result<CommittedOutput, ApplyError> {
+        let Overlay { height, parent_id, parent_root, decision, delta, committed_output } = overlay;
+        self.check_parent(height, parent_id)?;
+        if parent_root != self.root {
+            return Err(ParentMismatch { height, parent_id, state_height: self.height }.into());
+        }
+        let certified = certificate
+            .get_decision()
+            .filter(|certified| certificate.vote.height == height && certified.block_id == decision.block_id)
+            .ok_or(ApplyError::BlockMismatch { height, block_id: decision.block_id })?
+            .result_hash;
+        if certified != decision.result_hash {
+            return Err(ApplyError::ResultMismatch { height, local: decision.result_hash, certified });
+        }
+        self.write_delta(&delta);
+        (self.height, self.block_id) = (height, Some(decision.block_id));
+        Ok(committed_output)
+    }
+
+    fn write_delta(&mut self, delta: &Delta) {
+        self.snapshots.save_records(&self.records, delta);
+        // Removals come first, because a key can move to another slot.
+        for &slot in &delta.deleted_slots {
+            self.index.remove_key(self.records.get_record(slot).key, slot);
+        }
+        for (slot, encoded) in delta.iter_records() {
+            self.records.set_encoded(slot, encoded);
+        }
+        for &slot in &delta.inserted_slots {
+            self.index.insert_key(self.records.get_record(slot).key, slot);
+        }
+        for &(slot, next) in &delta.links {
+            self.index.set_previous(next, slot);
+        }
+        self.tree.write_nodes(&delta.nodes);
+        (self.layout, self.root) = (delta.layout, delta.root);
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("State")
+            .field("height", &self.height)
+            .field("root", &self.root)
+            .finish_non_exhaustive()
+    }
+}
