@@ -12,7 +12,7 @@ use jonquil_types::{CertifiedHeader, Height};
 use parking_lot::RwLock;
 
 use crate::disk::Disk;
-use crate::error::{IoContext, StorageResult};
+use crate::error::{IoContext, StorageError, StorageResult};
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, prepare_directory, remove_file};
 
 const DIRECTORY: &str = "checkpoints";
@@ -108,6 +108,11 @@ impl Checkpoint {
     /// Returns `None` if `chunk_index` is out of range.
     pub fn read_chunk(&self, chunk_index: usize) -> StorageResult<Option<Vec<u8>>> {
         self.chunk_offsets.get(chunk_index).map(|&offset| self.reader.read_payload(offset)).transpose()
+    }
+
+    /// For a caller that finds the content invalid despite its checksums.
+    pub fn build_damage_error(&self, reason: String) -> StorageError {
+        self.reader.build_damage_error(reason)
     }
 
     pub fn iter_chunks(&self) -> impl Iterator<Item = StorageResult<Vec<u8>>> {

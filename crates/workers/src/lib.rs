@@ -1,1 +1,22 @@
+//! The workers that perform the engine's actions on the disk and the state, and [`boot`], which builds them.
+//!
+//! Workers are synchronous and use no thread, clock or randomness: the node runs each on its own thread,
+//! and a simulator runs the same code on a simulated disk. Any error from a worker stops the node.
 
+mod boot;
+mod checkpoint;
+mod config;
+mod error;
+mod execution;
+mod logs;
+mod serving;
+mod state_file;
+
+pub use boot::{BootParameters, Workers, boot};
+pub use checkpoint::{CheckpointJob, CheckpointWorker};
+pub use config::StorageConfig;
+pub use error::WorkerError;
+pub use execution::{CommittedBlock, CommittedState, ExecutionOutcome, ExecutionWorker, SharedState};
+pub use logs::{BlockLogWorker, VoteLogWorker};
+pub use serving::ServingWorker;
+pub use state_file::{read_genesis_state, write_genesis_state};

@@ -56,7 +56,7 @@ impl BlockLog {
             sealed.extend(segment.seal_files(&*disk)?);
         }
         sealed.sort_by_key(|range| range.sequence);
-        let catalog = Arc::new(RwLock::new(Catalog { sealed, active }));
+        let catalog = Arc::new(RwLock::new(Catalog { sealed, active, synced_height: Height(0) }));
         Ok(Self { reader: BlockReader { disk, catalog }, writer, segment_bytes })
     }
 
@@ -73,7 +73,10 @@ impl BlockLog {
     }
 
     pub fn sync_records(&mut self) -> StorageResult<()> {
-        self.writer.sync_data()
+        self.writer.sync_data()?;
+        let last_height = self.reader.get_last_height().unwrap_or_default();
+        self.reader.catalog.write().synced_height = last_height;
+        Ok(())
     }
 
     /// Returns the height and ID of each stored body above the last commit, oldest first.

@@ -1,5 +1,6 @@
 //! Lookup by height and deletion of old segments, from any thread.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
@@ -15,6 +16,7 @@ pub(super) struct Catalog {
     /// In ascending order of sequence. Ranges overlap where heights were written again.
     pub sealed: Vec<SegmentRange>,
     pub active: UnsealedSegment,
+    pub synced_height: Height,
 }
 
 /// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
@@ -41,12 +43,17 @@ impl BlockReader {
 
     /// Returns the lowest height from which every block up to the last height is stored.
     pub fn get_earliest_height(&self) -> Option<Height> {
-        let catalog = self.catalog.read();
-        let mut ranges = catalog.iter_ranges();
-        let first_height = ranges.next()?.first_height;
-        Some(ranges.fold(first_height, |earliest, range| {
+        let mut ranges: Vec<_> = self.catalog.read().iter_ranges().collect();
+        let first_height = ranges.first()?.first_height;
+        ranges.sort_by_key(|range| Reverse(range.last_height));
+        Some(ranges.iter().fold(first_height, |earliest, range| {
             if range.contains_height(earliest - 1) { range.first_height } else { earliest }
         }))
+    }
+
+    /// Returns the last height at the latest `BlockLog::sync_records`, or 0 before the first.
+    pub fn get_synced_height(&self) -> Height {
+        self.catalog.read().synced_height
     }
 
     /// Reads the header, the certificate and the result, without the block's body.

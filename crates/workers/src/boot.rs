@@ -1,0 +1,236 @@
+//! Start-up: recovers the newest provable state from the disk and builds the workers on it.
+//!
+//! Peers can resend blocks and state, so damage in either only lowers the height at which the node
+//! starts. A failed write, an unknown format version, the data of another chain and a replayed result
+//! that differs from its certificate are errors.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use jonquil_engine::BootState;
+use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_state::{Application, State};
+use jonquil_storage::{
+    BlockLog, BlockReader, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult, VoteLog,
+    VoteLogContent, bind_chain, discard_damage,
+};
+use jonquil_types::{Block, BlockId, CertifiedBlock, Genesis, Height, SigningState};
+
+use crate::state_file::load_state;
+use crate::{
+    BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, ServingWorker, SharedState,
+    StorageConfig, VoteLogWorker, WorkerError,
+};
+
+/// The length of `BootState::recent_blocks`.
+const RECENT_BLOCK_COUNT: usize = 2;
+/// The locked body and the newest others are loaded; older ones come from peers if they are needed.
+const MAX_UNDECIDED_BLOCKS: usize = 8;
+
+pub struct BootParameters<'a> {
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    pub genesis: &'a Genesis,
+    pub storage: &'a StorageConfig,
+    pub mempool: &'a MempoolConfig,
+    /// Keys the mempool's hashers.
+    pub seed: u64,
+}
+
+pub struct Workers<A> {
+    pub vote_log: VoteLogWorker,
+    pub block_log: BlockLogWorker,
+    pub execution: ExecutionWorker<A>,
+    pub checkpoint: CheckpointWorker,
+    pub serving: ServingWorker,
+    /// Performs `Action::StoreEvidence`; a clone serves RPC.
+    pub evidence: EvidenceStore,
+    pub committed_state: SharedState,
+    pub block_reader: BlockReader,
+}
+
+/// Consecutive blocks of the log, streamed into the replay set. It holds only the last two.
+struct ChainCursor {
+    history_start: Height,
+    next_height: Height,
+    /// Unknown at the start of a checkpoint's history.
+    parent_id: Option<BlockId>,
+    recent_blocks: VecDeque<CertifiedBlock>,
+    mempool: Mempool,
+}
+
+impl ChainCursor {
+    fn new<A: Application>(
+        parameters: &BootParameters,
+        history_start: Height,
+        parent_id: Option<BlockId>,
+    ) -> Self {
+        let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed);
+        Self { history_start, next_height: history_start, parent_id, recent_blocks: VecDeque::new(), mempool }
+    }
+
+    fn is_next_block(&self, block: &Block) -> bool {
+        block.get_height() == self.next_height
+            && self.parent_id.is_none_or(|id| id == block.get_header().parent_id)
+    }
+
+    /// Returns `None` if the next block is missing, damaged or not a child of the previous one.
+    fn read_next_block(&mut self, blocks: &BlockReader) -> StorageResult<Option<CertifiedBlock>> {
+        let stored = discard_damage(blocks.read_block(self.next_height))?.flatten();
+        let Some(certified) = stored.filter(|certified| {
+            self.is_next_block(&certified.block)
+                && certified.certificate.commits_header(certified.block.get_header())
+        }) else {
+            return Ok(None);
+        };
+        self.mempool.commit_block(&certified.block);
+        (self.next_height, self.parent_id) = (self.next_height + 1, Some(certified.block.get_id()));
+        if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
+            self.recent_blocks.pop_front();
+        }
+        self.recent_blocks.push_back(certified.clone());
+        Ok(Some(certified))
+    }
+}
+
+/// Opens the data directory and replays it. Calls `load_genesis_state` only if no checkpoint is usable.
+pub fn boot<A: Application>(
+    parameters: BootParameters,
+    load_genesis_state: impl FnOnce() -> Result<State, WorkerError>,
+) -> Result<(BootState, Workers<A>), WorkerError> {
+    let (disk, config) = (&parameters.disk, parameters.storage);
+    // First, because it frees the space of an incomplete checkpoint, which may have filled the disk.
+    let checkpoints = CheckpointStore::open(disk.clone())?;
+    bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
+    let (vote_log, vote_log_content) = VoteLog::open(disk.clone())?;
+    let evidence = EvidenceStore::open(disk.clone())?;
+    let mut block_log = BlockLog::open(disk.clone(), config.segment_bytes)?;
+    let block_reader = block_log.get_reader().clone();
+
+    let (committed, mut cursor) = match load_newest_checkpoint::<A>(&parameters, &checkpoints, &block_reader)?
+    {
+        Some(loaded) => loaded,
+        None => start_from_genesis::<A>(&parameters, load_genesis_state()?)?,
+    };
+    let checkpoint_height = committed.state.get_height();
+    let mut execution = ExecutionWorker::new(committed, config.checkpoint_interval);
+    while let Some(certified) = cursor.read_next_block(&block_reader)? {
+        execution.commit_block(certified)?;
+    }
+    let height = cursor.next_height - 1;
+    tracing::info!(%height, %checkpoint_height, "recovered the chain from the disk");
+    discard_unusable_data(&checkpoints, checkpoint_height, &mut block_log, height)?;
+
+    let signing_state = match vote_log_content {
+        VoteLogContent::Intact(state) => Some(state),
+        VoteLogContent::Missing | VoteLogContent::Damaged => None,
+    };
+    let undecided_blocks = read_undecided_blocks(&block_log, &cursor, signing_state.as_ref())?;
+    let ChainCursor { history_start, recent_blocks, mempool, .. } = cursor;
+    let committed_state = execution.get_shared_state().clone();
+    let workers = Workers {
+        vote_log: VoteLogWorker(vote_log),
+        block_log: BlockLogWorker(block_log),
+        execution,
+        serving: ServingWorker::new(block_reader.clone(), checkpoints.clone()),
+        checkpoint: CheckpointWorker::new(
+            config.clone(),
+            committed_state.clone(),
+            checkpoints,
+            block_reader.clone(),
+            history_start,
+        ),
+        evidence,
+        committed_state,
+        block_reader,
+    };
+    Ok((BootState { signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool }, workers))
+}
+
+fn start_from_genesis<A: Application>(
+    parameters: &BootParameters,
+    state: State,
+) -> Result<(CommittedState, ChainCursor), WorkerError> {
+    let (actual, expected) = (state.get_root(), parameters.genesis.state_root);
+    if actual != expected {
+        return Err(WorkerError::GenesisRootMismatch { actual, expected });
+    }
+    let parent_id = parameters.genesis.compute_chain_id().to_genesis_block_id();
+    Ok((
+        CommittedState { state, certified: None },
+        ChainCursor::new::<A>(parameters, Height(1), Some(parent_id)),
+    ))
+}
+
+fn load_newest_checkpoint<A: Application>(
+    parameters: &BootParameters,
+    checkpoints: &CheckpointStore,
+    blocks: &BlockReader,
+) -> StorageResult<Option<(CommittedState, ChainCursor)>> {
+    for height in checkpoints.list_heights() {
+        let result = checkpoints
+            .open_checkpoint(height)
+            .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks));
+        match discard_damage(result)?.flatten() {
+            Some(loaded) => return Ok(Some(loaded)),
+            None => {
+                tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history")
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns `None` if the block log lacks part of the checkpoint's history.
+fn load_checkpoint<A: Application>(
+    parameters: &BootParameters,
+    checkpoint: &Checkpoint,
+    blocks: &BlockReader,
+) -> StorageResult<Option<(CommittedState, ChainCursor)>> {
+    let metadata = checkpoint.get_metadata();
+    let Some(certified) = &metadata.certified else { return Ok(None) };
+    let verdict = certified.verify_commit(&parameters.genesis.to_committee());
+    verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
+    let mut cursor = ChainCursor::new::<A>(parameters, metadata.history_start, None);
+    while cursor.next_height <= certified.header.height && cursor.read_next_block(blocks)?.is_some() {}
+    if cursor.parent_id != Some(certified.header.compute_id()) {
+        return Ok(None);
+    }
+    let state = load_state(checkpoint, certified.result.state_root)?;
+    Ok(Some((CommittedState { state, certified: Some(Arc::new(certified.clone())) }, cursor)))
+}
+
+/// Removes the skipped checkpoints, which would displace usable ones, and the blocks after a gap.
+fn discard_unusable_data(
+    checkpoints: &CheckpointStore,
+    checkpoint_height: Height,
+    block_log: &mut BlockLog,
+    height: Height,
+) -> StorageResult<()> {
+    for skipped_height in checkpoints.list_heights().into_iter().filter(|other| *other > checkpoint_height) {
+        checkpoints.remove_checkpoint(skipped_height)?;
+    }
+    if let Some(last_height) =
+        block_log.get_reader().get_last_height().filter(|last_height| *last_height > height)
+    {
+        tracing::warn!(%height, %last_height, "discarding the blocks after a gap or damage in the block log");
+    }
+    block_log.discard_commits_above(height)
+}
+
+fn read_undecided_blocks(
+    block_log: &BlockLog,
+    cursor: &ChainCursor,
+    signing_state: Option<&SigningState>,
+) -> StorageResult<Vec<Arc<Block>>> {
+    let locked_id = signing_state.and_then(|state| state.lock.as_ref()?.vote.ballot.get_block_id());
+    let mut stored = block_log.list_undecided_blocks();
+    stored.retain(|(height, _)| *height == cursor.next_height);
+    stored.sort_by_key(|(_, block_id)| Some(*block_id) == locked_id);
+    let mut blocks = Vec::new();
+    for (_, block_id) in &stored[stored.len().saturating_sub(MAX_UNDECIDED_BLOCKS)..] {
+        let block = discard_damage(block_log.read_undecided_block(*block_id))?.flatten();
+        blocks.extend(block.filter(|block| cursor.is_next_block(block)));
+    }
+    Ok(blocks)
+}

@@ -1,0 +1,132 @@
+//! The worker that writes checkpoints in paced steps and then applies the retention.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_state::{Snapshot, SnapshotError};
+use jonquil_storage::{
+    BlockReader, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult, discard_damage,
+};
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
+
+use crate::{SharedState, StorageConfig, WorkerError};
+
+/// Interval between checks for whether the block log has reached the checkpoint.
+const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A pinned state to write. Commits are slower while it exists, so it must not wait in a queue for long.
+#[derive(Debug)]
+pub struct CheckpointJob {
+    pub(crate) snapshot: Snapshot,
+    pub(crate) certified: Arc<CertifiedHeader>,
+    /// Set for the state of a restored snapshot.
+    pub(crate) restored_history_start: Option<Height>,
+}
+
+struct ActiveCheckpoint {
+    job: CheckpointJob,
+    writer: CheckpointWriter,
+    next_index: u32,
+}
+
+pub struct CheckpointWorker {
+    config: StorageConfig,
+    committed: SharedState,
+    checkpoints: CheckpointStore,
+    blocks: BlockReader,
+    /// Of the newest checkpoint. It never decreases, because block times increase.
+    history_start: Height,
+    active: Option<ActiveCheckpoint>,
+}
+
+impl CheckpointWorker {
+    pub(crate) fn new(
+        config: StorageConfig,
+        committed: SharedState,
+        checkpoints: CheckpointStore,
+        blocks: BlockReader,
+        history_start: Height,
+    ) -> Self {
+        Self { config, committed, checkpoints, blocks, history_start, active: None }
+    }
+
+    /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
+    pub fn start_checkpoint(&mut self, job: CheckpointJob) -> Result<(), WorkerError> {
+        if let Some(history_start) = job.restored_history_start {
+            self.history_start = history_start;
+            self.active.take().map(|active| active.writer.abort_file()).transpose()?;
+        }
+        if self.active.is_none() {
+            let writer = self.checkpoints.create_checkpoint(job.certified.header.height)?;
+            self.active = Some(ActiveCheckpoint { job, writer, next_index: 0 });
+        }
+        Ok(())
+    }
+
+    /// Writes one chunk or completes the file. Returns the pause before the next step, or `None` when
+    /// there is no work until the next `start_checkpoint`.
+    pub fn run_step(&mut self) -> Result<Option<Duration>, WorkerError> {
+        let Some(mut active) = self.active.take() else { return Ok(None) };
+        let pause = if active.next_index < active.job.snapshot.get_chunk_count() {
+            let chunk =
+                active.job.snapshot.read_chunk(&self.committed.read_committed().state, active.next_index);
+            if chunk == Err(SnapshotError::ForeignState) {
+                // A restore replaced the state, and its job follows.
+                active.writer.abort_file()?;
+                return Ok(None);
+            }
+            active.next_index += 1;
+            let has_synced = active.writer.append_chunk(&encode_value(&chunk?))?;
+            // Until its checkpoint is complete, a restored node would lose the restore in a crash.
+            let is_paced = has_synced && active.job.restored_history_start.is_none();
+            if is_paced { self.config.checkpoint_pause } else { Duration::ZERO }
+        } else if self.blocks.get_synced_height() < active.job.certified.header.height {
+            // Completing the file deletes an older checkpoint, so this one must be usable after a crash.
+            BLOCK_LOG_POLL_INTERVAL
+        } else {
+            self.finish_checkpoint(active)?;
+            return Ok(None);
+        };
+        self.active = Some(active);
+        Ok(Some(pause))
+    }
+
+    fn finish_checkpoint(&mut self, active: ActiveCheckpoint) -> StorageResult<()> {
+        let certified = CertifiedHeader::clone(&active.job.certified);
+        let height = certified.header.height;
+        self.history_start = self.find_history_start(&certified.header)?;
+        let metadata = CheckpointMetadata { certified: Some(certified), history_start: self.history_start };
+        self.checkpoints.finish_checkpoint(active.writer, &metadata)?;
+        tracing::debug!(%height, history_start = %self.history_start, "wrote a checkpoint");
+        self.config
+            .retained_blocks
+            .map_or(Ok(()), |block_count| self.remove_old_blocks(height + 1 - block_count))
+    }
+
+    /// Finds the newest block below `header` that is a whole validity window older. An unreadable
+    /// header counts as too new, which only lengthens the history.
+    fn find_history_start(&self, header: &Header) -> StorageResult<Height> {
+        let (mut old_enough, mut too_new) = (self.history_start, header.height);
+        while old_enough + 1 < too_new {
+            let middle = Height(old_enough.0.midpoint(too_new.0));
+            match discard_damage(self.blocks.read_commit(middle))?.flatten() {
+                Some(commit) if commit.header.time + MAX_VALIDITY_WINDOW <= header.time => {
+                    old_enough = middle
+                }
+                _ => too_new = middle,
+            }
+        }
+        Ok(old_enough)
+    }
+
+    fn remove_old_blocks(&self, mut first_kept_height: Height) -> StorageResult<()> {
+        first_kept_height = first_kept_height.min(self.history_start);
+        for height in self.checkpoints.list_heights() {
+            if let Some(checkpoint) = discard_damage(self.checkpoints.open_checkpoint(height))? {
+                first_kept_height = first_kept_height.min(checkpoint.get_metadata().history_start);
+            }
+        }
+        self.blocks.remove_blocks_below(first_kept_height)
+    }
+}

@@ -1,0 +1,23 @@
+//! The failures that stop a node.
+
+use jonquil_state::{ApplyError, ParentMismatch, SnapshotError};
+use jonquil_storage::StorageError;
+use jonquil_types::Hash;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    ParentMismatch(#[from] ParentMismatch),
+    #[error(transparent)]
+    Apply(#[from] ApplyError),
+    #[error("snapshot: {0}")]
+    Snapshot(#[from] SnapshotError),
+    #[error("a snapshot restore was finished without having begun")]
+    NoRestore,
+    #[error("genesis state file {path}: {reason}")]
+    GenesisStateFile { path: String, reason: String },
+    #[error("the genesis state has root {actual}, but state_root in the genesis file is {expected}")]
+    GenesisRootMismatch { actual: Hash, expected: Hash },
+}

@@ -1,0 +1,196 @@
+//! The worker for `Action::Execute`: it owns the overlays and is the only writer of the committed state.
+
+use std::collections::VecDeque;
+use std::marker::PhantomData;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
+use jonquil_state::{Application, Overlay, SnapshotChunk, SnapshotRestorer, State, execute_block};
+use jonquil_types::merkle::MerkleTree;
+use jonquil_types::{Block, BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput};
+use parking_lot::{RwLock, RwLockReadGuard};
+
+use crate::{CheckpointJob, WorkerError};
+
+/// Beyond it the oldest overlay is dropped, and its block is executed again if it commits.
+const MAX_OVERLAYS: usize = 16;
+
+/// The committed state with the header that proves it. Both change under one lock.
+#[derive(Debug)]
+pub struct CommittedState {
+    pub state: State,
+    /// `None` at height 0.
+    pub certified: Option<Arc<CertifiedHeader>>,
+}
+
+/// Read access to the committed state from any thread.
+#[derive(Clone, Debug)]
+pub struct SharedState(Arc<RwLock<CommittedState>>);
+
+/// A block that has just become the committed state.
+#[derive(Clone, Debug)]
+pub struct CommittedBlock {
+    pub block: Arc<Block>,
+    pub certified: Arc<CertifiedHeader>,
+    pub output: Arc<ExecutionOutput>,
+    pub receipt_tree: Arc<MerkleTree>,
+}
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a few short-lived values per block")]
+pub enum ExecutionOutcome {
+    /// For the engine.
+    Event(Event),
+    /// For RPC, in ascending order of height.
+    Committed(CommittedBlock),
+    /// For RPC: the committed state jumped to this height.
+    Restored(Arc<CertifiedHeader>),
+    /// For `CheckpointWorker::start_checkpoint`.
+    Checkpoint(CheckpointJob),
+}
+
+struct Restore {
+    manifest: Arc<SnapshotManifest>,
+    restorer: SnapshotRestorer,
+}
+
+pub struct ExecutionWorker<A> {
+    committed: SharedState,
+    /// Oldest first.
+    overlays: VecDeque<(Overlay, Arc<ExecutionOutput>)>,
+    restore: Option<Restore>,
+    checkpoint_interval: NonZeroU64,
+    application: PhantomData<fn() -> A>,
+}
+
+impl SharedState {
+    /// The next commit waits for the guard, so hold it only briefly.
+    pub fn read_committed(&self) -> RwLockReadGuard<'_, CommittedState> {
+        self.0.read()
+    }
+}
+
+impl Restore {
+    fn insert_chunk(&mut self, index: u32, bytes: &[u8]) -> bool {
+        borsh::from_slice::<SnapshotChunk>(bytes).is_ok_and(|chunk| {
+            chunk.get_index() == index
+                && self.restorer.insert_chunk(&chunk).is_ok()
+                && self.restorer.get_chunk_count() == Some(self.manifest.chunk_count)
+        })
+    }
+}
+
+impl<A: Application> ExecutionWorker<A> {
+    pub(crate) fn new(committed: CommittedState, checkpoint_interval: NonZeroU64) -> Self {
+        let committed = SharedState(Arc::new(RwLock::new(committed)));
+        Self {
+            committed,
+            overlays: VecDeque::new(),
+            restore: None,
+            checkpoint_interval,
+            application: PhantomData,
+        }
+    }
+
+    pub fn get_shared_state(&self) -> &SharedState {
+        &self.committed
+    }
+
+    pub fn handle_job(&mut self, job: ExecutionJob) -> Result<Vec<ExecutionOutcome>, WorkerError> {
+        let mut outcomes = Vec::new();
+        match job {
+            ExecutionJob::Execute(block) => {
+                let (overlay, output) = self.take_or_execute(&block)?;
+                if self.overlays.len() == MAX_OVERLAYS {
+                    self.overlays.pop_front();
+                }
+                self.overlays.push_back((overlay, output.clone()));
+                outcomes.push(ExecutionOutcome::Event(Event::Executed { block_id: block.get_id(), output }));
+            }
+            ExecutionJob::Discard(block_id) => drop(self.take_overlay(block_id)),
+            ExecutionJob::Commit(certified) => {
+                let committed = self.commit_block(certified)?;
+                let certified = committed.certified.clone();
+                outcomes.push(ExecutionOutcome::Committed(committed));
+                if certified.header.height.0 % self.checkpoint_interval == 0 {
+                    let snapshot = self.committed.read_committed().state.begin_snapshot();
+                    outcomes.push(ExecutionOutcome::Checkpoint(CheckpointJob {
+                        snapshot,
+                        certified,
+                        restored_history_start: None,
+                    }));
+                }
+            }
+            ExecutionJob::BeginRestore(manifest) => {
+                let CertifiedHeader { header, result, .. } = &manifest.checkpoint;
+                self.restore = Some(Restore {
+                    restorer: SnapshotRestorer::new(header.height, result.state_root),
+                    manifest,
+                });
+            }
+            ExecutionJob::RestoreChunk { index, bytes } => {
+                outcomes.extend(self.restore.as_mut().map(|restore| {
+                    let height = restore.manifest.checkpoint.header.height;
+                    ExecutionOutcome::Event(Event::ChunkRestored {
+                        height,
+                        index,
+                        is_valid: restore.insert_chunk(index, &bytes),
+                    })
+                }));
+            }
+            ExecutionJob::AbortRestore => self.restore = None,
+            ExecutionJob::FinishRestore => {
+                let job = self.finish_restore()?;
+                outcomes.extend([
+                    ExecutionOutcome::Restored(job.certified.clone()),
+                    ExecutionOutcome::Checkpoint(job),
+                ]);
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// Fails, leaving the state unchanged, if the local result differs from the certified one.
+    pub(crate) fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
+        let CertifiedBlock { block, certificate } = certified;
+        let (overlay, output) = self.take_or_execute(&block)?;
+        self.overlays.clear();
+        let certified = Arc::new(CertifiedHeader {
+            header: block.get_header().clone(),
+            result: output.result,
+            certificate,
+        });
+        let mut committed = self.committed.0.write();
+        let receipt_tree = committed.state.apply(overlay, &certified.certificate)?.receipt_tree;
+        committed.certified = Some(certified.clone());
+        Ok(CommittedBlock { block, certified, output, receipt_tree })
+    }
+
+    fn take_overlay(&mut self, block_id: BlockId) -> Option<(Overlay, Arc<ExecutionOutput>)> {
+        let index = self.overlays.iter().position(|(overlay, _)| overlay.get_block_id() == block_id)?;
+        self.overlays.remove(index)
+    }
+
+    fn take_or_execute(&mut self, block: &Block) -> Result<(Overlay, Arc<ExecutionOutput>), WorkerError> {
+        match self.take_overlay(block.get_id()) {
+            Some(executed) => Ok(executed),
+            None => Ok(execute_block::<A>(&self.committed.read_committed().state, block)?),
+        }
+    }
+
+    fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {
+        let Restore { manifest, restorer } = self.restore.take().ok_or(WorkerError::NoRestore)?;
+        let state = restorer.finish()?;
+        let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
+        self.overlays.clear();
+        let restored = CommittedState { state, certified: Some(certified.clone()) };
+        // The old state is freed after the lock is released.
+        let _old_state = std::mem::replace(&mut *self.committed.0.write(), restored);
+        Ok(CheckpointJob {
+            snapshot,
+            certified,
+            restored_history_start: Some(manifest.history_header.height),
+        })
+    }
+}

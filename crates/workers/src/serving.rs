@@ -1,0 +1,89 @@
+//! The worker for `Action::Serve`. What it cannot read intact, it reports as unavailable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
+use jonquil_storage::{BlockReader, Checkpoint, CheckpointStore, StorageError, StorageResult};
+use jonquil_types::Height;
+
+/// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
+/// Beyond it the lowest is closed.
+const MAX_OPEN_CHECKPOINTS: usize = 3;
+
+pub struct ServingWorker {
+    blocks: BlockReader,
+    checkpoints: CheckpointStore,
+    open_checkpoints: BTreeMap<Height, Checkpoint>,
+    /// Stored checkpoints with a damaged chunk, which are no longer offered.
+    damaged_heights: BTreeSet<Height>,
+}
+
+fn log_error<T>(result: StorageResult<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!("cannot serve a peer: {error}")).ok()
+}
+
+impl ServingWorker {
+    pub(crate) fn new(blocks: BlockReader, checkpoints: CheckpointStore) -> Self {
+        Self { blocks, checkpoints, open_checkpoints: BTreeMap::new(), damaged_heights: BTreeSet::new() }
+    }
+
+    /// Returns the content of the `Message::SyncResponse` for the requester.
+    pub fn handle_request(&mut self, request: SyncRequest) -> SyncResponse {
+        match request {
+            SyncRequest::Block(height) => match log_error(self.blocks.read_block(height)).flatten() {
+                Some(certified) => SyncResponse::Block(certified),
+                None => {
+                    let earliest_height = self.blocks.get_earliest_height().unwrap_or(Height(1));
+                    SyncResponse::BlockUnavailable { height, earliest_height }
+                }
+            },
+            SyncRequest::Manifest => {
+                let heights = self.checkpoints.list_heights();
+                self.damaged_heights.retain(|height| heights.contains(height));
+                SyncResponse::Manifest(
+                    heights.into_iter().find_map(|height| self.build_manifest(height)).map(Arc::new),
+                )
+            }
+            SyncRequest::Chunk { height, index } => {
+                SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }
+            }
+        }
+    }
+
+    fn open_checkpoint(&mut self, height: Height) -> Option<&Checkpoint> {
+        if !self.open_checkpoints.contains_key(&height) && self.checkpoints.list_heights().contains(&height) {
+            let checkpoint = log_error(self.checkpoints.open_checkpoint(height))?;
+            if self.open_checkpoints.len() == MAX_OPEN_CHECKPOINTS {
+                self.open_checkpoints.pop_first();
+            }
+            self.open_checkpoints.insert(height, checkpoint);
+        }
+        self.open_checkpoints.get(&height)
+    }
+
+    fn build_manifest(&mut self, height: Height) -> Option<SnapshotManifest> {
+        if self.damaged_heights.contains(&height) {
+            return None;
+        }
+        let checkpoint = self.open_checkpoint(height)?;
+        let (metadata, chunk_count) = (checkpoint.get_metadata().clone(), checkpoint.get_chunk_count());
+        let first_commit = log_error(self.blocks.read_commit(metadata.history_start))??;
+        Some(SnapshotManifest {
+            checkpoint: metadata.certified?,
+            chunk_count: chunk_count.try_into().ok()?,
+            history_header: first_commit.header,
+            history_certificate: first_commit.certificate,
+        })
+    }
+
+    fn read_chunk(&mut self, height: Height, index: u32) -> Option<Vec<u8>> {
+        let result = self.open_checkpoint(height)?.read_chunk(index as usize);
+        if matches!(result, Err(StorageError::Damaged { .. }))
+            && self.checkpoints.list_heights().contains(&height)
+        {
+            self.damaged_heights.insert(height);
+        }
+        log_error(result)?
+    }
+}
