@@ -1,0 +1,134 @@
+//! State that outlives any one block: identity, round-trip estimates, serving quotas and counters.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_types::{BlockId, Counters, Topology, ValidatorIndex, hash_value};
+
+use crate::serving::RateLimiter;
+use crate::{Context, PropagationConfig};
+
+const INITIAL_GROUP_ROUND_TRIP: Duration = Duration::from_millis(3);
+const INITIAL_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(150);
+/// Samples are capped, so that slow replies of faulty peers cannot inflate the timeouts without bound.
+const MAX_GROUP_ROUND_TRIP: Duration = Duration::from_millis(30);
+const MAX_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// Allows for a peer whose engine thread is busy with its own reconstruction.
+const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(4);
+
+pub(crate) struct Environment {
+    pub config: PropagationConfig,
+    pub topology: Arc<Topology>,
+    pub own_index: ValidatorIndex,
+    pub limiter: RateLimiter,
+    pub statistics: Statistics,
+    seed: u64,
+    /// Smoothed round trip to each group.
+    round_trips: Vec<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Statistics {
+    pub proposals_sent: usize,
+    pub proposer_bytes: usize,
+    pub repaired_txs: usize,
+    pub repaired_txs_from_proposer: usize,
+    pub fragment_broadcast_txs: usize,
+    pub short_id_collisions: usize,
+    pub announcement_pulls: usize,
+    pub repair_timeouts: usize,
+    pub rejected_copies: usize,
+    pub rate_limited_requests: usize,
+}
+
+impl Environment {
+    pub fn new(
+        config: PropagationConfig,
+        topology: Arc<Topology>,
+        own_index: ValidatorIndex,
+        seed: u64,
+    ) -> Self {
+        let mut round_trips = vec![INITIAL_REMOTE_ROUND_TRIP; topology.get_groups().len()];
+        round_trips[topology.get_group_index(own_index)] = INITIAL_GROUP_ROUND_TRIP;
+        let (limiter, statistics) = Default::default();
+        Self { config, topology, own_index, limiter, statistics, seed, round_trips }
+    }
+
+    /// Whether `validator` is in the set and is not this validator.
+    pub fn is_peer(&self, validator: ValidatorIndex) -> bool {
+        validator != self.own_index && validator.to_usize() < self.topology.get_validator_count()
+    }
+
+    pub fn is_group_member(&self, peer: ValidatorIndex) -> bool {
+        self.topology.get_group_index(peer) == self.topology.get_group_index(self.own_index)
+    }
+
+    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
+        (0..self.topology.get_validator_count() as u16).map(ValidatorIndex)
+    }
+
+    pub fn derive_salt(&self, block_id: BlockId) -> [u8; 16] {
+        let digest = hash_value("short ID salt", &(self.seed, self.own_index, block_id));
+        std::array::from_fn(|index| digest.0[index])
+    }
+
+    pub fn get_round_trip(&self, peer: ValidatorIndex) -> Duration {
+        self.round_trips[self.topology.get_group_index(peer)]
+    }
+
+    pub fn record_round_trip(&mut self, peer: ValidatorIndex, sample: Duration) {
+        let limit = if self.is_group_member(peer) { MAX_GROUP_ROUND_TRIP } else { MAX_REMOTE_ROUND_TRIP };
+        let estimate = &mut self.round_trips[self.topology.get_group_index(peer)];
+        *estimate = (*estimate * 3 + sample.min(limit)) / 4;
+    }
+
+    /// Time to wait for a short reply of `peer` before another peer is asked as well.
+    pub fn get_hedge_timeout(&self, peer: ValidatorIndex) -> Duration {
+        self.get_round_trip(peer) * 3 / 2 + PROCESSING_ALLOWANCE
+    }
+
+    /// Returns the validator to which `proposer` broadcasts a fragment. The proposer and a requester
+    /// agree on it unless they disagree on reachability.
+    pub fn find_fragment_holder(
+        &self,
+        block_id: BlockId,
+        proposer: ValidatorIndex,
+        fragment_index: usize,
+        context: &Context,
+    ) -> Option<ValidatorIndex> {
+        let offset = compute_rotation_offset(block_id, fragment_index);
+        let rank = offset.checked_rem(self.topology.get_validator_count() - 1)? as u16;
+        let holder = ValidatorIndex(rank + u16::from(rank >= proposer.0));
+        if context.is_reachable(holder) {
+            return Some(holder);
+        }
+        let mut substitutes =
+            self.iter_validators().filter(|peer| *peer != proposer && context.is_reachable(*peer));
+        substitutes.nth(offset.checked_rem(substitutes.clone().count())?)
+    }
+}
+
+/// Spreads the fragments of a block evenly over any list of validators, from a start that varies by block.
+pub(crate) fn compute_rotation_offset(block_id: BlockId, fragment_index: usize) -> usize {
+    usize::from(u16::from_le_bytes([block_id.0[0], block_id.0[1]])) + fragment_index
+}
+
+impl Statistics {
+    pub fn add_counters(&self, counters: &mut Counters) {
+        let values = [
+            ("proposals_sent", self.proposals_sent),
+            ("proposer_bytes", self.proposer_bytes),
+            ("repaired_txs", self.repaired_txs),
+            ("repaired_txs_from_proposer", self.repaired_txs_from_proposer),
+            ("fragment_broadcast_txs", self.fragment_broadcast_txs),
+            ("short_id_collisions", self.short_id_collisions),
+            ("announcement_pulls", self.announcement_pulls),
+            ("repair_timeouts", self.repair_timeouts),
+            ("rejected_copies", self.rejected_copies),
+            ("rate_limited_requests", self.rate_limited_requests),
+        ];
+        for (name, value) in values {
+            *counters.entry(name.to_owned()).or_default() += value as u64;
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The dissemination of one signed proposal: sending its shards and fragments, and collecting its shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
+use jonquil_types::{
+    AnnouncementCommitment, Block, MonotonicTime, SignedProposal, ValidatorIndex, encode_value,
+};
+
+use crate::environment::Environment;
+use crate::message::split_by_size;
+use crate::{
+    Context, EncodedFragment, ErasureCode, PropagationAction, PropagationMessage, ShardBundle, ShardSet,
+};
+
+/// Upload that forwarding one bundle may cost. It admits two shards of the largest announcement; a
+/// larger bundle is used but not forwarded, so that a proposer cannot amplify through the group.
+const MAX_FORWARDED_BYTES: usize = 9 << 20;
+
+/// An erasure-coded announcement that awaits the proposer's signature.
+#[derive(Clone, Debug)]
+pub struct EncodedAnnouncement {
+    pub(crate) block: Arc<Block>,
+    shards: ShardSet,
+    commitment: AnnouncementCommitment,
+}
+
+impl EncodedAnnouncement {
+    /// `payload` is an encoded [`crate::Announcement`] of `block`.
+    pub fn new(block: Arc<Block>, payload: &[u8], code: ErasureCode) -> Self {
+        let shards = ShardSet::new(code.encode_payload(payload));
+        Self { block, commitment: shards.build_commitment(payload), shards }
+    }
+
+    pub fn get_commitment(&self) -> AnnouncementCommitment {
+        self.commitment
+    }
+
+    /// Sends one bundle to each reachable validator. Distant groups go first, since they finish last.
+    pub(crate) fn send_shards(
+        &self,
+        proposal: SignedProposal,
+        code: ErasureCode,
+        environment: &mut Environment,
+        context: &mut Context,
+    ) {
+        let mut groups: Vec<_> = environment.topology.get_groups().iter().collect();
+        groups.sort_by_key(|group| std::cmp::Reverse(environment.get_round_trip(group[0])));
+        for group in groups {
+            let recipients = list_recipients(group, proposal.signer, environment, context);
+            for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
+                let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
+                let message = PropagationMessage::Shards { proposal, bundle };
+                environment.statistics.proposer_bytes += context.send_message(*recipient, message);
+            }
+        }
+    }
+}
+
+fn list_recipients(
+    group: &[ValidatorIndex],
+    proposer: ValidatorIndex,
+    environment: &Environment,
+    context: &Context,
+) -> Vec<ValidatorIndex> {
+    let is_recipient = |member: &ValidatorIndex| {
+        ![proposer, environment.own_index].contains(member) && context.is_reachable(*member)
+    };
+    group.iter().copied().filter(is_recipient).collect()
+}
+
+pub(crate) struct ProposalState {
+    pub signed: SignedProposal,
+    /// When the fragments of an own proposal are due.
+    pub broadcast_at: Option<MonotonicTime>,
+    /// A correct validator sends one bundle per proposal; further ones are ignored unread.
+    senders: BTreeSet<ValidatorIndex>,
+    /// Verified shards by index; `None` after the attempt to decode.
+    shards: Option<BTreeMap<usize, Vec<u8>>>,
+}
+
+/// The effect of a bundle on the collection of shards.
+pub(crate) enum ShardProgress {
+    Unchanged,
+    Collected,
+    Decoded(Vec<u8>),
+}
+
+impl ProposalState {
+    pub fn new(signed: SignedProposal) -> Self {
+        Self { signed, broadcast_at: None, senders: BTreeSet::new(), shards: Some(BTreeMap::new()) }
+    }
+
+    /// Forwards a bundle that came from the proposer, and collects it if `needs_payload`.
+    pub fn accept_bundle(
+        &mut self,
+        from: ValidatorIndex,
+        bundle: ShardBundle,
+        needs_payload: bool,
+        code: ErasureCode,
+        environment: &mut Environment,
+        context: &mut Context,
+    ) -> ShardProgress {
+        let is_direct = from == self.signed.signer;
+        let is_useful =
+            is_direct || (needs_payload && self.shards.is_some() && environment.is_group_member(from));
+        if !is_useful || !self.senders.insert(from) {
+            return ShardProgress::Unchanged;
+        }
+        let commitment = self.signed.proposal.announcement;
+        if !code.verify_bundle(&commitment, &bundle) {
+            environment.statistics.rejected_copies += 1;
+            return ShardProgress::Unchanged;
+        }
+        if is_direct {
+            self.forward_bundle(&bundle, environment, context);
+        }
+        let Some(shards) = self.shards.as_mut().filter(|_| needs_payload) else {
+            return ShardProgress::Unchanged;
+        };
+        let previous_count = shards.len();
+        shards.extend(bundle.shards.into_iter().map(|shard| (shard.index.into(), shard.bytes)));
+        if shards.len() == previous_count {
+            return ShardProgress::Unchanged;
+        }
+        let Some(shards) = self.shards.take_if(|shards| code.can_decode(shards.len())) else {
+            return ShardProgress::Collected;
+        };
+        let payload = code.decode_payload(&commitment, shards);
+        environment.statistics.rejected_copies += usize::from(payload.is_none());
+        payload.map_or(ShardProgress::Unchanged, ShardProgress::Decoded)
+    }
+
+    fn forward_bundle(&self, bundle: &ShardBundle, environment: &Environment, context: &mut Context) {
+        let group = environment.topology.get_group(environment.own_index);
+        let to = list_recipients(group, self.signed.signer, environment, context);
+        let bundle_bytes: usize = bundle.shards.iter().map(|shard| shard.bytes.len()).sum();
+        if !to.is_empty() && bundle_bytes * to.len() <= MAX_FORWARDED_BYTES {
+            let message = PropagationMessage::Shards { proposal: self.signed, bundle: bundle.clone() };
+            context.actions.push(PropagationAction::Send { to, message });
+        }
+    }
+
+    /// Sends each fragment of `block` once, to its holder.
+    pub fn broadcast_fragments(&self, block: &Block, environment: &mut Environment, context: &mut Context) {
+        let mut fragments_by_holder: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (index, transactions) in block.get_transactions().chunks(FRAGMENT_TRANSACTIONS).enumerate() {
+            if let Some(holder) =
+                environment.find_fragment_holder(block.get_id(), self.signed.signer, index, context)
+            {
+                let fragment = EncodedFragment { index: index as u16, bytes: encode_value(transactions) };
+                fragments_by_holder.entry(holder).or_default().push(fragment);
+            }
+        }
+        for (holder, fragments) in fragments_by_holder {
+            for fragments in split_by_size(fragments, |fragment| fragment.bytes.len()) {
+                let message = PropagationMessage::Fragments { proposal: self.signed, fragments };
+                environment.statistics.proposer_bytes += context.send_message(holder, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,366 @@
+//! Decides whom to ask for each unproven fragment, and when.
+//!
+//! A fragment is repaired in passes. One pass asks the [`Tier`]s in order, one peer at a time, and
+//! moves on as soon as a peer answers without the content or its hedge timeout expires. Late replies
+//! still count. Passes repeat with a backoff until the fragment is proven.
+//!
+//! For each fragment the members of a group share one ranking. A member waits for a fetching member of
+//! a better rank and never for one of a worse rank. So waits form no cycle, and only the best-ranked
+//! member that responds asks another region.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jonquil_types::{BlockId, MonotonicTime, ValidatorIndex};
+
+use crate::assembly::{Assembly, Stage};
+use crate::environment::{Environment, compute_rotation_offset};
+use crate::{Context, FragmentRequest};
+
+/// How long a peer's promise to forward the content suspends the next tier: one distant round trip.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// Lets the fragment broadcast and the first votes arrive before the proposer is asked.
+const PROPOSER_DELAY: Duration = Duration::from_millis(100);
+/// Shortest duration of the first pass. It grows with each pass, as the hedge timeouts do.
+const PASS_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_FACTOR: u32 = 8;
+/// Extends the hedge timeouts per missing transaction: 250 bytes at 500 Mbit/s.
+const TRANSFER_TIME_PER_SLOT: Duration = Duration::from_micros(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Tier {
+    /// A member of the own group that claims to have the block.
+    GroupSource,
+    /// A member of the own group, by the fragment's ranking.
+    GroupMember,
+    /// The fragment's holder, or a validator of another group that claims to have the block.
+    Remote,
+    Proposer,
+}
+
+impl Tier {
+    fn get_attempts_per_pass(self) -> usize {
+        match self {
+            Self::GroupSource => 2,
+            Self::GroupMember | Self::Remote => 3,
+            Self::Proposer => 1,
+        }
+    }
+}
+
+/// The behaviour of one peer during one reconstruction.
+#[derive(Clone, Copy, Default)]
+struct PeerRecord {
+    claims_block: bool,
+    was_asked: bool,
+    has_delivered: bool,
+    /// Peers are tried in ascending order of this count, so a correct peer is eventually first.
+    failure_count: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    peer: ValidatorIndex,
+    tier: Tier,
+    can_defer: bool,
+    /// `None` once the peer has answered.
+    sent_at: Option<MonotonicTime>,
+}
+
+#[derive(Default)]
+struct FragmentSchedule {
+    /// A change of stage changes the request, so it restarts the schedule.
+    stage: Stage,
+    pass_count: u32,
+    pass_started_at: MonotonicTime,
+    attempts: Vec<Attempt>,
+    /// Set while the last attempt is outstanding.
+    hedge_at: Option<MonotonicTime>,
+    /// The last attempt was answered, and the next is not yet planned.
+    is_due: bool,
+    group_deferred_until: Option<MonotonicTime>,
+    remote_deferred_until: Option<MonotonicTime>,
+}
+
+pub(crate) struct RepairSchedule {
+    block_id: BlockId,
+    pub proposer: Option<ValidatorIndex>,
+    /// A quorum certified the block.
+    pub is_required: bool,
+    started_at: Option<MonotonicTime>,
+    /// Indexed by validator.
+    peers: Vec<PeerRecord>,
+    fragments: BTreeMap<usize, FragmentSchedule>,
+}
+
+/// The reachable validators other than the proposer, by tier.
+struct Candidates {
+    /// Includes this validator, so that all members compute the same ranking.
+    group_members: Vec<ValidatorIndex>,
+    group_sources: Vec<ValidatorIndex>,
+    remote_sources: Vec<ValidatorIndex>,
+}
+
+impl FragmentSchedule {
+    fn has_attempts_left(&self, tier: Tier) -> bool {
+        self.attempts.iter().filter(|attempt| attempt.tier == tier).count() < tier.get_attempts_per_pass()
+    }
+
+    fn has_asked(&self, peer: ValidatorIndex, tier: Tier) -> bool {
+        self.attempts.iter().any(|attempt| attempt.peer == peer && attempt.tier == tier)
+    }
+
+    fn get_backoff_factor(&self) -> u32 {
+        (self.pass_count + 1).min(MAX_BACKOFF_FACTOR)
+    }
+}
+
+impl RepairSchedule {
+    pub fn new(block_id: BlockId, validator_count: usize) -> Self {
+        let peers = vec![PeerRecord::default(); validator_count];
+        Self {
+            block_id,
+            proposer: None,
+            is_required: false,
+            started_at: None,
+            peers,
+            fragments: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_source(&mut self, peer: ValidatorIndex) {
+        self.peers[peer.to_usize()].claims_block = true;
+    }
+
+    pub fn was_asked(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer.to_usize()].was_asked
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.fragments.values().filter_map(|fragment| fragment.hedge_at).min()
+    }
+
+    /// Whether the unproven fragment at `index` needs a new request now.
+    pub fn is_due(&self, index: usize, assembly: &Assembly, now: MonotonicTime) -> bool {
+        self.fragments.get(&index).is_none_or(|fragment| {
+            fragment.is_due
+                || fragment.hedge_at.is_some_and(|hedge_at| hedge_at <= now)
+                || assembly.get_deficit(index).is_some_and(|(stage, _)| stage != fragment.stage)
+        })
+    }
+
+    pub fn record_delivery(&mut self, peer: ValidatorIndex) {
+        self.peers[peer.to_usize()].has_delivered = true;
+    }
+
+    pub fn record_failure(&mut self, peer: ValidatorIndex) {
+        let record = &mut self.peers[peer.to_usize()];
+        record.failure_count = record.failure_count.saturating_add(1);
+    }
+
+    /// Closes the attempt at `peer` after its reply was applied to `assembly`. Returns the round trip
+    /// if this is the first answer to the attempt.
+    pub fn record_answer(
+        &mut self,
+        peer: ValidatorIndex,
+        index: usize,
+        is_deferred: bool,
+        assembly: &Assembly,
+        now: MonotonicTime,
+    ) -> Option<Duration> {
+        let fragment = self.fragments.get_mut(&index)?;
+        let is_open = |attempt: &Attempt| attempt.peer == peer && attempt.sent_at.is_some();
+        let position = fragment.attempts.iter().position(is_open)?;
+        if position + 1 == fragment.attempts.len() {
+            (fragment.hedge_at, fragment.is_due) = (None, true);
+        }
+        let attempt = &mut fragment.attempts[position];
+        let round_trip = attempt.sent_at.take().map(|sent_at| now - sent_at);
+        let deferred_until = (is_deferred && attempt.can_defer).then_some(now + DEFERRAL_TIMEOUT);
+        if attempt.tier == Tier::GroupMember {
+            fragment.group_deferred_until = fragment.group_deferred_until.or(deferred_until);
+        } else {
+            fragment.remote_deferred_until = fragment.remote_deferred_until.or(deferred_until);
+            if assembly.get_deficit(index).is_some_and(|(stage, _)| stage == fragment.stage) {
+                self.record_failure(peer);
+            }
+        }
+        round_trip
+    }
+
+    /// Returns the requests to send now for the fragments at `indexes`, by peer.
+    pub fn plan_requests(
+        &mut self,
+        indexes: &[usize],
+        assembly: &Assembly,
+        environment: &mut Environment,
+        context: &Context,
+    ) -> BTreeMap<ValidatorIndex, Vec<FragmentRequest>> {
+        let now = context.now.monotonic;
+        self.started_at.get_or_insert(now);
+        self.fragments.retain(|index, fragment| {
+            assembly.get_deficit(*index).is_some_and(|(stage, _)| stage == fragment.stage)
+        });
+        let candidates = self.list_candidates(environment, context);
+        let transfer_time = TRANSFER_TIME_PER_SLOT * assembly.count_missing_slots();
+        let mut requests: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for &index in indexes {
+            let Some((stage, slot_mask)) = assembly.get_deficit(index) else { continue };
+            let start_schedule = || FragmentSchedule { stage, pass_started_at: now, ..Default::default() };
+            let mut fragment = self.fragments.remove(&index).unwrap_or_else(start_schedule);
+            fragment.is_due = false;
+            let has_expired = fragment.hedge_at.take_if(|hedge_at| *hedge_at <= now).is_some();
+            if let Some(attempt) = fragment.attempts.last().filter(|_| has_expired) {
+                self.record_failure(attempt.peer);
+                environment.statistics.repair_timeouts += 1;
+            }
+            if let Some(attempt) =
+                self.choose_attempt(index, &mut fragment, &candidates, environment, context)
+            {
+                let timeout = environment.get_hedge_timeout(attempt.peer) + transfer_time;
+                fragment.hedge_at = Some(now + timeout * fragment.get_backoff_factor());
+                fragment.attempts.push(attempt);
+                self.peers[attempt.peer.to_usize()].was_asked = true;
+                let (needs_ids, can_defer) = (stage == Stage::AwaitingIds, attempt.can_defer);
+                let request = FragmentRequest { index: index as u16, slot_mask, needs_ids, can_defer };
+                requests.entry(attempt.peer).or_default().push(request);
+            }
+            self.fragments.insert(index, fragment);
+        }
+        requests
+    }
+
+    fn list_candidates(&self, environment: &Environment, context: &Context) -> Candidates {
+        let is_eligible = |peer: &ValidatorIndex| Some(*peer) != self.proposer && context.is_reachable(*peer);
+        let sources = environment.iter_validators().filter(|peer| self.peers[peer.to_usize()].claims_block);
+        let (group_sources, remote_sources) =
+            sources.filter(is_eligible).partition(|peer| environment.is_group_member(*peer));
+        let group = environment.topology.get_group(environment.own_index);
+        Candidates {
+            group_members: group.iter().copied().filter(is_eligible).collect(),
+            group_sources,
+            remote_sources,
+        }
+    }
+
+    /// Returns the next attempt for `fragment`, or `None` to wait. Starts a new pass after the last tier.
+    fn choose_attempt(
+        &self,
+        index: usize,
+        fragment: &mut FragmentSchedule,
+        candidates: &Candidates,
+        environment: &Environment,
+        context: &Context,
+    ) -> Option<Attempt> {
+        let now = context.now.monotonic;
+        let build_attempt =
+            |peer, tier, can_defer| Some(Attempt { peer, tier, can_defer, sent_at: Some(now) });
+        let is_suspended =
+            |deferred_until: Option<MonotonicTime>| deferred_until.is_some_and(|until| now < until);
+        let outstanding_tier = fragment.hedge_at.and(fragment.attempts.last()).map(|attempt| attempt.tier);
+        // A certified block must be obtainable without its proposer, whatever the configuration.
+        if !environment.config.repair_from_proposer_only || self.is_required {
+            if matches!(outstanding_tier, Some(Tier::GroupSource | Tier::GroupMember)) {
+                return None;
+            }
+            // A new source in the group answers sooner than an outstanding remote request.
+            let group_sources = candidates.group_sources.iter().copied();
+            if let Some(peer) =
+                self.choose_source(index, fragment, Tier::GroupSource, group_sources, environment)
+            {
+                return build_attempt(peer, Tier::GroupSource, false);
+            }
+            if outstanding_tier.is_some() {
+                return None;
+            }
+            let holder =
+                self.proposer.filter(|_| !environment.config.skip_fragment_broadcast).and_then(|proposer| {
+                    environment.find_fragment_holder(self.block_id, proposer, index, context)
+                });
+            if let Some((peer, has_better_rank)) =
+                self.choose_member(index, fragment, holder, candidates, environment)
+            {
+                return build_attempt(
+                    peer,
+                    Tier::GroupMember,
+                    has_better_rank && fragment.group_deferred_until.is_none(),
+                );
+            }
+            if is_suspended(fragment.group_deferred_until) {
+                return None;
+            }
+            let remote_holder = holder.filter(|holder| !environment.is_group_member(*holder));
+            let remote_sources = candidates.remote_sources.iter().copied().chain(remote_holder);
+            if let Some(peer) = self.choose_source(index, fragment, Tier::Remote, remote_sources, environment)
+            {
+                return build_attempt(peer, Tier::Remote, fragment.remote_deferred_until.is_none());
+            }
+            if is_suspended(fragment.remote_deferred_until) || now < self.started_at? + PROPOSER_DELAY {
+                return None;
+            }
+        } else if outstanding_tier.is_some() {
+            return None;
+        }
+        let proposer = self.proposer.filter(|peer| environment.is_peer(*peer) && context.is_reachable(*peer));
+        if let Some(peer) = proposer.filter(|_| fragment.has_attempts_left(Tier::Proposer)) {
+            return build_attempt(peer, Tier::Proposer, false);
+        }
+        if now >= fragment.pass_started_at + PASS_INTERVAL * fragment.get_backoff_factor() {
+            let (stage, pass_count) = (fragment.stage, fragment.get_backoff_factor());
+            *fragment = FragmentSchedule { stage, pass_count, pass_started_at: now, ..Default::default() };
+        }
+        None
+    }
+
+    /// Chooses among the most reliable and nearest `sources`, spread by fragment and by requester.
+    fn choose_source(
+        &self,
+        index: usize,
+        fragment: &FragmentSchedule,
+        tier: Tier,
+        sources: impl Iterator<Item = ValidatorIndex> + Clone,
+        environment: &Environment,
+    ) -> Option<ValidatorIndex> {
+        if !fragment.has_attempts_left(tier) {
+            return None;
+        }
+        let compute_cost = |peer: ValidatorIndex| {
+            let record = self.peers[peer.to_usize()];
+            (record.failure_count, !record.has_delivered, environment.get_round_trip(peer))
+        };
+        let untried = sources.filter(|peer| !fragment.has_asked(*peer, tier));
+        let lowest_cost = untried.clone().map(compute_cost).min()?;
+        let mut best = untried.filter(|peer| compute_cost(*peer) == lowest_cost);
+        let offset = compute_rotation_offset(self.block_id, index) + environment.own_index.to_usize();
+        best.nth(offset % best.clone().count())
+    }
+
+    /// Returns the next member in the fragment's ranking, and whether it ranks before this validator.
+    /// A holder in the group ranks first, because the broadcast delivers the fragment to it.
+    fn choose_member(
+        &self,
+        index: usize,
+        fragment: &FragmentSchedule,
+        holder: Option<ValidatorIndex>,
+        candidates: &Candidates,
+        environment: &Environment,
+    ) -> Option<(ValidatorIndex, bool)> {
+        let members = &candidates.group_members;
+        if members.is_empty() || !fragment.has_attempts_left(Tier::GroupMember) {
+            return None;
+        }
+        let holder_position = members.iter().position(|member| Some(*member) == holder);
+        let start = holder_position.unwrap_or(compute_rotation_offset(self.block_id, index) % members.len());
+        let mut has_better_rank = true;
+        for &member in members[start..].iter().chain(&members[..start]) {
+            if member == environment.own_index {
+                has_better_rank = false;
+            } else if self.peers[member.to_usize()].failure_count == 0
+                && !fragment.has_asked(member, Tier::GroupMember)
+            {
+                return Some((member, has_better_rank));
+            }
+        }
+        None
+    }
+}
