@@ -1,0 +1,194 @@
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use jonquil_storage::{BlockLog, BlockReader, FileSystemDisk, SimulatedDisk, StorageResult, discard_damage};
+use jonquil_types::{BlockRecord, Height};
+
+use crate::fixtures::*;
+
+/// Holds three test blocks.
+const SEGMENT_BYTES: u64 = 2500;
+
+fn open_log(disk: &SimulatedDisk) -> BlockLog {
+    BlockLog::open(disk.to_shared(), SEGMENT_BYTES).unwrap()
+}
+
+fn write_commits(log: &mut BlockLog, heights: RangeInclusive<u64>) {
+    heights.for_each(|height| log.append_record(&build_commit(height)).unwrap());
+    log.sync_records().unwrap();
+}
+
+fn build_disk(heights: RangeInclusive<u64>) -> SimulatedDisk {
+    let disk = SimulatedDisk::new();
+    write_commits(&mut open_log(&disk), heights);
+    disk
+}
+
+fn assert_commits(reader: &BlockReader, heights: RangeInclusive<u64>) {
+    for height in heights {
+        assert_eq!(reader.read_block(Height(height)).unwrap(), Some(build_certified_block(height)));
+        assert_eq!(reader.read_output(Height(height)).unwrap(), Some(build_output(height)));
+        let certified = reader.read_certified_header(Height(height)).unwrap().unwrap();
+        assert_eq!(
+            (certified.header.height, certified.result),
+            (Height(height), build_output(height).result)
+        );
+    }
+}
+
+#[test]
+fn commit_does_not_write_a_stored_body_again() {
+    let disk = SimulatedDisk::new();
+    let mut log = open_log(&disk);
+    let body = BlockRecord::Body(build_block(1, 0));
+    for record in [&body, &body, &build_commit(1)] {
+        log.append_record(record).unwrap();
+    }
+    assert_eq!(disk.get_used_bytes(), build_disk(1..=1).get_used_bytes());
+    assert_commits(log.get_reader(), 1..=1);
+    assert_eq!(log.list_undecided_blocks(), []);
+}
+
+#[test]
+fn acknowledged_records_survive_any_crash() {
+    // Each body precedes the commit of its parent, so every rotation has an undecided body to copy.
+    let records: Vec<_> = (1..=7)
+        .flat_map(|height| [BlockRecord::Body(build_block(height + 1, 0)), build_commit(height)])
+        .collect();
+    let count_acknowledged = |disk: &SimulatedDisk| {
+        let Ok(mut log) = BlockLog::open(disk.to_shared(), SEGMENT_BYTES) else { return 0 };
+        records
+            .iter()
+            .take_while(|record| log.append_record(record).and_then(|()| log.sync_records()).is_ok())
+            .count() as u64
+    };
+    visit_crash_points(&SimulatedDisk::new(), count_acknowledged, |disk, record_count| {
+        let last_height = open_log(disk).get_reader().get_last_height().unwrap_or_default().0;
+        assert!(last_height >= record_count / 2);
+        disk.lose_power(record_count);
+        let mut log = open_log(disk);
+        let body_height = record_count.div_ceil(2) + 1;
+        if record_count > 0 && last_height < body_height {
+            let block = build_block(body_height, 0);
+            assert_eq!(log.read_undecided_block(block.get_id()).unwrap(), Some(block));
+        }
+        write_commits(&mut log, last_height + 1..=last_height + 1);
+        assert_commits(log.get_reader(), 1..=last_height + 1);
+    });
+}
+
+#[test]
+fn crash_during_recovery_loses_nothing() {
+    let (disk, block) = (build_disk(1..=4), build_block(6, 1));
+    let mut log = open_log(&disk);
+    log.append_record(&BlockRecord::Body(block.clone())).unwrap();
+    write_commits(&mut log, 5..=5);
+    let recover_log = |disk: &SimulatedDisk| {
+        BlockLog::open(disk.to_shared(), SEGMENT_BYTES)?.discard_commits_above(Height(2))
+    };
+    visit_crash_points(&disk, recover_log, |disk, result: StorageResult<()>| {
+        let log = open_log(disk);
+        assert_commits(log.get_reader(), 1..=2);
+        assert_eq!(log.read_undecided_block(block.get_id()).unwrap().as_ref(), Some(&block));
+        assert!(result.is_err() || log.get_reader().read_block(Height(3)).unwrap().is_none());
+    });
+}
+
+#[test]
+fn tail_torn_at_any_byte_keeps_the_complete_commits() {
+    let disk = build_disk(1..=2);
+    let (path, full_size) = disk.list_file_sizes().remove(0);
+    let first_commit_end = build_disk(1..=1).get_used_bytes() as usize;
+    for size in 0..full_size {
+        let mut log = open_log(&copy_with_edit(&disk, &path, |bytes| bytes.truncate(size)));
+        let expected_height = u64::from(size >= first_commit_end);
+        assert_eq!(log.get_reader().get_last_height().unwrap_or_default().0, expected_height, "size {size}");
+        write_commits(&mut log, expected_height + 1..=2);
+        assert_commits(log.get_reader(), 1..=2);
+    }
+}
+
+#[test]
+fn bit_flip_is_detected_and_never_returned() {
+    let expected: Vec<_> =
+        (1..=4).map(|height| (build_certified_block(height), build_output(height))).collect();
+    visit_bit_flips(&build_disk(1..=4), |disk, offset| {
+        let reader = open_log(disk).get_reader().clone();
+        let mut unavailable_count = 0;
+        for (height, (expected_block, expected_output)) in (1..).map(Height).zip(&expected) {
+            let block = discard_damage(reader.read_block(height)).unwrap().flatten();
+            let output = discard_damage(reader.read_output(height)).unwrap().flatten();
+            unavailable_count += usize::from(block.is_none() || output.is_none());
+            assert!(block.is_none_or(|block| block == *expected_block), "offset {offset}");
+            assert!(output.is_none_or(|output| output == *expected_output), "offset {offset}");
+        }
+        assert!(unavailable_count > 0, "offset {offset}");
+    });
+}
+
+#[test]
+fn start_does_not_read_sealed_segments() {
+    let disk = build_disk(1..=10);
+    disk.edit_file("blocks/0000000000.log", Vec::clear).unwrap();
+    let log = open_log(&disk);
+    assert_eq!(log.get_reader().get_earliest_height(), Some(Height(1)));
+    assert!(log.get_reader().read_block(Height(1)).is_err());
+    assert_commits(log.get_reader(), 4..=10);
+}
+
+#[test]
+fn heights_may_jump_and_overlap() {
+    let disk = build_disk(1..=4);
+    let mut log = open_log(&disk);
+    for height in [4, 5, 9, 10] {
+        log.append_record(&BlockRecord::Commit { certified: build_certified_block(height), output: None })
+            .unwrap();
+    }
+    let reader = log.get_reader().clone();
+    assert_eq!((reader.get_earliest_height(), reader.get_last_height()), (Some(Height(9)), Some(Height(10))));
+    assert_eq!(reader.read_block(Height(6)).unwrap(), None);
+    assert_eq!(reader.read_block(Height(9)).unwrap(), Some(build_certified_block(9)));
+    assert_eq!(reader.read_certified_header(Height(9)).unwrap(), None);
+    assert_commits(&reader, 1..=4);
+    write_commits(&mut log, 5..=11);
+    let reader = open_log(&disk).get_reader().clone();
+    assert_eq!(reader.get_earliest_height(), Some(Height(1)));
+    assert_commits(&reader, 1..=11);
+}
+
+#[test]
+fn retention_deletes_only_segments_wholly_below_the_height() {
+    let disk = build_disk(1..=10);
+    open_log(&disk).get_reader().remove_blocks_below(Height(6)).unwrap();
+    let reader = open_log(&disk).get_reader().clone();
+    assert_eq!(reader.get_earliest_height(), Some(Height(4)));
+    assert_eq!(reader.read_block(Height(3)).unwrap(), None);
+    assert_commits(&reader, 4..=10);
+}
+
+#[test]
+fn failed_write_is_never_followed_by_a_successful_sync() {
+    let disk = SimulatedDisk::new();
+    let mut log = open_log(&disk);
+    disk.set_capacity(Some(100));
+    assert!(log.append_record(&build_commit(1)).is_err());
+    disk.set_capacity(None);
+    assert!(log.sync_records().is_err());
+}
+
+#[test]
+fn another_thread_reads_the_real_disk_during_rotations() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_real_log =
+        || BlockLog::open(Arc::new(FileSystemDisk::new(directory.path())), SEGMENT_BYTES).unwrap();
+    let mut log = open_real_log();
+    let reader = log.get_reader().clone();
+    let writer_thread = std::thread::spawn(move || write_commits(&mut log, 1..=30));
+    while !writer_thread.is_finished() {
+        if let Some(Height(height)) = reader.get_last_height() {
+            assert_commits(&reader, height..=height);
+        }
+    }
+    writer_thread.join().unwrap();
+    assert_commits(open_real_log().get_reader(), 1..=30);
+}

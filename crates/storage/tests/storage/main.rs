@@ -1,0 +1,7 @@
+//! Crash and damage tests of every file type, on the simulated disk unless named otherwise.
+
+mod block_log;
+mod checkpoint;
+mod fixtures;
+mod other_files;
+mod vote_log;

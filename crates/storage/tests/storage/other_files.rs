@@ -1,0 +1,87 @@
+use jonquil_storage::*;
+use jonquil_types::{
+    Ballot, BlockId, ChainId, Evidence, Height, Round, Signature, SignedVote, ValidatorIndex, Vote,
+};
+
+use crate::fixtures::*;
+
+fn build_evidence(signer: u16, height: u64) -> Evidence {
+    let build_vote = |block_id| SignedVote {
+        vote: Vote { height: Height(height), round: Round(0), ballot: Ballot::Prevote(block_id) },
+        signer: ValidatorIndex(signer),
+        signature: Signature([1; 64]),
+    };
+    Evidence { first: build_vote(None), second: build_vote(Some(BlockId::default())) }
+}
+
+#[test]
+fn evidence_is_durable_and_bounded_per_validator() {
+    let disk = SimulatedDisk::new();
+    let store = EvidenceStore::open(disk.to_shared()).unwrap();
+    for (signer, height) in [(0, 1), (0, 1), (0, 2), (0, 3), (0, 4), (0, 5), (1, 5)] {
+        store.insert_evidence(build_evidence(signer, height)).unwrap();
+    }
+    disk.lose_power(0);
+    let expected =
+        [(0, 1), (0, 2), (0, 3), (0, 4), (1, 5)].map(|(signer, height)| build_evidence(signer, height));
+    assert_eq!(EvidenceStore::open(disk.to_shared()).unwrap().list_evidence(), expected);
+    visit_bit_flips(&disk, |disk, _| {
+        assert_eq!(EvidenceStore::open(disk.to_shared()).unwrap().list_evidence(), [])
+    });
+}
+
+#[test]
+fn unknown_version_of_any_file_is_an_error_that_names_the_file() {
+    let use_all_files = |disk: &SimulatedDisk| {
+        bind_chain(disk, ChainId::default())?;
+        VoteLog::open(disk.to_shared())?.0.append_state(&Default::default())?;
+        EvidenceStore::open(disk.to_shared())?.insert_evidence(build_evidence(0, 1))?;
+        let mut log = BlockLog::open(disk.to_shared(), 1)?;
+        if log.get_reader().read_block(Height(1))?.is_none() {
+            log.append_record(&build_commit(1))?;
+        }
+        let store = CheckpointStore::open(disk.to_shared())?;
+        discard_damage(store.open_checkpoint(Height(0)))?;
+        store.finish_checkpoint(store.create_checkpoint(Height(0))?, &CheckpointMetadata::GENESIS)
+    };
+    let disk = SimulatedDisk::new();
+    use_all_files(&disk).unwrap();
+    assert_eq!(disk.list_file_sizes().len(), 7);
+    for (path, _) in disk.list_file_sizes() {
+        let newer_disk = copy_with_edit(&disk, &path, |bytes| {
+            bytes[4] = 2;
+            let checksum = crc32fast::hash(&[&[0; 8], &bytes[..8]].concat());
+            bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+        });
+        let expected = format!("{path} has format version 2, but this build supports only version 1");
+        assert_eq!(use_all_files(&newer_disk).unwrap_err().to_string(), expected);
+    }
+}
+
+#[test]
+fn data_directory_is_locked_while_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_disk = || FileSystemDisk::open_exclusive(directory.path().join("data"));
+    let disk = open_disk().unwrap();
+    assert!(open_disk().unwrap_err().to_string().contains("another process"));
+    drop(disk);
+    open_disk().unwrap();
+}
+
+#[test]
+fn simulated_power_loss_is_reproducible_and_loses_unsynced_data() {
+    let crash_disk = |seed| {
+        let disk = SimulatedDisk::new();
+        disk.create_file("file").unwrap().append_bytes(&[1; 2048]).unwrap();
+        disk.lose_power(seed);
+        let file = disk.open_file("file").ok()?;
+        let mut bytes = vec![0; file.get_size().unwrap() as usize];
+        file.read_bytes(0, &mut bytes).unwrap();
+        Some(bytes)
+    };
+    let results: Vec<_> = (0..100).map(crash_disk).collect();
+    assert_eq!(results, (0..100).map(crash_disk).collect::<Vec<_>>());
+    assert!(results.contains(&None) && results.contains(&Some(vec![1; 2048])));
+    assert!(results.iter().flatten().any(|bytes| bytes.len() < 2048));
+    assert!(results.iter().flatten().any(|bytes| bytes.first() == Some(&0) && bytes.last() == Some(&1)));
+}
