@@ -1,0 +1,79 @@
+//! The relay role: combines the batches that origins send here into one message for the own group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_types::{MonotonicTime, ValidatorIndex};
+
+use super::Context;
+use super::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
+use super::rate_limiter::RateLimiter;
+
+/// How long a relay waits for the other batches of the same tick.
+const COMBINE_DELAY: Duration = Duration::from_millis(2);
+/// Messages that a relay may send after `COMBINE_DELAY` before the tick limits its rate.
+const BURST_MESSAGE_COUNT: u32 = 6;
+/// A queue of this size is sent at once.
+const MAX_QUEUE_BYTES: usize = 1 << 20;
+/// Limit on the upload that one origin causes. The excess is not forwarded.
+const MAX_ORIGIN_BYTES_PER_SECOND: usize = 128 << 20;
+
+pub struct Relay {
+    /// The other members of the own group.
+    members: Vec<ValidatorIndex>,
+    /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
+    message_interval: Duration,
+    message_limiter: RateLimiter,
+    origin_limiters: Vec<RateLimiter>,
+    queue: Vec<Arc<Batch>>,
+    queue_bytes: usize,
+    pub deadline: Option<MonotonicTime>,
+}
+
+impl Relay {
+    pub fn new(members: Vec<ValidatorIndex>, validator_count: usize, tick: Duration) -> Self {
+        Self {
+            members,
+            message_interval: tick + tick / 8,
+            message_limiter: RateLimiter::default(),
+            origin_limiters: vec![RateLimiter::default(); validator_count],
+            queue: Vec::new(),
+            queue_bytes: 0,
+            deadline: None,
+        }
+    }
+
+    pub fn enqueue_batch(&mut self, batch: Arc<Batch>, context: &mut Context) {
+        let (size, now) = (batch.get_size(), context.now);
+        let limiter = &mut self.origin_limiters[batch.origin.to_usize()];
+        if self.members.is_empty()
+            || !limiter.try_charge_bytes(size * self.members.len(), MAX_ORIGIN_BYTES_PER_SECOND, now)
+        {
+            return;
+        }
+        self.queue.push(batch);
+        self.queue_bytes += size;
+        let ready_time = self.message_limiter.get_ready_time(self.message_interval * BURST_MESSAGE_COUNT);
+        self.deadline.get_or_insert(
+            ready_time.clamp(now + COMBINE_DELAY, now + self.message_interval.max(COMBINE_DELAY)),
+        );
+        if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
+            self.forward_queue(context);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if context.is_due(self.deadline) {
+            self.message_limiter.add_cost(self.message_interval, context.now);
+            self.forward_queue(context);
+        }
+    }
+
+    fn forward_queue(&mut self, context: &mut Context) {
+        let batches = std::mem::take(&mut self.queue);
+        (self.queue_bytes, self.deadline) = (0, None);
+        let is_recipient = |member: &ValidatorIndex| batches.iter().any(|batch| batch.origin != *member);
+        let recipients: Vec<_> = self.members.iter().copied().filter(is_recipient).collect();
+        context.send_message(recipients, GossipMessage::Forward(batches));
+    }
+}

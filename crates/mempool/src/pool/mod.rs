@@ -1,0 +1,320 @@
+//! The pool of pending transactions. No method does work in proportion to the size of the pool.
+//!
+//! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
+//! committed time. Selection relies on it and never reads the replay set.
+
+mod containers;
+mod origins;
+mod queues;
+mod quota;
+mod replay;
+mod selection;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
+use jonquil_types::{
+    Block, NonceKey, Now, Priority, Timestamp, Transaction, TransactionId, ValidatorIndex,
+    VerifiedTransaction,
+};
+use serde::{Deserialize, Serialize};
+
+use self::containers::{Slot, SlotIndex};
+use self::origins::OriginTable;
+use self::queues::{AccountQueues, Arrival};
+use self::quota::{Quota, Usage};
+use self::replay::ReplaySet;
+pub use self::selection::SelectionRequest;
+
+/// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
+pub const MAX_PREFIX_CANDIDATES: usize = 8;
+/// One commit expires at most this many transactions, and activates at most this many accounts.
+const MAX_MAINTENANCE_COUNT: usize = 4096;
+/// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
+const EXPIRIES_PER_INSERTION: usize = 2;
+/// How far the clock of an origin may be ahead of the local clock.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MempoolConfig {
+    pub max_transaction_count: usize,
+    /// Limit on the summed sizes. A transaction counts as at least `max_bytes / max_transaction_count`.
+    pub max_bytes: usize,
+    /// How long the proposer holds a gossiped transaction before it selects it. Local ones wait twice as long.
+    #[serde(with = "humantime_serde")]
+    pub min_age: Duration,
+    /// Limit on the age that misses add to `min_age` for one origin.
+    #[serde(with = "humantime_serde")]
+    pub max_extra_age: Duration,
+    /// How far in the future `valid_from` may be.
+    #[serde(with = "humantime_serde")]
+    pub max_valid_from_lead: Duration,
+    /// Width of the prefix index, at most 32. Tests lower it to force collisions.
+    pub prefix_bits: u32,
+}
+
+impl Default for MempoolConfig {
+    fn default() -> Self {
+        Self {
+            max_transaction_count: 1_300_000,
+            max_bytes: 384 << 20,
+            min_age: Duration::from_millis(20),
+            max_extra_age: Duration::from_millis(100),
+            max_valid_from_lead: Duration::from_secs(120),
+            prefix_bits: 32,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Inserted {
+    New,
+    AlreadyPending,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    #[error("expires_at is not after the time of the last committed block")]
+    Expired,
+    #[error("valid_from is further in the future than max_valid_from_lead allows")]
+    NotYetValid,
+    #[error("a committed transaction of this account has the same nonce")]
+    NonceUsed,
+    #[error("a different pending transaction of this account has the same nonce")]
+    NonceConflict,
+    #[error("the mempool is full")]
+    MempoolFull,
+    #[error("the account's pending transactions exceed its share of the mempool")]
+    AccountLimit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockValidityError {
+    #[error("the block time is outside the validity window of transaction {0}")]
+    OutsideWindow(TransactionId),
+    #[error("transaction {0} has the nonce of a committed transaction")]
+    ReplayedNonce(TransactionId),
+    #[error("transaction {0} has the nonce of an earlier transaction in the block")]
+    DuplicateNonce(TransactionId),
+}
+
+pub struct Mempool {
+    config: MempoolConfig,
+    classify: fn(&[u8]) -> Priority,
+    seed: u64,
+    own_index: Option<ValidatorIndex>,
+    queues: AccountQueues,
+    prefix_index: SlotIndex,
+    nonce_index: SlotIndex,
+    expiry_index: BTreeSet<(Timestamp, Slot)>,
+    replay_set: ReplaySet,
+    quota: Quota,
+    origins: OriginTable,
+}
+
+impl Mempool {
+    /// `classify` takes the payload. `seed` keys the hashers, so a node keeps it secret.
+    pub fn new(config: MempoolConfig, classify: fn(&[u8]) -> Priority, seed: u64) -> Self {
+        Self {
+            classify,
+            seed,
+            own_index: None,
+            queues: AccountQueues::new(seed),
+            prefix_index: SlotIndex::new(seed),
+            nonce_index: SlotIndex::new(seed),
+            expiry_index: BTreeSet::new(),
+            replay_set: ReplaySet::new(seed),
+            quota: Quota::new(&config),
+            origins: OriginTable::default(),
+            config,
+        }
+    }
+
+    /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip.
+    pub fn set_own_index(&mut self, own_index: ValidatorIndex) {
+        self.own_index = Some(own_index);
+    }
+
+    pub fn get_transaction_count(&self) -> usize {
+        self.queues.entries.get_count()
+    }
+
+    pub fn get_prefix_bits(&self) -> u32 {
+        self.config.prefix_bits.min(u32::BITS)
+    }
+
+    fn mask_prefix(&self, prefix: u32) -> u32 {
+        prefix & ((1_u64 << self.get_prefix_bits()) - 1) as u32
+    }
+
+    fn get_prefix(&self, id: &TransactionId) -> u32 {
+        self.mask_prefix(u32::from_le_bytes([id.0[0], id.0[1], id.0[2], id.0[3]]))
+    }
+
+    fn get_slot_transaction(&self, slot: Slot) -> &VerifiedTransaction {
+        &self.queues.entries[slot].transaction
+    }
+
+    fn find_by_id(&self, id: &TransactionId) -> Option<Slot> {
+        self.prefix_index
+            .find_slots(self.get_prefix(id))
+            .find(|slot| self.get_slot_transaction(*slot).get_id() == *id)
+    }
+
+    fn find_by_nonce(&self, key: NonceKey) -> Option<Slot> {
+        self.nonce_index.find_slots(key).find(|slot| self.get_slot_transaction(*slot).get_nonce_key() == key)
+    }
+
+    fn find_expired_slot(&self) -> Option<Slot> {
+        let (expires_at, slot) = self.expiry_index.first()?;
+        (*expires_at <= self.replay_set.get_committed_time()).then_some(*slot)
+    }
+
+    pub fn get_transaction(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        self.find_by_id(id).map(|slot| self.get_slot_transaction(slot))
+    }
+
+    /// Checks `transaction` against the committed chain and the pending nonces.
+    fn check_novelty(&self, transaction: &Transaction) -> Result<Inserted, AdmissionError> {
+        let committed_time = self.replay_set.get_committed_time();
+        if transaction.get_window().expires_at <= committed_time {
+            return Err(AdmissionError::Expired);
+        }
+        let key = transaction.get_nonce_key();
+        match self.find_by_nonce(key) {
+            Some(slot) if **self.get_slot_transaction(slot) == *transaction => Ok(Inserted::AlreadyPending),
+            Some(_) => Err(AdmissionError::NonceConflict),
+            None if self.replay_set.is_nonce_used(key, committed_time) => Err(AdmissionError::NonceUsed),
+            None => Ok(Inserted::New),
+        }
+    }
+
+    /// Returns false if `transaction` is expired, or its nonce is pending or committed: it would not be added.
+    pub fn needs_verification(&self, transaction: &Transaction) -> bool {
+        self.check_novelty(transaction) == Ok(Inserted::New)
+    }
+
+    /// Adds `transaction`, which validator `origin` admitted. A pending transaction is never evicted.
+    pub fn insert_transaction(
+        &mut self,
+        transaction: VerifiedTransaction,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Result<Inserted, AdmissionError> {
+        self.remove_expired(EXPIRIES_PER_INSERTION);
+        if self.check_novelty(&transaction)? == Inserted::AlreadyPending {
+            return Ok(Inserted::AlreadyPending);
+        }
+        let (window, is_local) = (transaction.get_window(), self.own_index == Some(origin));
+        let latest_valid_from = now.wall.max(self.replay_set.get_committed_time())
+            + self.config.max_valid_from_lead
+            + if is_local { Duration::ZERO } else { CLOCK_TOLERANCE };
+        if window.valid_from > latest_valid_from {
+            return Err(AdmissionError::NotYetValid);
+        }
+        let weight = self.quota.get_weight(transaction.get_size());
+        self.quota.check_usage(Usage {
+            transaction_weight: weight,
+            account_weight: self.queues.get_account_weight(transaction.get_signer()),
+            origin_weight: self.origins.get_origin(origin).weight,
+            is_local,
+        })?;
+        self.quota.used_weight += weight;
+        self.origins.get_origin_mut(origin).weight += weight;
+        let (prefix, nonce_key) = (self.get_prefix(&transaction.get_id()), transaction.get_nonce_key());
+        let priority = (self.classify)(transaction.get_payload());
+        let slot = self.queues.push_entry(Arrival {
+            transaction,
+            origin,
+            priority,
+            weight,
+            arrived_at: now.monotonic,
+        });
+        self.prefix_index.insert_slot(prefix, slot);
+        self.nonce_index.insert_slot(nonce_key, slot);
+        self.expiry_index.insert((window.expires_at, slot));
+        Ok(Inserted::New)
+    }
+
+    fn remove_slot(&mut self, slot: Slot) {
+        let weight = self.quota.get_weight(self.get_slot_transaction(slot).get_size());
+        let entry = self.queues.remove_entry(slot, weight);
+        self.quota.used_weight -= weight;
+        self.origins.get_origin_mut(entry.origin).weight -= weight;
+        self.prefix_index.remove_slot(self.get_prefix(&entry.transaction.get_id()), slot);
+        self.nonce_index.remove_slot(entry.transaction.get_nonce_key(), slot);
+        self.expiry_index.remove(&(entry.transaction.get_window().expires_at, slot));
+    }
+
+    fn remove_expired(&mut self, max_count: usize) {
+        for _ in 0..max_count {
+            let Some(slot) = self.find_expired_slot() else { return };
+            self.remove_slot(slot);
+        }
+    }
+
+    /// Calls `visit(position, candidate)` for each pending transaction whose ID agrees with
+    /// `prefixes[position]` on the low `prefix_bits` bits, at most [`MAX_PREFIX_CANDIDATES`] times per
+    /// position, in ascending position. The prefix of an ID is `u32::from_le_bytes(id[..4])`.
+    pub fn visit_candidates(&self, prefixes: &[u32], mut visit: impl FnMut(usize, &VerifiedTransaction)) {
+        // One pass per level of indirection lets the CPU overlap the cache misses of many prefixes.
+        let mut slots = Vec::with_capacity(prefixes.len());
+        for (position, prefix) in prefixes.iter().enumerate() {
+            let matches = self.prefix_index.find_slots(self.mask_prefix(*prefix)).take(MAX_PREFIX_CANDIDATES);
+            slots.extend(matches.map(|slot| (position, slot)));
+        }
+        let mut candidates: Vec<_> =
+            slots.into_iter().map(|(position, slot)| (position, self.get_slot_transaction(slot))).collect();
+        candidates.retain(|(position, item)| {
+            self.get_prefix(&item.get_id()) == self.mask_prefix(prefixes[*position])
+        });
+        candidates.into_iter().for_each(|(position, candidate)| visit(position, candidate));
+    }
+
+    /// Checks the validity windows and nonces of a child of the last committed block. The result depends
+    /// only on `block` and on the blocks that were committed in the 120 s before it.
+    pub fn check_block(&self, block: &Block) -> Result<(), BlockValidityError> {
+        let (time, transactions) = (block.get_header().time, block.get_transactions());
+        let mut nonce_keys =
+            HashSet::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
+        for transaction in transactions {
+            if !transaction.get_window().contains_time(time) {
+                return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
+            }
+            if !nonce_keys.insert(transaction.get_nonce_key()) {
+                return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
+            }
+        }
+        let replayed =
+            transactions.iter().find(|item| self.replay_set.is_nonce_used(item.get_nonce_key(), time));
+        replayed.map_or(Ok(()), |transaction| Err(BlockValidityError::ReplayedNonce(transaction.get_id())))
+    }
+
+    /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.
+    /// Call it in ascending height. Heights may jump when the replay set is rebuilt.
+    pub fn commit_block(&mut self, block: &Block) {
+        let (time, transactions) = (block.get_header().time, block.get_transactions());
+        self.replay_set.advance_time(time);
+        for transaction in transactions {
+            self.replay_set.insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
+        }
+        self.queues.activate_accounts(time, MAX_MAINTENANCE_COUNT);
+        for transaction in transactions {
+            if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {
+                self.remove_slot(slot);
+            }
+        }
+        self.remove_expired(MAX_MAINTENANCE_COUNT);
+    }
+
+    /// Notes that a peer had to repair the pending transaction `id`: selection waits longer for its origin.
+    pub fn record_miss(&mut self, id: &TransactionId, now: Now) {
+        if let Some(slot) = self.find_by_id(id) {
+            let origin = self.origins.get_origin_mut(self.queues.entries[slot].origin);
+            origin.record_miss(self.config.max_extra_age, now.monotonic);
+        }
+    }
+}
