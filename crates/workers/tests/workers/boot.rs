@@ -1,0 +1,187 @@
+use std::sync::Arc;
+
+use jonquil_mempool::BlockValidityError;
+use jonquil_storage::{FileSystemDisk, SimulatedDisk, StorageError};
+use jonquil_types::*;
+use jonquil_workers::{WorkerError, read_genesis_state, write_genesis_state};
+
+use crate::harness::*;
+
+/// Runs `run_workload` with a power loss at each of its disk operations, and on disks that fill up.
+fn visit_crash_points<T>(
+    initial_disk: &SimulatedDisk,
+    mut run_workload: impl FnMut(&SimulatedDisk) -> T,
+    mut check_recovery: impl FnMut(&SimulatedDisk, T),
+) {
+    let healthy_disk = initial_disk.take_snapshot();
+    run_workload(&healthy_disk);
+    for operation_count in 0..=healthy_disk.get_operation_count() {
+        for seed in 0..4 {
+            let disk = initial_disk.take_snapshot();
+            if seed == 0 {
+                disk.set_capacity(Some(initial_disk.get_used_bytes() + operation_count * 101));
+            } else {
+                disk.fail_after_operations(Some(operation_count));
+            }
+            let progress = run_workload(&disk);
+            if seed == 0 {
+                disk.set_capacity(None);
+            } else {
+                disk.lose_power(operation_count * 4 + seed);
+            }
+            check_recovery(&disk, progress);
+        }
+    }
+}
+
+/// Commits the rest of the chain, and checks that a restart keeps it.
+fn assert_progress(chain: &Chain, disk: &SimulatedDisk, height: u64) {
+    chain.boot_node(disk).advance_to(height).unwrap();
+    disk.lose_power(height);
+    assert_eq!(chain.boot_node(disk).get_checked_height(), height);
+}
+
+#[test]
+fn acknowledged_commits_survive_any_crash_with_retention() {
+    let mut chain = Chain::new(26, 3);
+    chain.config.retained_blocks = Some(0);
+    let commit_blocks = |disk: &SimulatedDisk| {
+        let Ok(mut node) = chain.boot_from(disk.to_shared()) else { return 0 };
+        let result = node.advance_to(21);
+        assert!(matches!(result, Ok(()) | Err(WorkerError::Storage(StorageError::Io { .. }))));
+        node.synced_height
+    };
+    visit_crash_points(&SimulatedDisk::new(), commit_blocks, |disk, synced_height| {
+        assert!(chain.boot_node(disk).get_checked_height() >= synced_height);
+        assert_progress(&chain, disk, 26);
+    });
+}
+
+#[test]
+fn crash_during_a_restore_gives_the_old_or_the_restored_state() {
+    let chain = Chain::new(22, 3);
+    let mut peer = chain.boot_node(&chain.build_disk(21));
+    let restore_snapshot = |disk: &SimulatedDisk| chain.boot_from(disk.to_shared())?.restore_from(&mut peer);
+    visit_crash_points(&chain.build_disk(6), restore_snapshot, |disk, result: TestResult| {
+        let mut node = chain.boot_node(disk);
+        let height = node.get_checked_height();
+        assert!(height == 20 || (height == 6 && result.is_err()), "height {height}");
+        assert_eq!(node.request_block(14).is_ok(), height == 20);
+        assert_progress(&chain, disk, 22);
+    });
+}
+
+#[test]
+fn bit_flips_never_prevent_a_start_or_reach_a_peer() {
+    let chain = Chain::new(20, 3);
+    let intact_disk = chain.build_disk(18);
+    let mut lowered_count = 0;
+    for seed in 0..600 {
+        let disk = intact_disk.take_snapshot();
+        for flip_index in 0..=seed % 3 {
+            disk.flip_random_bit("", seed * 3 + flip_index).unwrap();
+        }
+        let mut node = chain.boot_node(&disk);
+        lowered_count += usize::from(node.get_checked_height() < 18);
+        for height in 1..=18 {
+            assert!(node.request_block(height).ok().is_none_or(|block| block == chain.get_block(height)));
+        }
+        node.advance_to(20).unwrap();
+    }
+    assert!((1..600).contains(&lowered_count));
+}
+
+#[test]
+fn damaged_checkpoints_fall_back_to_the_older_one_and_then_to_genesis() {
+    let mut chain = Chain::new(22, 3);
+    for retained_blocks in [None, Some(0)] {
+        chain.config.retained_blocks = retained_blocks;
+        let disk = chain.build_disk(22);
+        damage_file(&disk, &format_checkpoint_path(20));
+        let mut node = chain.boot_node(&disk);
+        assert_eq!(node.get_checked_height(), 22);
+        assert_eq!(node.request_manifest().unwrap().checkpoint.header.height, Height(15));
+        damage_file(&disk, &format_checkpoint_path(15));
+        assert_eq!(
+            chain.boot_node(&disk).get_checked_height(),
+            if retained_blocks.is_none() { 22 } else { 0 }
+        );
+        assert_progress(&chain, &disk, 22);
+    }
+}
+
+#[test]
+fn replay_set_covers_the_blocks_before_and_after_the_checkpoint() {
+    let chain = Chain::new(22, 3);
+    let mempool = chain.boot_node(&chain.build_disk(21)).boot_state.mempool;
+    let next_block = chain.get_block(22).block;
+    assert_eq!(mempool.check_block(&next_block), Ok(()));
+    for height in [20, 21] {
+        let transactions = chain.get_block(height).block.get_transactions().to_vec();
+        let replay =
+            Block::new(next_block.get_header().get_position(), BlockMetadata::default(), transactions);
+        assert!(matches!(mempool.check_block(&replay), Err(BlockValidityError::ReplayedNonce(_))));
+    }
+}
+
+#[test]
+fn signing_state_and_locked_body_survive_many_later_rounds() {
+    let chain = Chain::new(3, 3);
+    let disk = chain.build_disk(3);
+    let mut node = chain.boot_node(&disk);
+    assert_eq!(node.boot_state.signing_state, None);
+    let bodies: Vec<_> = (0..20).map(|round| chain.build_block(4, &[round])).collect();
+    bodies.iter().try_for_each(|block| node.write_record(BlockRecord::Body(block.clone()))).unwrap();
+    let vote = Vote { height: Height(4), round: Round(0), ballot: Ballot::Prevote(Some(bodies[0].get_id())) };
+    let state =
+        SigningState { lock: Some(Certificate { vote, signatures: Vec::new() }), ..Default::default() };
+    node.workers.vote_log.write_states([(1, SigningState::default()), (2, state.clone())]).unwrap();
+    disk.lose_power(0);
+    let boot_state = chain.boot_node(&disk).boot_state;
+    assert_eq!(boot_state.signing_state, Some(state));
+    assert!(
+        boot_state.undecided_blocks.contains(&bodies[0]) && boot_state.undecided_blocks.contains(&bodies[19])
+    );
+    assert_eq!(boot_state.undecided_blocks.len(), 8);
+}
+
+#[test]
+fn replayed_result_that_differs_from_its_certificate_is_an_error() {
+    let chain = Chain::new(3, 3);
+    let disk = chain.build_disk(2);
+    let certified = chain.certify_block(chain.get_block(3).block, Hash::default());
+    chain.boot_node(&disk).write_record(BlockRecord::Commit { certified, output: None }).unwrap();
+    let message = chain.boot_from(disk.to_shared()).err().unwrap().to_string();
+    assert!(message.contains("height 3"), "{message}");
+}
+
+#[test]
+fn wrong_genesis_is_an_error_and_deletes_nothing() {
+    let (chain, mut other_chain) = (Chain::new(7, 3), Chain::new(0, 4));
+    let disk = chain.build_disk(7);
+    let result = other_chain.boot_from(disk.to_shared());
+    assert!(matches!(result, Err(WorkerError::Storage(StorageError::WrongChain { .. }))));
+    assert_eq!(chain.boot_node(&disk).get_checked_height(), 7);
+    other_chain.genesis_state = chain.genesis_state.clone();
+    let result = other_chain.boot_from(SimulatedDisk::new().to_shared());
+    assert!(matches!(result, Err(WorkerError::GenesisRootMismatch { .. })));
+}
+
+#[test]
+fn node_restarts_from_the_real_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut chain = Chain::new(22, 40_000);
+    chain.config.retained_blocks = Some(1);
+    let state_path = directory.path().join("genesis.state");
+    write_genesis_state(&state_path, &chain.genesis_state).unwrap();
+    chain.genesis_state = read_genesis_state(&state_path, chain.genesis.state_root).unwrap();
+    assert!(
+        read_genesis_state(&state_path, Hash::default()).unwrap_err().to_string().contains("genesis.state")
+    );
+    for (expected_height, next_height) in [(0, 12), (12, 22), (22, 22)] {
+        let disk = FileSystemDisk::open_exclusive(directory.path().join("data")).unwrap();
+        let mut node = chain.boot_from(Arc::new(disk)).unwrap();
+        assert_eq!(node.get_checked_height(), expected_height);
+        node.advance_to(next_height).unwrap();
+    }
+}

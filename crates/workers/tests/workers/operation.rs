@@ -1,0 +1,153 @@
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
+use jonquil_storage::SimulatedDisk;
+use jonquil_types::*;
+use jonquil_workers::{ExecutionOutcome, WorkerError};
+
+use crate::harness::*;
+
+/// Fills several snapshot chunks.
+const LARGE_ENTRY_COUNT: u32 = 40_000;
+
+#[test]
+fn queued_signing_states_cost_one_write_and_one_fsync() {
+    let (chain, disk) = (Chain::new(0, 3), SimulatedDisk::new());
+    let mut vote_log = chain.boot_node(&disk).workers.vote_log;
+    vote_log.write_states([(1, SigningState::default())]).unwrap();
+    let operation_count = disk.get_operation_count();
+    let event = vote_log.write_states((2..=5).map(|sequence| (sequence, SigningState::default()))).unwrap();
+    assert!(matches!(event, Some(Event::VoteLogSynced(5))));
+    assert_eq!(disk.get_operation_count() - operation_count, 2);
+}
+
+#[test]
+fn commit_is_acknowledged_before_a_later_body_is_written() {
+    let chain = Chain::new(3, 3);
+    let build_body = |height| BlockRecord::Body(chain.get_block(height).block);
+    let build_commit = |height| BlockRecord::Commit { certified: chain.get_block(height), output: None };
+    let records = [build_body(1), build_commit(1), build_commit(2), build_body(3), build_commit(3)];
+    let mut queue: VecDeque<_> = (1..).zip(records).collect();
+    let mut block_log = chain.boot_node(&SimulatedDisk::new()).workers.block_log;
+    assert!(matches!(block_log.write_batch(&mut queue).unwrap(), Some(Event::BlockLogSynced(3))));
+    assert!(matches!(block_log.write_batch(&mut queue).unwrap(), Some(Event::BlockLogSynced(5))));
+    assert!(block_log.write_batch(&mut queue).unwrap().is_none());
+}
+
+#[test]
+fn only_a_matching_certificate_publishes_an_overlay() {
+    let chain = Chain::new(2, 3);
+    let mut node = chain.boot_node(&SimulatedDisk::new());
+    let certified = chain.get_block(1);
+    // Enough rivals to evict the overlay of the block that commits.
+    for block in
+        [certified.block.clone()].into_iter().chain((0..40).map(|round| chain.build_block(1, &[round])))
+    {
+        node.run_job(ExecutionJob::Execute(block)).unwrap();
+    }
+    let wrong_result = chain.certify_block(chain.build_block(1, &[39]), Hash::default());
+    assert!(matches!(node.run_job(ExecutionJob::Commit(wrong_result)), Err(WorkerError::Apply(_))));
+    assert_eq!(node.get_checked_height(), 0);
+    let outcomes = node.run_job(ExecutionJob::Commit(certified.clone())).unwrap();
+    let [ExecutionOutcome::Committed(committed)] = &outcomes[..] else { panic!("{outcomes:?}") };
+    assert_eq!(committed.block, certified.block);
+    assert_eq!(committed.receipt_tree.get_root(), committed.certified.result.receipts_root);
+    assert_eq!(node.get_checked_height(), 1);
+}
+
+#[test]
+fn history_starts_at_the_newest_block_that_is_a_whole_window_older() {
+    let chain = Chain::new(20, 3);
+    let mut node = chain.boot_node(&SimulatedDisk::new());
+    assert_eq!(node.request_manifest(), None);
+    for (height, expected_start) in [(5, 1), (10, 4), (15, 9), (20, 14)] {
+        node.advance_to(height).unwrap();
+        let manifest = node.request_manifest().unwrap();
+        assert_eq!(manifest.checkpoint.header.height, Height(height));
+        assert_eq!(manifest.history_header.height, Height(expected_start));
+        assert_eq!(manifest.history_certificate, chain.get_block(expected_start).certificate);
+    }
+}
+
+#[test]
+fn checkpoint_waits_for_the_fsync_of_its_block() {
+    let chain = Chain::new(5, 3);
+    let mut node = chain.boot_node(&chain.build_disk(4));
+    node.run_job(ExecutionJob::Commit(chain.get_block(5))).unwrap();
+    assert!((0..10).all(|_| node.workers.checkpoint.run_step().unwrap().is_some()));
+    assert_eq!(node.request_manifest(), None);
+    node.write_record(BlockRecord::Commit { certified: chain.get_block(5), output: None }).unwrap();
+    node.complete_checkpoint().unwrap();
+    assert!(node.request_manifest().is_some());
+}
+
+#[test]
+fn slow_checkpoint_holds_its_own_height_and_a_restore_replaces_one_in_progress() {
+    let chain = Chain::new(21, LARGE_ENTRY_COUNT);
+    let mut peer = chain.boot_node(&chain.build_disk(14));
+    (15..=21).try_for_each(|_| peer.commit_next_block()).unwrap();
+    let pauses: Vec<_> = std::iter::from_fn(|| peer.workers.checkpoint.run_step().unwrap()).collect();
+    assert!(pauses.len() > 1 && pauses.contains(&chain.config.checkpoint_pause));
+
+    let disk = chain.build_disk(4);
+    let mut node = chain.boot_node(&disk);
+    node.commit_next_block().unwrap();
+    node.workers.checkpoint.run_step().unwrap();
+    node.restore_from(&mut peer).unwrap();
+    assert_eq!(node.get_checked_height(), 15);
+    assert_eq!(node.request_manifest(), peer.request_manifest());
+    assert!(disk.list_file_sizes().iter().all(|(path, _)| !path.ends_with(".tmp")));
+}
+
+#[test]
+fn restore_rejects_bad_chunks_and_keeps_the_state_until_complete() {
+    let chain = Chain::new(5, LARGE_ENTRY_COUNT);
+    let (mut peer, mut node) =
+        (chain.boot_node(&chain.build_disk(5)), chain.boot_node(&SimulatedDisk::new()));
+    let (manifest, chunk) = (peer.request_manifest().unwrap(), peer.request_chunk(5, 0).unwrap());
+    let false_manifest = SnapshotManifest { chunk_count: 1, ..(*manifest).clone() };
+    node.run_job(ExecutionJob::BeginRestore(Arc::new(false_manifest))).unwrap();
+    assert!(!node.restore_chunk(0, chunk.clone()));
+
+    node.run_job(ExecutionJob::BeginRestore(manifest)).unwrap();
+    let mut forged_chunk = chunk.clone();
+    forged_chunk[chunk.len() / 2] ^= 1;
+    for (index, bytes) in [(1, chunk.clone()), (0, forged_chunk), (0, Vec::new())] {
+        assert!(!node.restore_chunk(index, bytes));
+    }
+    assert!(node.restore_chunk(0, chunk));
+    assert!(node.run_job(ExecutionJob::FinishRestore).is_err());
+    assert_eq!(node.get_checked_height(), 0);
+}
+
+#[test]
+fn damage_found_while_serving_is_reported_as_unavailable() {
+    let chain = Chain::new(16, 3);
+    let disk = chain.build_disk(16);
+    let mut node = chain.boot_node(&disk);
+    damage_file(&disk, "blocks/0000000000.log");
+    damage_file(&disk, &format_checkpoint_path(15));
+    assert!(node.request_block(1).is_err() && node.request_block(2).is_ok());
+    assert!(node.request_block(0).is_err() && node.request_block(u64::MAX).is_err());
+    for (height, index) in [(15, 0), (10, u32::MAX), (u64::MAX, 0)] {
+        assert_eq!(node.request_chunk(height, index), None);
+    }
+    assert_eq!(node.request_manifest().unwrap().checkpoint.header.height, Height(10));
+}
+
+#[test]
+fn retention_keeps_the_configured_blocks_and_the_history_of_both_checkpoints() {
+    let mut chain = Chain::new(30, 3);
+    // The older checkpoint is at height 25, and a segment holds at most four blocks.
+    for (retained_blocks, first_needed_height) in [(0, 19), (20, 11)] {
+        chain.config.retained_blocks = Some(retained_blocks);
+        let mut node = chain.boot_node(&chain.build_disk(30));
+        let Height(earliest_height) = node.request_block(1).unwrap_err();
+        assert!(
+            (first_needed_height - 3..=first_needed_height).contains(&earliest_height),
+            "{earliest_height}"
+        );
+        assert!((earliest_height..=30).all(|height| node.request_block(height).is_ok()));
+    }
+}
