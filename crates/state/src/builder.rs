@@ -38,6 +38,12 @@ impl<'a> OverlayBuilder<'a> {
         committed.or_else(|| self.insertions.get(key).map(|range| self.get_written_value(range)))
     }
 
+    /// A hint that `keys` are about to be read or written; it has no effect on any result. A lookup
+    /// in a large state is a chain of cache misses, and a batch of a few hundred keys overlaps them.
+    pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+        self.state.index.prefetch_keys(&self.state.records, keys.into_iter());
+    }
+
     /// # Panics
     /// If `key` is empty or longer than [`MAX_KEY_BYTES`](crate::MAX_KEY_BYTES), or `value` is longer
     /// than [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES). The application's schema must rule that out.

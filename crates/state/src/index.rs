@@ -10,7 +10,7 @@ use std::ops::Bound;
 
 use hashbrown::HashTable;
 
-use crate::pages::{PagedArray, RecordArray};
+use crate::pages::{PagedArray, RecordArray, prefetch_bytes};
 use crate::record::{InlineKey, SENTINEL, Slot, to_inline_key};
 
 /// Shards resize one at a time, about 12,000 entries each in a state of 3 million.
@@ -97,6 +97,17 @@ impl KeyIndex {
         let has_key =
             |element: &(u32, Slot)| element.0 == fingerprint && records.get_record(element.1).key == key;
         self.shards[shard].find(widen_fingerprint(fingerprint), has_key).map(|element| element.1)
+    }
+
+    /// Loads what `find_slot` reads for `keys` into the processor's caches. Each pass is a short loop
+    /// of independent loads, so that their cache misses overlap.
+    pub fn prefetch_keys(&self, records: &RecordArray, keys: impl Iterator<Item = impl AsRef<[u8]>>) {
+        let hashes: Vec<KeyHash> = keys.map(|key| self.hash_key(key.as_ref())).collect();
+        let find_candidate = |&KeyHash { shard, fingerprint, .. }: &KeyHash| {
+            self.shards[shard].find(widen_fingerprint(fingerprint), |element| element.0 == fingerprint)
+        };
+        let slots: Vec<Slot> = hashes.iter().filter_map(find_candidate).map(|element| element.1).collect();
+        prefetch_bytes(slots.into_iter().map(|slot| records.get_encoded(slot)));
     }
 
     /// Returns the slot of the greatest key below `key`, or the sentinel.

@@ -4,12 +4,22 @@ use std::ops::Range;
 
 use crate::record::{MAX_RECORD_BYTES, Record, Slot};
 
+const CACHE_LINE_BYTES: usize = 64;
 const PAGE_ELEMENTS: usize = 4096;
 /// Small, because a record that changes its length moves the rest of its page.
 pub(crate) const PAGE_SLOTS: usize = 64;
 /// Pages grow by this much at a time: doubling would waste a third of the largest array.
 const PAGE_GROWTH_BYTES: usize = 256;
 const _: () = assert!(PAGE_SLOTS * MAX_RECORD_BYTES <= u16::MAX as usize);
+
+/// Reads every cache line of `slices`, which are non-empty, so that the cache misses overlap.
+pub(crate) fn prefetch_bytes<'a>(slices: impl Iterator<Item = &'a [u8]>) {
+    let slices: Vec<&[u8]> = slices.collect();
+    let read_lines = |bytes: &[u8]| {
+        bytes.iter().step_by(CACHE_LINE_BYTES).fold(bytes[bytes.len() - 1], |sum, byte| sum ^ byte)
+    };
+    std::hint::black_box(slices.into_iter().fold(0, |sum, bytes| sum ^ read_lines(bytes)));
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct PagedArray<T> {

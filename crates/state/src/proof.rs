@@ -91,7 +91,8 @@ fn traverse_range<'a>(
         // No key lies between `key` and `key ++ [0]`, so a point read needs no successor.
         let is_last_possible_key =
             |end: &[u8]| end <= record.key || end.strip_prefix(record.key) == Some(&[0]);
-        if record.next == SENTINEL || range.end.as_deref().is_some_and(is_last_possible_key) {
+        let is_finished = record.key >= start && range.end.as_deref().is_some_and(is_last_possible_key);
+        if is_finished || record.next == SENTINEL {
             return Some(true);
         }
         let previous_key = record.key;

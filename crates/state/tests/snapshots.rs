@@ -1,0 +1,155 @@
+//! Snapshots: consistency under later commits, chunk verification and restoration.
+
+mod support;
+
+use jonquil_state::{
+    MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, SnapshotChunk, SnapshotError, SnapshotRestorer,
+};
+use jonquil_types::{Height, encode_value};
+use parking_lot::RwLock;
+use proptest::prelude::*;
+use support::*;
+
+/// Four chunks, and 35 slots short of a taller tree.
+const LARGE_ENTRY_COUNT: u32 = 65_500;
+
+fn build_large_chain() -> Chain {
+    Chain::new((0..LARGE_ENTRY_COUNT).map(|index| ((2 * index).to_be_bytes(), index.to_le_bytes())))
+}
+
+/// Updates, insertions and deletions in every chunk.
+fn build_scattered_operations(block_index: u32) -> Vec<Operation> {
+    let build_operation = |index: u32| {
+        let key = (index.wrapping_mul(0x9e37_79b1) % (2 * LARGE_ENTRY_COUNT)).to_be_bytes().to_vec();
+        if index.is_multiple_of(5) {
+            Operation::Delete(key)
+        } else {
+            Operation::Put(key, vec![1; index as usize % 9])
+        }
+    };
+    (block_index * 500..).take(1000).map(build_operation).collect()
+}
+
+proptest! {
+    #![proptest_config(build_config(150))]
+
+    #[test]
+    fn every_height_restores_and_continues_with_equal_roots(
+        model in generate_model(),
+        blocks in prop::collection::vec(generate_operations(), 1..6),
+    ) {
+        let mut chain = Chain::new(&model);
+        let mut snapshots = Vec::new();
+        for operations in &blocks {
+            snapshots.push((chain.state.begin_snapshot(), chain.block_id));
+            chain.commit_operations(operations);
+        }
+        for (height, (snapshot, block_id)) in snapshots.into_iter().enumerate() {
+            let state = restore_state(&snapshot, &read_chunks(&snapshot, &chain.state));
+            prop_assert_eq!((state.get_height(), state.get_root()), (Height(height as u64), snapshot.get_root()));
+            let mut restored = Chain { state, block_id };
+            blocks[height..].iter().for_each(|operations| drop(restored.commit_operations(operations)));
+            prop_assert_eq!(restored.state.get_root(), chain.state.get_root());
+            prop_assert_eq!(copy_entries(restored.state.iter_from(&[])), copy_entries(chain.state.iter_from(&[])));
+        }
+    }
+
+    #[test]
+    fn edited_chunk_is_rejected(
+        model in generate_model(),
+        edits in prop::collection::vec((any::<prop::sample::Index>(), 1..=255u8), 40),
+    ) {
+        let state = Chain::new(&model).state;
+        let chunk = state.begin_snapshot().read_chunk(&state, 0).unwrap();
+        for (index, mask) in edits {
+            let mut bytes = encode_value(&chunk);
+            *index.get_mut(&mut bytes) ^= mask;
+            let edited = borsh::from_slice::<SnapshotChunk>(&bytes).ok();
+            prop_assert!(edited.is_none_or(|chunk| chunk.verify(state.get_root()).is_err()));
+        }
+    }
+}
+
+#[test]
+fn snapshot_is_consistent_while_another_thread_commits() {
+    let chain = RwLock::new(build_large_chain());
+    let snapshot = chain.read().state.begin_snapshot();
+    let expected_chunks = read_chunks(&snapshot, &chain.read().state);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for block_index in 0..20 {
+                let overlay = chain.read().execute_operations(&build_scattered_operations(block_index));
+                chain.write().commit_overlay(overlay);
+            }
+        });
+        let mut is_last_pass = false;
+        while !is_last_pass {
+            is_last_pass = writer.is_finished();
+            for expected in &expected_chunks {
+                let chunk = snapshot.read_chunk(&chain.read().state, expected.get_index()).unwrap();
+                assert!(chunk == *expected, "chunk {} changed", expected.get_index());
+            }
+        }
+    });
+
+    let mut chain = chain.into_inner();
+    let grown = chain.state.begin_snapshot();
+    assert_eq!((snapshot.get_chunk_count(), grown.get_chunk_count()), (4, 5));
+    let state = restore_state(&grown, &read_chunks(&grown, &chain.state));
+    let mut restored = Chain { state, block_id: chain.block_id };
+    let operations = build_scattered_operations(20);
+    assert_eq!(restored.commit_operations(&operations).output, chain.commit_operations(&operations).output);
+}
+
+#[test]
+fn chunk_verifies_only_under_its_own_index() {
+    let state = build_large_chain().state;
+    for chunk in read_chunks(&state.begin_snapshot(), &state) {
+        for index in [0, 1, 2, 3, 4, u32::MAX] {
+            let mut bytes = encode_value(&chunk);
+            bytes[..4].copy_from_slice(&index.to_le_bytes());
+            let relabelled: SnapshotChunk = borsh::from_slice(&bytes).unwrap();
+            let expected =
+                if index == chunk.get_index() { Ok(4) } else { Err(SnapshotError::InvalidChunk { index }) };
+            assert_eq!(relabelled.verify(state.get_root()), expected);
+        }
+    }
+}
+
+#[test]
+fn restorer_needs_every_chunk_of_its_own_root() {
+    let mut chain = build_large_chain();
+    let old_chunks = read_chunks(&chain.state.begin_snapshot(), &chain.state);
+    chain.commit_operations(&[Operation::Delete(vec![0; 4])]);
+    let chunks = read_chunks(&chain.state.begin_snapshot(), &chain.state);
+    let mut restorer = SnapshotRestorer::new(Height(1), chain.state.get_root());
+    assert_eq!(restorer.insert_chunk(&old_chunks[2]), Err(SnapshotError::InvalidChunk { index: 2 }));
+    assert_eq!(restorer.get_chunk_count(), None);
+    for index in [3, 0, 3, 1] {
+        restorer.insert_chunk(&chunks[index]).unwrap();
+    }
+    assert_eq!(restorer.get_chunk_count(), Some(4));
+    assert!(restorer.has_chunk(3) && !restorer.has_chunk(2) && !restorer.is_complete());
+    assert_eq!(restorer.finish().unwrap_err(), SnapshotError::MissingChunk { index: 2 });
+}
+
+#[test]
+fn read_chunk_rejects_a_bad_index_and_another_state() {
+    let state = Chain::new(Model::new()).state;
+    let snapshot = state.begin_snapshot();
+    assert_eq!(
+        snapshot.read_chunk(&state, 1),
+        Err(SnapshotError::IndexOutOfRange { index: 1, chunk_count: 1 })
+    );
+    assert_eq!(snapshot.read_chunk(&state.clone(), 0), Err(SnapshotError::ForeignState));
+}
+
+#[test]
+fn chunks_of_the_largest_entries_are_within_the_limit() {
+    let build_key = |index: u32| [&[0; MAX_KEY_BYTES - 4][..], &index.to_be_bytes()].concat();
+    let state = Chain::new((0..33_000).map(|index| (build_key(index), [1; MAX_VALUE_BYTES]))).state;
+    for chunk in read_chunks(&state.begin_snapshot(), &state) {
+        assert!(encode_value(&chunk).len() <= MAX_CHUNK_BYTES);
+        assert_eq!(chunk.verify(state.get_root()), Ok(3));
+    }
+}
