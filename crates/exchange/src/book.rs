@@ -1,0 +1,161 @@
+//! Price-time matching. Nothing here can fail: the caller has checked the order and its funding.
+
+use jonquil_types::Address;
+
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::schema::{
+    Balance, Level, LevelId, Order, QueueEntry, build_level_prefix, build_order_key, convert_price_rank,
+    decode_level_price, decode_value,
+};
+use crate::{Fill, OrderId, Receipt, TimeInForce};
+
+#[derive(Clone, Copy)]
+pub struct NewOrder {
+    pub owner: Address,
+    pub order_id: OrderId,
+    /// The market, the side and the limit price.
+    pub level: LevelId,
+    pub quantity: u64,
+    pub time_in_force: TimeInForce,
+}
+
+/// The progress of one incoming order. Its owner's balances are written once, after all fills.
+struct Taker {
+    owner: Address,
+    remaining_quantity: u64,
+    paid_amount: u128,
+    received_amount: u128,
+    fills: Vec<Fill>,
+    self_trade_order_ids: Vec<OrderId>,
+}
+
+impl Ledger<'_, '_> {
+    /// Returns the best level of the opposite side, if an order at `limit` crosses it.
+    pub fn find_crossing_level(&self, limit: LevelId) -> Option<(LevelId, Level)> {
+        let side = limit.side.get_opposite();
+        let prefix = build_level_prefix(limit.market, side);
+        let (key, value) = self.0.iter_from(&prefix).next().filter(|(key, _)| key.starts_with(&prefix))?;
+        let price = decode_level_price(side, key).expect(SCHEMA_INVARIANT);
+        (convert_price_rank(side, price) <= convert_price_rank(side, limit.price))
+            .then(|| (LevelId { side, price, ..limit }, decode_value(value).expect(SCHEMA_INVARIANT)))
+    }
+
+    /// Matches `order`, then rests or drops the unfilled quantity.
+    pub fn execute_order(&mut self, order: NewOrder) -> Receipt {
+        let mut taker = Taker {
+            owner: order.owner,
+            remaining_quantity: order.quantity,
+            paid_amount: 0,
+            received_amount: 0,
+            fills: Vec::new(),
+            self_trade_order_ids: Vec::new(),
+        };
+        while order.time_in_force != TimeInForce::PostOnly
+            && taker.remaining_quantity > 0
+            && let Some((level_id, level)) = self.find_crossing_level(order.level)
+        {
+            self.match_level(&mut taker, level_id, level);
+        }
+        let resting_quantity =
+            if order.time_in_force == TimeInForce::Ioc { 0 } else { taker.remaining_quantity };
+        if resting_quantity > 0 {
+            self.insert_order(NewOrder { quantity: resting_quantity, ..order });
+        }
+        let (paid_asset, held) = order.level.compute_hold(resting_quantity);
+        let debit = Balance { free: taker.paid_amount + held, held: 0 };
+        self.change_balance(order.owner, paid_asset, Balance { free: 0, held }, debit);
+        let (received_asset, _) = get_counterpart(order.level).compute_hold(0);
+        self.credit_free(order.owner, received_asset, taker.received_amount);
+        let Taker { fills, self_trade_order_ids, .. } = taker;
+        Receipt::Success { fills, self_trade_order_ids, resting_quantity }
+    }
+
+    pub fn cancel_order(&mut self, owner: Address, order_id: OrderId, order: Order) {
+        let mut level = self.get_entry(&order.level.build_level_key()).expect(SCHEMA_INVARIANT);
+        self.release_hold(owner, order);
+        self.reduce_order(QueueEntry { owner, order_id }, order, order.quantity, &mut level);
+        self.put_level(order.level, level);
+    }
+
+    fn match_level(&mut self, taker: &mut Taker, level_id: LevelId, mut level: Level) {
+        let queue_start = level_id.build_queue_key(0);
+        while taker.remaining_quantity > 0 && level.order_count > 0 {
+            let (_, value) = self.0.iter_from(&queue_start).next().expect(SCHEMA_INVARIANT);
+            let entry: QueueEntry = decode_value(value).expect(SCHEMA_INVARIANT);
+            let order_key = build_order_key(entry.owner, entry.order_id);
+            let order: Order = self.get_entry(&order_key).expect(SCHEMA_INVARIANT);
+            let removed_quantity = if entry.owner == taker.owner {
+                self.release_hold(entry.owner, order);
+                taker.self_trade_order_ids.push(entry.order_id);
+                order.quantity
+            } else {
+                let quantity = order.quantity.min(taker.remaining_quantity);
+                self.settle_fill(taker, entry, level_id, quantity);
+                quantity
+            };
+            self.reduce_order(entry, order, removed_quantity, &mut level);
+        }
+        self.put_level(level_id, level);
+    }
+
+    fn settle_fill(&mut self, taker: &mut Taker, maker: QueueEntry, level_id: LevelId, quantity: u64) {
+        let (maker_asset, maker_amount) = level_id.compute_hold(quantity);
+        let (taker_asset, taker_amount) = get_counterpart(level_id).compute_hold(quantity);
+        let maker_debit = Balance { free: 0, held: maker_amount };
+        self.change_balance(maker.owner, maker_asset, Balance::default(), maker_debit);
+        self.credit_free(maker.owner, taker_asset, taker_amount);
+        taker.remaining_quantity -= quantity;
+        taker.paid_amount += taker_amount;
+        taker.received_amount += maker_amount;
+        taker.fills.push(Fill {
+            maker: maker.owner,
+            maker_order_id: maker.order_id,
+            maker_side: level_id.side,
+            price: level_id.price,
+            quantity,
+        });
+    }
+
+    fn release_hold(&mut self, owner: Address, order: Order) {
+        let (asset, amount) = order.level.compute_hold(order.quantity);
+        let (credit, debit) = (Balance { free: amount, held: 0 }, Balance { free: 0, held: amount });
+        self.change_balance(owner, asset, credit, debit);
+    }
+
+    fn insert_order(&mut self, order: NewOrder) {
+        let NewOrder { owner, order_id, level: level_id, quantity, time_in_force } = order;
+        let level: Level = self.get_entry(&level_id.build_level_key()).unwrap_or_default();
+        let sequence = level.next_sequence;
+        let order = Order { level: level_id, sequence, quantity, time_in_force };
+        self.put_entry(&build_order_key(owner, order_id), &order);
+        self.put_entry(&level_id.build_queue_key(sequence), &QueueEntry { owner, order_id });
+        let (quantity, order_count) = (level.quantity + u128::from(quantity), level.order_count + 1);
+        self.put_level(level_id, Level { quantity, order_count, next_sequence: sequence + 1 });
+    }
+
+    /// Subtracts `quantity` from `order` and from `level`, which the caller writes.
+    fn reduce_order(&mut self, entry: QueueEntry, order: Order, quantity: u64, level: &mut Level) {
+        let order_key = build_order_key(entry.owner, entry.order_id);
+        level.quantity -= u128::from(quantity);
+        if quantity < order.quantity {
+            self.put_entry(&order_key, &Order { quantity: order.quantity - quantity, ..order });
+        } else {
+            level.order_count -= 1;
+            self.0.delete_value(&order_key);
+            self.0.delete_value(&order.level.build_queue_key(order.sequence));
+        }
+    }
+
+    fn put_level(&mut self, level_id: LevelId, level: Level) {
+        if level.order_count == 0 {
+            self.0.delete_value(&level_id.build_level_key());
+        } else {
+            self.put_entry(&level_id.build_level_key(), &level);
+        }
+    }
+}
+
+/// Returns the opposite side at the same price: its hold is what the other party to a trade pays.
+fn get_counterpart(level_id: LevelId) -> LevelId {
+    LevelId { side: level_id.side.get_opposite(), ..level_id }
+}

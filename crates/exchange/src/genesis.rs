@@ -1,0 +1,99 @@
+//! The parameters, the state of height 0 and the conservation check.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_state::State;
+use jonquil_types::Address;
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::schema::{BALANCE_TAG, Balance, PARAMETERS_KEY, build_balance_key, encode_inline, get_key_suffix};
+use crate::{AssetId, DecodeError, ParametersQuery, Query};
+
+/// The asset of prices and of the fee.
+pub const QUOTE_ASSET: AssetId = 0;
+/// One range proof covers all balances of an account.
+pub const MAX_ASSET_COUNT: u16 = jonquil_state::MAX_RANGE_ENTRIES as u16;
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Parameters {
+    pub asset_count: u16,
+    pub market_count: u16,
+    /// Charged in asset 0 for each transaction, also for one that fails.
+    #[serde_as(as = "DisplayFromStr")]
+    pub fee: u64,
+    pub fee_account: Address,
+}
+
+/// A free balance at height 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Allocation {
+    pub address: Address,
+    pub asset: AssetId,
+    pub amount: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisStateError {
+    #[error(
+        "expected market_count < asset_count <= {MAX_ASSET_COUNT}, \
+         found market_count {market_count} and asset_count {asset_count}"
+    )]
+    InvalidCounts { asset_count: u16, market_count: u16 },
+    #[error("{0} is a small-order key, which cannot own an account")]
+    SmallOrderAddress(Address),
+    #[error("the allocation to {address} names asset {asset}, which is not below asset_count")]
+    UnknownAsset { address: Address, asset: AssetId },
+    #[error("{address} has two allocations of asset {asset}")]
+    DuplicateAllocation { address: Address, asset: AssetId },
+}
+
+/// Returns the entries of the state at height 0 in ascending key order. `allocations` may have any order.
+pub fn build_genesis_entries(
+    parameters: Parameters,
+    mut allocations: Vec<Allocation>,
+) -> Result<impl Iterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>, GenesisStateError> {
+    let Parameters { asset_count, market_count, fee, fee_account } = parameters;
+    if market_count >= asset_count || asset_count > MAX_ASSET_COUNT {
+        return Err(GenesisStateError::InvalidCounts { asset_count, market_count });
+    }
+    if fee > 0 && fee_account.is_small_order() {
+        return Err(GenesisStateError::SmallOrderAddress(fee_account));
+    }
+    allocations.sort_unstable();
+    let mut previous = None;
+    for &Allocation { address, asset, .. } in &allocations {
+        if address.is_small_order() {
+            return Err(GenesisStateError::SmallOrderAddress(address));
+        } else if asset >= asset_count {
+            return Err(GenesisStateError::UnknownAsset { address, asset });
+        } else if previous.replace((address, asset)) == Some((address, asset)) {
+            return Err(GenesisStateError::DuplicateAllocation { address, asset });
+        }
+    }
+    let balances = allocations.into_iter().map(|Allocation { address, asset, amount }| {
+        (build_balance_key(address, asset), Balance { free: amount.into(), held: 0 }.encode_value())
+    });
+    let parameters_entry = (PARAMETERS_KEY.iter().copied().collect(), encode_inline(&parameters));
+    Ok(std::iter::once(parameters_entry).chain(balances))
+}
+
+pub fn build_genesis_state(
+    parameters: Parameters,
+    allocations: Vec<Allocation>,
+) -> Result<State, GenesisStateError> {
+    let entries = build_genesis_entries(parameters, allocations)?;
+    Ok(State::from_entries(entries).expect("the entries are ascending and within the size limits"))
+}
+
+/// Returns the sum of the free and held amounts of each asset, indexed by asset. It reads every balance.
+pub fn compute_asset_totals(state: &State) -> Result<Vec<u128>, DecodeError> {
+    let mut totals = vec![0; ParametersQuery.read_state(state)?.asset_count.into()];
+    for (key, value) in state.iter_from(&[BALANCE_TAG]).take_while(|(key, _)| key[0] == BALANCE_TAG) {
+        let asset = AssetId::from_be_bytes(get_key_suffix(key)?);
+        let Balance { free, held } = Balance::decode_value(value)?;
+        *totals.get_mut(usize::from(asset)).ok_or(DecodeError("state key"))? += free + held;
+    }
+    Ok(totals)
+}

@@ -1,0 +1,66 @@
+//! Typed access to the overlay. Only this crate writes these entries, so one that is missing or does
+//! not decode is a broken invariant and panics.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_state::OverlayBuilder;
+use jonquil_types::Address;
+
+use crate::schema::{Balance, build_balance_key, decode_value, encode_inline};
+use crate::{AssetId, FailureReason};
+
+pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
+
+pub struct Ledger<'a, 'state>(pub &'a mut OverlayBuilder<'state>);
+
+impl Ledger<'_, '_> {
+    pub fn get_entry<T: BorshDeserialize>(&self, key: &[u8]) -> Option<T> {
+        self.0.get_value(key).map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT))
+    }
+
+    pub fn put_entry(&mut self, key: &[u8], value: &impl BorshSerialize) {
+        self.0.put_value(key, &encode_inline(value));
+    }
+
+    pub fn get_balance(&self, address: Address, asset: AssetId) -> Balance {
+        let bytes = self.0.get_value(&build_balance_key(address, asset));
+        bytes.map(|bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
+    }
+
+    pub fn put_balance(&mut self, address: Address, asset: AssetId, balance: Balance) {
+        self.0.put_value(&build_balance_key(address, asset), &balance.encode_value());
+    }
+
+    /// Adds `credit` to a balance and subtracts `debit`, which the caller has checked that it covers.
+    pub fn change_balance(&mut self, address: Address, asset: AssetId, credit: Balance, debit: Balance) {
+        if credit == debit {
+            return;
+        }
+        let change_amount = |amount: u128, credit: u128, debit: u128| {
+            let changed = amount.checked_add(credit).and_then(|amount| amount.checked_sub(debit));
+            changed.expect("debits are covered and the total of an asset is far below 2^128")
+        };
+        let Balance { free, held } = self.get_balance(address, asset);
+        let free = change_amount(free, credit.free, debit.free);
+        let held = change_amount(held, credit.held, debit.held);
+        self.put_balance(address, asset, Balance { free, held });
+    }
+
+    pub fn credit_free(&mut self, address: Address, asset: AssetId, amount: u128) {
+        self.change_balance(address, asset, Balance { free: amount, held: 0 }, Balance::default());
+    }
+
+    /// Writes nothing if it fails.
+    pub fn transfer_amount(
+        &mut self,
+        from: Address,
+        to: Address,
+        asset: AssetId,
+        amount: u64,
+    ) -> Result<(), FailureReason> {
+        let balance = self.get_balance(from, asset);
+        let free = balance.free.checked_sub(amount.into()).ok_or(FailureReason::InsufficientBalance)?;
+        self.put_balance(from, asset, Balance { free, ..balance });
+        self.credit_free(to, asset, amount.into());
+        Ok(())
+    }
+}

@@ -1,0 +1,258 @@
+//! Reads as pure pairs: the key ranges of a query, and the decoding of their entries.
+//!
+//! A server calls [`Query::prove_answer`] and a client calls [`Query::verify_answer`] on its own copy
+//! of the query, so both derive the same ranges.
+
+use jonquil_state::{
+    KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, State, VerifiedRange, verify_range_proof,
+};
+use jonquil_types::{Address, Hash};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use crate::schema::{
+    Balance, Level, LevelId, Order, PARAMETERS_KEY, build_balance_prefix, build_level_prefix,
+    build_order_key, build_order_prefix, decode_level_price, decode_value, get_key_suffix,
+};
+use crate::{AssetId, DecodeError, MAX_ASSET_COUNT, MarketId, OrderId, Parameters, Side, TimeInForce};
+
+/// A larger `depth` or `limit` is reduced to this, and the answer shows that there is more.
+pub const MAX_QUERY_LIMIT: u32 = 1000;
+
+/// The first `limit` entries of `range`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RangeRequest {
+    pub range: KeyRange,
+    pub limit: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    #[error("expected {expected} range proofs, found {found}")]
+    ProofCount { expected: usize, found: usize },
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+pub trait Query {
+    type Answer;
+
+    fn get_ranges(&self) -> Vec<RangeRequest>;
+
+    /// `ranges` has one element for each element of [`Query::get_ranges`].
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<Self::Answer, DecodeError>;
+
+    /// Answers from a trusted state, without a proof.
+    fn read_state(&self, state: &State) -> Result<Self::Answer, DecodeError> {
+        let read_range = |RangeRequest { range, limit }| {
+            let mut matches = state.iter_from(&range.start).take_while(|(key, _)| range.contains_key(key));
+            let selected = matches.by_ref().take(usize::min(limit, MAX_RANGE_ENTRIES));
+            let entries: Vec<_> = selected.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
+            VerifiedRange { entries, is_complete: matches.next().is_none() }
+        };
+        self.decode_ranges(&self.get_ranges().into_iter().map(read_range).collect::<Vec<_>>())
+    }
+
+    fn prove_answer(&self, state: &State) -> Vec<RangeProof> {
+        self.get_ranges().iter().map(|request| state.prove_range(&request.range, request.limit)).collect()
+    }
+
+    /// Returns the answer in the state with `state_root`. `proofs` is untrusted.
+    fn verify_answer(&self, state_root: Hash, proofs: &[RangeProof]) -> Result<Self::Answer, QueryError> {
+        let requests = self.get_ranges();
+        if proofs.len() != requests.len() {
+            return Err(QueryError::ProofCount { expected: requests.len(), found: proofs.len() });
+        }
+        let pairs = requests.iter().zip(proofs);
+        let ranges = pairs
+            .map(|(request, proof)| verify_range_proof(state_root, &request.range, request.limit, proof));
+        Ok(self.decode_ranges(&ranges.collect::<Result<Vec<_>, _>>()?)?)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ParametersQuery;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountQuery {
+    pub address: Address,
+}
+
+/// The best `depth` price levels of each side. An unknown market has an empty book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderBookQuery {
+    pub market: MarketId,
+    pub depth: u32,
+}
+
+/// Up to `limit` open orders of an account in all markets, by ascending order ID.
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct OpenOrdersQuery {
+    pub address: Address,
+    /// Exclusive: the last order ID of the previous page.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub after_order_id: Option<OrderId>,
+    pub limit: u32,
+}
+
+/// An account that never held an asset has no balances.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub address: Address,
+    /// By ascending asset.
+    pub balances: Vec<AssetBalance>,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssetBalance {
+    pub asset: AssetId,
+    #[serde_as(as = "DisplayFromStr")]
+    pub free: u128,
+    /// Held by open orders.
+    #[serde_as(as = "DisplayFromStr")]
+    pub held: u128,
+}
+
+/// Each side starts at its best price.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct OrderBook {
+    pub market: MarketId,
+    pub bids: Vec<PriceLevel>,
+    pub asks: Vec<PriceLevel>,
+    pub has_more_bids: bool,
+    pub has_more_asks: bool,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PriceLevel {
+    #[serde_as(as = "DisplayFromStr")]
+    pub price: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub quantity: u128,
+    pub order_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct OpenOrders {
+    pub orders: Vec<OpenOrder>,
+    pub has_more: bool,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct OpenOrder {
+    #[serde_as(as = "DisplayFromStr")]
+    pub order_id: OrderId,
+    pub market: MarketId,
+    pub side: Side,
+    #[serde_as(as = "DisplayFromStr")]
+    pub price: u64,
+    /// The unfilled quantity.
+    #[serde_as(as = "DisplayFromStr")]
+    pub quantity: u64,
+    pub time_in_force: TimeInForce,
+}
+
+impl Account {
+    /// Returns zero amounts for an asset that the account never held.
+    pub fn get_balance(&self, asset: AssetId) -> AssetBalance {
+        let balance = self.balances.iter().find(|balance| balance.asset == asset);
+        balance.copied().unwrap_or(AssetBalance { asset, free: 0, held: 0 })
+    }
+}
+
+fn decode_entries<T>(
+    range: &VerifiedRange,
+    decode_entry: impl Fn(&[u8], &[u8]) -> Result<T, DecodeError>,
+) -> Result<Vec<T>, DecodeError> {
+    range.entries.iter().map(|(key, value)| decode_entry(key, value)).collect()
+}
+
+impl Query for ParametersQuery {
+    type Answer = Parameters;
+
+    fn get_ranges(&self) -> Vec<RangeRequest> {
+        vec![RangeRequest { range: KeyRange::for_key(PARAMETERS_KEY), limit: 1 }]
+    }
+
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<Parameters, DecodeError> {
+        decode_value(&ranges[0].entries.first().ok_or(DecodeError("state: it has no parameters"))?.1)
+    }
+}
+
+impl Query for AccountQuery {
+    type Answer = Account;
+
+    fn get_ranges(&self) -> Vec<RangeRequest> {
+        let range = KeyRange::for_prefix(&build_balance_prefix(self.address));
+        vec![RangeRequest { range, limit: MAX_ASSET_COUNT.into() }]
+    }
+
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<Account, DecodeError> {
+        let balances = decode_entries(&ranges[0], |key, value| {
+            let Balance { free, held } = Balance::decode_value(value)?;
+            Ok(AssetBalance { asset: AssetId::from_be_bytes(get_key_suffix(key)?), free, held })
+        })?;
+        Ok(Account { address: self.address, balances })
+    }
+}
+
+impl Query for OrderBookQuery {
+    type Answer = OrderBook;
+
+    fn get_ranges(&self) -> Vec<RangeRequest> {
+        let build_request = |side| RangeRequest {
+            range: KeyRange::for_prefix(&build_level_prefix(self.market, side)),
+            limit: self.depth.min(MAX_QUERY_LIMIT) as usize,
+        };
+        vec![build_request(Side::Buy), build_request(Side::Sell)]
+    }
+
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<OrderBook, DecodeError> {
+        let decode_side = |side, range| {
+            decode_entries(range, |key, value| {
+                let Level { quantity, order_count, .. } = decode_value(value)?;
+                Ok(PriceLevel { price: decode_level_price(side, key)?, quantity, order_count })
+            })
+        };
+        Ok(OrderBook {
+            market: self.market,
+            bids: decode_side(Side::Buy, &ranges[0])?,
+            asks: decode_side(Side::Sell, &ranges[1])?,
+            has_more_bids: !ranges[0].is_complete,
+            has_more_asks: !ranges[1].is_complete,
+        })
+    }
+}
+
+impl Query for OpenOrdersQuery {
+    type Answer = OpenOrders;
+
+    fn get_ranges(&self) -> Vec<RangeRequest> {
+        let mut range = KeyRange::for_prefix(&build_order_prefix(self.address));
+        if let Some(order_id) = self.after_order_id {
+            range.start = [build_order_key(self.address, order_id).as_slice(), &[0]].concat();
+        }
+        vec![RangeRequest { range, limit: self.limit.min(MAX_QUERY_LIMIT) as usize }]
+    }
+
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<OpenOrders, DecodeError> {
+        let orders = decode_entries(&ranges[0], |key, value| {
+            let Order { level, quantity, time_in_force, .. } = decode_value(value)?;
+            let LevelId { market, side, price } = level;
+            let order_id = OrderId::from_be_bytes(get_key_suffix(key)?);
+            Ok(OpenOrder { order_id, market, side, price, quantity, time_in_force })
+        })?;
+        Ok(OpenOrders { orders, has_more: !ranges[0].is_complete })
+    }
+}

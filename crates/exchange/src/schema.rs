@@ -1,0 +1,170 @@
+//! The keys and values of the exchange. Integers in keys are big-endian, so that keys sort by them.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `0` | [`Parameters`](crate::Parameters) |
+//! | `1 ‖ address ‖ asset` | [`Balance`] |
+//! | `2 ‖ address ‖ order_id` | [`Order`] |
+//! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
+//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`] |
+//!
+//! The price rank ascends from the best price on both sides.
+
+use arrayvec::ArrayVec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_state::MAX_KEY_BYTES;
+use jonquil_types::Address;
+
+use crate::{AssetId, DecodeError, MarketId, OrderId, Side, TimeInForce};
+
+pub const PARAMETERS_KEY: &[u8] = &[0];
+pub const BALANCE_TAG: u8 = 1;
+const ORDER_TAG: u8 = 2;
+const LEVEL_TAG: u8 = 3;
+const QUEUE_TAG: u8 = 4;
+
+/// A key or an encoded value, on the stack.
+pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
+
+/// Genesis allocations are 64-bit, so an asset's total fits in 128 bits and no credit can overflow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    pub free: u128,
+    /// The sum that the account's open orders hold.
+    pub held: u128,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LevelId {
+    pub market: MarketId,
+    pub side: Side,
+    pub price: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub level: LevelId,
+    pub sequence: u64,
+    /// The unfilled quantity.
+    pub quantity: u64,
+    pub time_in_force: TimeInForce,
+}
+
+/// The aggregate of the orders at one price. A level without orders has no entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Level {
+    pub quantity: u128,
+    pub order_count: u32,
+    /// Counting per level avoids a write to a per-market entry for each order.
+    pub next_sequence: u64,
+}
+
+/// Refers to an [`Order`]. It is never rewritten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QueueEntry {
+    pub owner: Address,
+    pub order_id: OrderId,
+}
+
+fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
+    let mut bytes = InlineBytes::new();
+    for part in parts {
+        bytes.try_extend_from_slice(part).expect("every key and value of the schema fits InlineBytes");
+    }
+    bytes
+}
+
+pub fn encode_inline(value: &impl BorshSerialize) -> InlineBytes {
+    let mut bytes = InlineBytes::new();
+    value.serialize(&mut bytes).expect("every value of the schema fits InlineBytes");
+    bytes
+}
+
+pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(bytes).map_err(|_| DecodeError("state value"))
+}
+
+/// Returns the last `LENGTH` bytes of `key`: the asset, the order ID or the price rank.
+pub fn get_key_suffix<const LENGTH: usize>(key: &[u8]) -> Result<[u8; LENGTH], DecodeError> {
+    key.last_chunk().copied().ok_or(DecodeError("state key"))
+}
+
+pub fn build_balance_prefix(address: Address) -> InlineBytes {
+    concatenate_parts(&[&[BALANCE_TAG], &address.0])
+}
+
+pub fn build_balance_key(address: Address, asset: AssetId) -> InlineBytes {
+    concatenate_parts(&[&[BALANCE_TAG], &address.0, &asset.to_be_bytes()])
+}
+
+pub fn build_order_prefix(owner: Address) -> InlineBytes {
+    concatenate_parts(&[&[ORDER_TAG], &owner.0])
+}
+
+pub fn build_order_key(owner: Address, order_id: OrderId) -> InlineBytes {
+    concatenate_parts(&[&[ORDER_TAG], &owner.0, &order_id.to_be_bytes()])
+}
+
+pub fn build_level_prefix(market: MarketId, side: Side) -> InlineBytes {
+    concatenate_parts(&[&[LEVEL_TAG], &market.to_be_bytes(), &[side as u8]])
+}
+
+/// Converts a price to its rank, and a rank to its price.
+pub fn convert_price_rank(side: Side, value: u64) -> u64 {
+    match side {
+        Side::Buy => !value,
+        Side::Sell => value,
+    }
+}
+
+pub fn decode_level_price(side: Side, level_key: &[u8]) -> Result<u64, DecodeError> {
+    Ok(convert_price_rank(side, u64::from_be_bytes(get_key_suffix(level_key)?)))
+}
+
+impl LevelId {
+    fn build_key(self, tag: u8, suffix: &[u8]) -> InlineBytes {
+        let rank = convert_price_rank(self.side, self.price).to_be_bytes();
+        concatenate_parts(&[&[tag], &self.market.to_be_bytes(), &[self.side as u8], &rank, suffix])
+    }
+
+    pub fn build_level_key(self) -> InlineBytes {
+        self.build_key(LEVEL_TAG, &[])
+    }
+
+    pub fn build_queue_key(self, sequence: u64) -> InlineBytes {
+        self.build_key(QUEUE_TAG, &sequence.to_be_bytes())
+    }
+
+    /// Returns the asset and the amount that `quantity` holds at this level.
+    pub fn compute_hold(self, quantity: u64) -> (AssetId, u128) {
+        match self.side {
+            Side::Buy => (crate::QUOTE_ASSET, u128::from(self.price) * u128::from(quantity)),
+            Side::Sell => (self.market + 1, quantity.into()),
+        }
+    }
+}
+
+impl Balance {
+    /// Returns `length of free ‖ free ‖ held`, little-endian without trailing zeros. Balances are most of
+    /// the state, and a typical one takes 6 bytes instead of 32.
+    pub fn encode_value(self) -> InlineBytes {
+        let count_bytes = |amount: u128| (u128::BITS - amount.leading_zeros()).div_ceil(8) as usize;
+        let free = &self.free.to_le_bytes()[..count_bytes(self.free)];
+        let held = &self.held.to_le_bytes()[..count_bytes(self.held)];
+        concatenate_parts(&[&[free.len() as u8], free, held])
+    }
+
+    pub fn decode_value(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let decode_amount = |bytes: &[u8]| {
+            let mut padded = [0; 16];
+            padded.get_mut(..bytes.len())?.copy_from_slice(bytes);
+            Some(u128::from_le_bytes(padded))
+        };
+        let decode_amounts = || {
+            let (&free_length, amounts) = bytes.split_first()?;
+            let (free, held) = amounts.split_at_checked(free_length.into())?;
+            Some(Self { free: decode_amount(free)?, held: decode_amount(held)? })
+        };
+        decode_amounts().ok_or(DecodeError("balance"))
+    }
+}
