@@ -257,9 +257,6 @@ impl RoundMachine {
         let valid_round = self.get_valid_round().unwrap_or(round);
         let oldest_round = valid_round.min(round - RETAINED_ROUND_COUNT);
         self.prevote_quorums.retain(|quorum_round, _| *quorum_round >= oldest_round);
-        let mut blocks = std::mem::take(&mut self.blocks);
-        blocks.retain(|block_id, _| self.needs_block(*block_id));
-        self.blocks = blocks;
         self.announce_round(outputs);
         let events = self.tally.enter_round(round);
         self.record_tally_events(events, outputs);
@@ -309,8 +306,12 @@ impl RoundMachine {
         }
     }
 
-    /// Whether a rule can still refer to `block_id`. The machine forgets every other block when a
-    /// round starts, and the caller reports such a block again if it is proposed again.
+    /// Records that the validator no longer holds `block_id`.
+    pub fn forget_block(&mut self, block_id: BlockId) {
+        self.blocks.remove(&block_id);
+    }
+
+    /// Whether `block_id` is proposed, locked, valid or decided, so that its body must be kept.
     pub fn needs_block(&self, block_id: BlockId) -> bool {
         let mut certificates = self.valid_certificate.iter().chain(&self.commit_certificate);
         self.proposals.values().any(|(proposed, _)| *proposed == block_id)

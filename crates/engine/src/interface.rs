@@ -25,6 +25,7 @@ pub struct BootState {
 }
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "most events are messages, and a box would add an allocation")]
 pub enum Event {
     /// The time of `Engine::get_next_deadline` has come.
     Timeout,

@@ -1,11 +1,21 @@
 //! One validator's protocol, free of I/O: consensus, gossip, propagation, speculation, sync and recovery.
+//!
+//! A driver passes [`Event`]s and the time to the [`Engine`], and performs the [`Action`]s that it
+//! returns. The node and the simulator are such drivers.
 
+mod chain;
 mod config;
+mod download;
+mod engine;
+mod future_messages;
 mod interface;
 mod message;
+mod peers;
+mod signer;
 mod verifier;
 
 pub use config::*;
+pub use engine::{Engine, NotAValidator};
 pub use interface::*;
 pub use message::*;
 pub use verifier::*;

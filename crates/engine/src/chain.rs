@@ -1,0 +1,128 @@
+//! The newest committed blocks, and the rules that they set for the next ones.
+
+use std::time::Duration;
+
+use jonquil_consensus::{Rotation, Schedule, update_reputation};
+use jonquil_types::{
+    Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Header, Height, ReputationEntry,
+    Round, SignedVote, Timestamp,
+};
+
+/// Largest accepted difference between a new block's time and the local clock, in round 0.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
+/// The growth is linear, because lying proposers can fail many rounds in a row to widen the tolerance.
+const CLOCK_TOLERANCE_PER_ROUND: Duration = Duration::from_millis(500);
+pub(crate) const MIN_BLOCK_TIME_STEP: Duration = Duration::from_micros(1);
+
+pub(crate) struct Chain {
+    rotation: Rotation,
+    genesis_id: BlockId,
+    /// The last two committed blocks, ascending. Their certificates gain late precommits.
+    recent_blocks: Vec<CertifiedBlock>,
+    /// For the next height and the one after it.
+    schedules: [Schedule; 2],
+}
+
+impl Chain {
+    pub(crate) fn new(committee: &Committee, recent_blocks: Vec<CertifiedBlock>) -> Self {
+        let rotation = Rotation::new(&committee.validators);
+        let schedules = [1, 2].map(|height| rotation.build_schedule(Height(height), &[]));
+        let genesis_id = committee.chain_id.to_genesis_block_id();
+        let mut chain = Self { rotation, genesis_id, recent_blocks: Vec::new(), schedules };
+        recent_blocks.into_iter().for_each(|certified| chain.append_block(certified));
+        chain
+    }
+
+    /// After a jump in height, the schedules are right again once two blocks are appended.
+    pub(crate) fn append_block(&mut self, certified: CertifiedBlock) {
+        let block = &certified.block;
+        self.schedules.swap(0, 1);
+        self.schedules[1] =
+            self.rotation.build_schedule(block.get_height() + 2, &block.get_metadata().reputation);
+        self.recent_blocks.push(certified);
+        self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(2));
+    }
+
+    pub(crate) fn get_tip(&self) -> Option<&Block> {
+        self.recent_blocks.last().map(|certified| &*certified.block)
+    }
+
+    pub(crate) fn get_tip_id(&self) -> BlockId {
+        self.get_tip().map_or(self.genesis_id, Block::get_id)
+    }
+
+    pub(crate) fn get_committed_height(&self) -> Height {
+        self.get_tip().map_or(Height(0), Block::get_height)
+    }
+
+    /// Returns the height that consensus is deciding.
+    pub(crate) fn get_next_height(&self) -> Height {
+        self.get_committed_height() + 1
+    }
+
+    /// Returns `None` unless `height` is the next height or the one after it.
+    pub(crate) fn get_schedule(&self, height: Height) -> Option<&Schedule> {
+        self.schedules.get(usize::try_from(height.0.checked_sub(self.get_next_height().0)?).ok()?)
+    }
+
+    pub(crate) fn get_next_schedule(&self) -> &Schedule {
+        &self.schedules[0]
+    }
+
+    fn get_grandparent_certificate(&self, height: Height) -> Option<&Certificate> {
+        let mut certificates = self.recent_blocks.iter().map(|certified| &certified.certificate);
+        certificates.find(|certificate| certificate.vote.height + 2 == height)
+    }
+
+    /// Adds a precommit that came after the quorum, so that the election sees its signer as present.
+    pub(crate) fn add_late_precommit(&mut self, signed: SignedVote) {
+        let mut certificates = self.recent_blocks.iter_mut().map(|certified| &mut certified.certificate);
+        if let Some(certificate) = certificates.find(|certificate| certificate.vote == signed.vote)
+            && let Err(index) = certificate.signatures.binary_search_by_key(&signed.signer, |entry| entry.0)
+        {
+            certificate.signatures.insert(index, (signed.signer, signed.signature));
+        }
+    }
+
+    /// Builds the metadata of a child of `parent`, which is the tip or an undecided child of the tip.
+    pub(crate) fn build_metadata(&self, parent: Option<&Block>, round: Round) -> Option<BlockMetadata> {
+        let height = parent.map_or(Height(0), Block::get_height) + 1;
+        let certificate = self.get_grandparent_certificate(height);
+        let reputation =
+            update_reputation(get_reputation(parent), self.get_schedule(height)?, round, certificate);
+        Some(BlockMetadata { certificate: certificate.cloned(), reputation })
+    }
+
+    /// Whether the header and metadata of `block` follow from the tip. The signatures of the included
+    /// certificate are verified separately.
+    pub(crate) fn is_valid_child(&self, block: &Block) -> bool {
+        let (header, metadata, schedule) =
+            (block.get_header(), block.get_metadata(), self.get_next_schedule());
+        let get_subject = |certificate: &Certificate| (certificate.vote.height, certificate.get_decision());
+        let certificate = metadata.certificate.as_ref();
+        header.height == self.get_next_height()
+            && header.parent_id == self.get_tip_id()
+            && header.time > self.get_tip_time()
+            && header.proposer == schedule.get_proposer(header.round)
+            && certificate.map(get_subject)
+                == self.get_grandparent_certificate(header.height).map(get_subject)
+            && metadata.reputation
+                == update_reputation(get_reputation(self.get_tip()), schedule, header.round, certificate)
+    }
+
+    /// Whether the time of a child of the tip is plausible for a block that arrived at `arrived_at`.
+    /// The smallest possible time always is, so that a step back of all clocks does not halt the chain.
+    pub(crate) fn is_timely_child(&self, header: &Header, arrived_at: Timestamp) -> bool {
+        let tolerance = CLOCK_TOLERANCE + CLOCK_TOLERANCE_PER_ROUND * header.round.0;
+        let latest_time = (arrived_at + tolerance).max(self.get_tip_time() + MIN_BLOCK_TIME_STEP);
+        (arrived_at - tolerance..=latest_time).contains(&header.time)
+    }
+
+    fn get_tip_time(&self) -> Timestamp {
+        self.get_tip().map_or(Timestamp(0), |tip| tip.get_header().time)
+    }
+}
+
+fn get_reputation(block: Option<&Block>) -> &[ReputationEntry] {
+    block.map_or(&[], |block| &block.get_metadata().reputation)
+}

@@ -1,0 +1,134 @@
+//! Spreads block and chunk requests over the peers that have answered fastest.
+
+use std::time::Duration;
+
+use jonquil_types::{MonotonicTime, Topology, ValidatorIndex};
+
+use crate::SyncRequest;
+use crate::peers::{RateLimit, RateLimiter};
+
+/// Requests that a node serves per peer.
+pub(crate) const SERVING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(4), burst: 128 };
+/// Below `SERVING_LIMIT`, so that an honest requester is never dropped.
+const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(5), burst: 64 };
+/// A request then goes to another peer. A late answer is still accepted.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A peer that lacks an item is usually about to have it.
+const UNAVAILABLE_BACKOFF: Duration = Duration::from_millis(100);
+const INITIAL_GROUP_LATENCY: Duration = Duration::from_millis(10);
+const INITIAL_REMOTE_LATENCY: Duration = Duration::from_millis(100);
+const MAX_LATENCY: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+struct Source {
+    /// The last response time, or a penalty.
+    latency: Duration,
+    blocked_until: MonotonicTime,
+    limiter: RateLimiter,
+}
+
+struct PendingRequest {
+    request: SyncRequest,
+    peer: ValidatorIndex,
+    sent_at: MonotonicTime,
+}
+
+pub(crate) struct Downloader {
+    own_index: ValidatorIndex,
+    sources: Vec<Source>,
+    /// Bounded by the callers' windows and by `REQUEST_TIMEOUT`.
+    pending: Vec<PendingRequest>,
+}
+
+impl Downloader {
+    pub(crate) fn new(topology: &Topology, own_index: ValidatorIndex) -> Self {
+        let (blocked_until, limiter) = Default::default();
+        let source = Source { latency: INITIAL_REMOTE_LATENCY, blocked_until, limiter };
+        let mut sources = vec![source; topology.get_validator_count()];
+        for member in topology.get_group(own_index) {
+            sources[member.to_usize()].latency = INITIAL_GROUP_LATENCY;
+        }
+        Self { own_index, sources, pending: Vec::new() }
+    }
+
+    /// Returns the peer to send `request` to, or `None` if it is pending or no peer is available.
+    pub(crate) fn assign_request(
+        &mut self,
+        request: SyncRequest,
+        reachable: &[bool],
+        now: MonotonicTime,
+    ) -> Option<ValidatorIndex> {
+        if self.pending.iter().any(|pending| pending.request == request) {
+            return None;
+        }
+        let source_count = self.sources.len();
+        // Ties start after the own index, so that nodes that sync together load different peers.
+        let indexes = (1..source_count).map(|offset| (self.own_index.to_usize() + offset) % source_count);
+        let is_available = |index: &usize| {
+            let source = &self.sources[*index];
+            reachable[*index]
+                && source.blocked_until <= now
+                && source.limiter.has_capacity(REQUESTING_LIMIT, now)
+        };
+        let estimate_wait = |index: &usize| {
+            let queued_count =
+                self.pending.iter().filter(|pending| pending.peer.to_usize() == *index).count();
+            self.sources[*index].latency * (queued_count as u32 + 1)
+        };
+        let index = indexes.filter(is_available).min_by_key(estimate_wait)?;
+        self.sources[index].limiter.try_acquire(REQUESTING_LIMIT, now);
+        let peer = ValidatorIndex(index as u16);
+        self.pending.push(PendingRequest { request, peer, sent_at: now });
+        Some(peer)
+    }
+
+    fn take_request(&mut self, request: SyncRequest, peer: ValidatorIndex) -> Option<PendingRequest> {
+        let index =
+            self.pending.iter().position(|pending| (pending.request, pending.peer) == (request, peer))?;
+        Some(self.pending.swap_remove(index))
+    }
+
+    /// Returns whether `request` was pending at `peer`.
+    pub(crate) fn record_answer(
+        &mut self,
+        request: SyncRequest,
+        peer: ValidatorIndex,
+        now: MonotonicTime,
+    ) -> bool {
+        let Some(pending) = self.take_request(request, peer) else { return false };
+        self.sources[peer.to_usize()].latency = (now - pending.sent_at).max(Duration::from_millis(1));
+        true
+    }
+
+    pub(crate) fn record_unavailable(
+        &mut self,
+        request: SyncRequest,
+        peer: ValidatorIndex,
+        now: MonotonicTime,
+    ) {
+        if self.take_request(request, peer).is_some() {
+            self.sources[peer.to_usize()].blocked_until = now + UNAVAILABLE_BACKOFF;
+            self.penalize_source(peer, UNAVAILABLE_BACKOFF);
+        }
+    }
+
+    pub(crate) fn record_invalid_answer(&mut self, peer: ValidatorIndex) {
+        self.penalize_source(peer, MAX_LATENCY);
+    }
+
+    fn penalize_source(&mut self, peer: ValidatorIndex, min_latency: Duration) {
+        let latency = &mut self.sources[peer.to_usize()].latency;
+        *latency = (*latency * 2).clamp(min_latency, MAX_LATENCY);
+    }
+
+    /// Forgets the requests that timed out or whose peer is unreachable, so that they are assigned again.
+    pub(crate) fn expire_requests(&mut self, reachable: &[bool], now: MonotonicTime) {
+        let is_expired = |pending: &mut PendingRequest| {
+            now - pending.sent_at >= REQUEST_TIMEOUT || !reachable[pending.peer.to_usize()]
+        };
+        let mut peers: Vec<_> = self.pending.extract_if(.., is_expired).map(|pending| pending.peer).collect();
+        peers.sort_unstable();
+        peers.dedup();
+        peers.into_iter().for_each(|peer| self.penalize_source(peer, REQUEST_TIMEOUT));
+    }
+}

@@ -1,0 +1,154 @@
+//! Supplies what Tendermint assumes of its network: whatever one honest validator has seen, all see.
+//!
+//! Votes go out once, directly. Heartbeats advertise progress, a stuck validator repeats its own
+//! votes, and one that is behind asks a few peers for their certificates.
+
+use std::time::Duration;
+
+use jonquil_types::{Ballot, Certificate, MonotonicTime, Round, SignedVote, ValidatorIndex};
+
+use super::Engine;
+use crate::peers::{Peer, RateLimit};
+use crate::{Message, Progress};
+
+/// Longest silence of a live validator; well below `ConsensusConfig::silence_timeout`.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+/// A height that takes this much longer than the block interval is stuck.
+const STUCK_TIMEOUT: Duration = Duration::from_millis(400);
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+/// Peers asked at once. Several, since a liar can claim to be ahead and then not answer.
+const CATCH_UP_PEER_COUNT: usize = 3;
+pub(super) const CERTIFICATE_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(50), burst: 4 };
+
+#[derive(Default)]
+pub(super) struct Liveness {
+    last_broadcast_at: MonotonicTime,
+    last_rebroadcast_at: MonotonicTime,
+    last_request_at: MonotonicTime,
+    /// The own progress at the last tick. A node that advanced since then needs no help.
+    last_progress: Progress,
+}
+
+impl Progress {
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        self.height > other.height
+            || self.height == other.height
+                && (self.round > other.round || self.valid_round > other.valid_round)
+    }
+}
+
+impl Engine {
+    fn get_progress(&self) -> Progress {
+        let height = self.get_certified_height() + 1;
+        let machine = &self.current.machine;
+        if height == self.chain.get_next_height() {
+            Progress { height, round: machine.get_round(), valid_round: machine.get_valid_round() }
+        } else {
+            Progress { height, ..Progress::default() }
+        }
+    }
+
+    pub(super) fn broadcast_message(&mut self, message: Message) {
+        self.liveness.last_broadcast_at = self.now.monotonic;
+        self.send_message(self.peers.list_connected(), message);
+    }
+
+    pub(super) fn handle_connection(&mut self, peer: ValidatorIndex) {
+        self.peers.set_connected(peer, true, self.now.monotonic);
+        self.send_message(vec![peer], Message::Status(self.get_progress()));
+        self.resend_own_votes(vec![peer]);
+        self.send_challenge(vec![peer]);
+    }
+
+    fn resend_own_votes(&mut self, to: Vec<ValidatorIndex>) {
+        let votes = self.signer.get_released_votes(self.chain.get_next_height());
+        if self.current.machine.is_started() && !votes.is_empty() {
+            self.send_message(to, Message::Votes(votes));
+        }
+    }
+
+    pub(super) fn maintain_liveness(&mut self) {
+        let (now, progress) = (self.now.monotonic, self.get_progress());
+        self.peers.expire_silent_peers(now - self.config.consensus.silence_timeout);
+        let is_stuck = now - self.current.started_at > self.block_interval + STUCK_TIMEOUT;
+        let is_rebroadcast_due = is_stuck && now - self.liveness.last_rebroadcast_at >= HEARTBEAT_INTERVAL;
+        if is_rebroadcast_due {
+            self.liveness.last_rebroadcast_at = now;
+            self.resend_own_votes(self.peers.list_connected());
+        }
+        if is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL {
+            self.broadcast_message(Message::Status(progress));
+        }
+        let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;
+        if !has_advanced && now - self.liveness.last_request_at >= CATCH_UP_INTERVAL {
+            let is_ahead = |peer: &Peer| peer.progress.is_ahead_of(&progress);
+            let peers = self.peers.select_peers(CATCH_UP_PEER_COUNT, is_ahead);
+            if !peers.is_empty() {
+                self.liveness.last_request_at = now;
+                self.send_message(peers, Message::CatchUpRequest(progress));
+            }
+        }
+    }
+
+    pub(super) fn answer_catch_up_request(&mut self, from: ValidatorIndex, theirs: Progress) {
+        let (ours, peer) = (self.get_progress(), self.peers.get_peer_mut(from));
+        peer.progress = theirs;
+        if !ours.is_ahead_of(&theirs)
+            || !peer.certificate_limiter.try_acquire(CERTIFICATE_LIMIT, self.now.monotonic)
+        {
+            return;
+        }
+        if ours.height > theirs.height {
+            if let Some(certificate) = self.highest_certificate.clone() {
+                self.send_message(vec![from], Message::Certificate(certificate));
+            }
+            return;
+        }
+        if ours.valid_round > theirs.valid_round {
+            self.send_valid_certificate(vec![from]);
+        }
+        if ours.round > theirs.round {
+            // These votes are what moved this validator to its round.
+            self.send_message(vec![from], Message::Votes(self.current.machine.iter_newest_votes().collect()));
+        }
+    }
+
+    pub(super) fn send_valid_certificate(&mut self, mut to: Vec<ValidatorIndex>) {
+        to.retain(|peer| *peer != self.own_index);
+        if let Some(certificate) = self.current.machine.get_valid_certificate().filter(|_| !to.is_empty()) {
+            self.send_message(to, Message::Certificate(certificate.clone()));
+        }
+    }
+
+    /// A validator that precommitted nil has not seen this round's prevote quorum. Without it, liars
+    /// could hide a lock from the next proposer in every round.
+    pub(super) fn share_valid_certificate(&mut self, certificate: Certificate) {
+        let precommits = self.current.machine.iter_precommits(certificate.vote.round);
+        let nil_voters = precommits.filter(|signed| signed.vote.ballot == Ballot::Precommit(None));
+        self.send_valid_certificate(nil_voters.map(|signed| signed.signer).collect());
+    }
+
+    pub(super) fn answer_nil_precommit(&mut self, SignedVote { vote, signer, .. }: SignedVote) {
+        if vote.ballot == Ballot::Precommit(None)
+            && self.current.machine.get_valid_round() == Some(vote.round)
+            && self.current.machine.iter_precommits(vote.round).all(|counted| counted.signer != signer)
+            && self
+                .peers
+                .get_peer_mut(signer)
+                .certificate_limiter
+                .try_acquire(CERTIFICATE_LIMIT, self.now.monotonic)
+        {
+            self.send_valid_certificate(vec![signer]);
+        }
+    }
+
+    /// Covers a proposer that skipped the round of the certificate, and so never precommitted in it.
+    pub(super) fn send_valid_certificate_to_proposer(&mut self, round: Round) {
+        let proposer = self.chain.get_next_schedule().get_proposer(round);
+        let machine = &self.current.machine;
+        let Some(valid_round) = machine.get_valid_round() else { return };
+        if machine.iter_precommits(valid_round).all(|signed| signed.signer != proposer) {
+            self.send_valid_certificate(vec![proposer]);
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! The engine's state, and the loop that turns one event into actions. Each submodule adds the
+//! methods of one part of the protocol.
+
+mod liveness;
+mod proposals;
+mod proposing;
+mod recovery;
+mod snapshot;
+mod speculation;
+mod sync;
+mod transactions;
+mod voting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_consensus::{Input, RoundMachine, Step};
+use jonquil_mempool::{Gossip, Mempool};
+use jonquil_propagation::{PropagationAction, Propagator};
+use jonquil_types::{
+    Block, BlockId, BlockRecord, Certificate, Committee, Counters, EngineStatus, Genesis, Height,
+    MonotonicTime, NodePhase, Now, PublicKey, SignedProposal, SigningKey, Topology, ValidatorIndex,
+};
+
+use self::liveness::Liveness;
+use self::recovery::Recovery;
+use self::snapshot::SnapshotSync;
+use self::speculation::Candidate;
+use self::sync::BlockSync;
+use crate::chain::Chain;
+use crate::download::Downloader;
+use crate::future_messages::FutureMessages;
+use crate::peers::Peers;
+use crate::signer::Signer;
+use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message};
+
+/// Period of the checks that need no precise timer: silence, retransmission, sync and recovery.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Without a commit for this long, or for `STALL_INTERVAL_COUNT` block intervals, the chain is stalled.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const STALL_INTERVAL_COUNT: u32 = 4;
+/// A node is syncing when it lacks more certified blocks than this.
+const MAX_ACTIVE_LAG: u64 = 4;
+const COUNTER_NAMES: [&str; 8] = [
+    "discarded_overlays",
+    "equivocations",
+    "failed_rounds",
+    "invalid_blocks",
+    "invalid_messages",
+    "restored_snapshots",
+    "rollbacks_detected",
+    "synced_blocks",
+];
+
+#[derive(Debug, thiserror::Error)]
+#[error("key {0} is not in the validator set of the genesis file")]
+pub struct NotAValidator(pub PublicKey);
+
+/// Work that one component produced for another while an event is handled.
+enum Task {
+    Input(Input),
+    Propagation(PropagationAction),
+    Replay(ValidatorIndex, Message),
+    InsertBlock(Arc<Block>),
+}
+
+/// What belongs to the height in progress, and ends with it.
+struct HeightState {
+    machine: RoundMachine,
+    started_at: MonotonicTime,
+    /// When the parent's proposal arrived. Pacing counts from it.
+    parent_arrived_at: MonotonicTime,
+    /// The timeouts of the current round.
+    deadlines: BTreeMap<Step, MonotonicTime>,
+    /// The propose timeout of the current round, before it is shortened or extended.
+    propose_deadline: MonotonicTime,
+    /// When the engine next considers proposing.
+    proposal_due_at: Option<MonotonicTime>,
+    decided_at: Option<MonotonicTime>,
+    /// The first block that this validator precommitted: the parent of its early proposal.
+    precommitted_block_id: Option<BlockId>,
+    /// One piece of evidence per validator and height is enough.
+    equivocators: BTreeSet<ValidatorIndex>,
+}
+
+/// Sequence numbers of the block log writes.
+#[derive(Default)]
+struct BlockLogProgress {
+    written: u64,
+    synced: u64,
+    last_commit: u64,
+}
+
+pub struct Engine {
+    config: EngineConfig,
+    committee: Committee,
+    block_interval: Duration,
+    own_index: ValidatorIndex,
+    now: Now,
+    next_tick_at: MonotonicTime,
+    tasks: VecDeque<Task>,
+    actions: Vec<Action>,
+    is_halted: bool,
+
+    chain: Chain,
+    /// The height of the application state. It is below the chain's only during a snapshot restore.
+    executed_height: Height,
+    last_commit_at: Option<MonotonicTime>,
+    highest_certificate: Option<Certificate>,
+    current: HeightState,
+    /// The admitted proposals of this height and the next, in order of arrival.
+    proposals: Vec<SignedProposal>,
+    candidates: BTreeMap<(Height, BlockId), Candidate>,
+    block_log: BlockLogProgress,
+    signer: Signer,
+    last_vote_height: Height,
+
+    peers: Peers,
+    future_messages: FutureMessages,
+    liveness: Liveness,
+    recovery: Recovery,
+    downloader: Downloader,
+    block_sync: BlockSync,
+    snapshot_sync: SnapshotSync,
+    mempool: Mempool,
+    gossip: Gossip,
+    propagator: Propagator,
+    counters: BTreeMap<&'static str, u64>,
+}
+
+impl HeightState {
+    fn new(machine: RoundMachine, parent_arrived_at: MonotonicTime, now: MonotonicTime) -> Self {
+        Self {
+            machine,
+            started_at: now,
+            parent_arrived_at,
+            deadlines: BTreeMap::new(),
+            propose_deadline: now,
+            proposal_due_at: None,
+            decided_at: None,
+            precommitted_block_id: None,
+            equivocators: BTreeSet::new(),
+        }
+    }
+}
+
+impl Engine {
+    /// `seed` must be unpredictable and differ on each start: it yields the handshake's challenge.
+    pub fn new(
+        config: EngineConfig,
+        genesis: &Genesis,
+        key: SigningKey,
+        boot: BootState,
+        seed: u64,
+        now: Now,
+    ) -> Result<Self, NotAValidator> {
+        let committee = genesis.to_committee();
+        let public_key = key.get_public_key();
+        let own_index = committee.validators.find_index(public_key).ok_or(NotAValidator(public_key))?;
+        let topology = Arc::new(Topology::new(&committee.validators));
+        let BootState { signing_state, recent_blocks, undecided_blocks, mut mempool } = boot;
+        mempool.set_own_index(own_index);
+        let recovery = Recovery::new(seed, signing_state.is_some(), now.monotonic);
+        let signer = Signer::new(key, own_index, committee.chain_id, signing_state.unwrap_or_default());
+        let mut propagator = Propagator::new(config.propagation.clone(), topology.clone(), own_index, seed);
+        recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
+        let highest_certificate = recent_blocks.last().map(|certified| certified.certificate.clone());
+        let chain = Chain::new(&committee, recent_blocks);
+        let machine = RoundMachine::new(chain.get_next_height(), &committee.validators, signer.get_state());
+        let mut engine = Self {
+            block_interval: genesis.block_interval,
+            own_index,
+            now,
+            next_tick_at: now.monotonic,
+            tasks: VecDeque::new(),
+            actions: Vec::new(),
+            is_halted: false,
+            executed_height: chain.get_committed_height(),
+            chain,
+            last_commit_at: None,
+            highest_certificate,
+            current: HeightState::new(machine, now.monotonic, now.monotonic),
+            proposals: Vec::new(),
+            candidates: BTreeMap::new(),
+            block_log: BlockLogProgress::default(),
+            signer,
+            last_vote_height: Height(0),
+            peers: Peers::new(committee.validators.get_count(), own_index),
+            future_messages: FutureMessages::default(),
+            liveness: Liveness::default(),
+            recovery,
+            downloader: Downloader::new(&topology, own_index),
+            block_sync: BlockSync::default(),
+            snapshot_sync: SnapshotSync::default(),
+            mempool,
+            gossip: Gossip::new(config.gossip.clone(), topology, own_index, seed, now),
+            propagator,
+            counters: COUNTER_NAMES.map(|name| (name, 0)).into(),
+            committee,
+            config,
+        };
+        engine.resume_height();
+        undecided_blocks.into_iter().for_each(|block| engine.restore_undecided_block(block));
+        Ok(engine)
+    }
+
+    pub fn handle_event(&mut self, event: Event, now: Now) {
+        if self.is_halted {
+            return;
+        }
+        self.now = now;
+        match event {
+            Event::Timeout => self.handle_timeout(),
+            Event::PeerConnected(peer) => self.handle_connection(peer),
+            Event::PeerDisconnected(peer) => {
+                self.peers.set_connected(peer, false, now.monotonic);
+                self.check_round_timeouts();
+            }
+            Event::Message { from, message } => {
+                self.peers.record_message(from, now.monotonic);
+                self.handle_message(from, message.into_message());
+            }
+            Event::InvalidMessage(_) => self.increment_counter("invalid_messages"),
+            Event::Submit { token, transactions } => self.admit_submissions(token, transactions),
+            Event::TransactionsVerified { source, results } => {
+                self.handle_verified_transactions(source, results)
+            }
+            Event::CertificateVerified { block_id, is_valid } => self.finish_validation(block_id, is_valid),
+            Event::VoteLogSynced(sequence) => self.signer.record_sync(sequence),
+            Event::BlockLogSynced(sequence) => self.handle_block_log_sync(sequence),
+            Event::Executed { block_id, output } => self.handle_execution(block_id, output),
+            Event::ChunkRestored { height, index, is_valid } => {
+                self.handle_restored_chunk(height, index, is_valid)
+            }
+        }
+        self.run_tasks();
+    }
+
+    /// A commit starts a new height, so it happens only when no task of the old height is left.
+    fn run_tasks(&mut self) {
+        while !self.is_halted {
+            if let Some(task) = self.tasks.pop_front() {
+                match task {
+                    Task::Input(input) => self.apply_input(input),
+                    Task::Propagation(action) => self.handle_propagation_action(action),
+                    Task::InsertBlock(block) => self.insert_block(block),
+                    Task::Replay(from, message) => self.handle_message(from, message),
+                }
+            } else if let Some(write) = self.signer.pop_write(self.block_log.synced) {
+                self.actions.push(write);
+            } else if let Some(message) = self.signer.pop_durable_message() {
+                self.send_signed_message(message);
+            } else if !(self.try_commit() || self.try_finish_restore() || self.try_propose()) {
+                return;
+            }
+        }
+    }
+
+    fn handle_message(&mut self, from: ValidatorIndex, message: Message) {
+        match message {
+            Message::Votes(votes) => votes.into_iter().for_each(|vote| self.handle_vote(from, vote)),
+            Message::Certificate(certificate) => self.handle_certificate(certificate),
+            Message::Status(progress) => self.peers.get_peer_mut(from).progress = progress,
+            Message::CatchUpRequest(progress) => self.answer_catch_up_request(from, progress),
+            Message::Challenge(challenge) => self.answer_challenge(from, challenge),
+            Message::ChallengeAnswer(answer) => self.handle_challenge_answer(from, *answer),
+            Message::SyncRequest(request) => self.serve_sync_request(from, request),
+            Message::SyncResponse(response) => self.handle_sync_response(from, response),
+            Message::Gossip(message) => self.handle_gossip_message(from, message),
+            Message::Propagation(message) => self.handle_propagation_message(from, message),
+        }
+    }
+
+    fn handle_timeout(&mut self) {
+        let now = self.now.monotonic;
+        let is_due = |deadline: Option<MonotonicTime>| deadline.is_some_and(|deadline| deadline <= now);
+        if is_due(self.gossip.get_next_deadline()) {
+            self.handle_gossip_timeout();
+        }
+        if is_due(self.propagator.get_next_deadline()) {
+            self.call_propagator(|propagator, context| propagator.handle_timeout(context));
+        }
+        if self.next_tick_at <= now {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.maintain_liveness();
+            self.advance_recovery();
+            self.downloader.expire_requests(self.peers.get_reachable(), now);
+            self.advance_sync();
+        }
+        self.check_round_timeouts();
+    }
+
+    pub fn drain_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    /// The driver delivers `Event::Timeout` at this time, also while other events keep arriving.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        if self.is_halted {
+            return MonotonicTime(u64::MAX);
+        }
+        let optional = [
+            self.current.proposal_due_at,
+            self.gossip.get_next_deadline(),
+            self.propagator.get_next_deadline(),
+        ];
+        optional
+            .iter()
+            .flatten()
+            .chain(self.current.deadlines.values())
+            .copied()
+            .fold(self.next_tick_at, Ord::min)
+    }
+
+    pub fn get_own_index(&self) -> ValidatorIndex {
+        self.own_index
+    }
+
+    pub fn get_phase(&self) -> NodePhase {
+        let stall_timeout = MIN_STALL_TIMEOUT.max(self.block_interval * STALL_INTERVAL_COUNT);
+        let has_recent_commit =
+            self.last_commit_at.is_some_and(|time| self.now.monotonic - time < stall_timeout);
+        if !self.recovery.is_complete(self.executed_height) {
+            NodePhase::Recovering
+        } else if self.get_certified_height() > self.executed_height + MAX_ACTIVE_LAG {
+            NodePhase::Syncing
+        } else if has_recent_commit
+            && self.peers.get_reachable_count() >= self.committee.validators.get_quorum()
+        {
+            NodePhase::Active
+        } else {
+            NodePhase::Stalled
+        }
+    }
+
+    pub fn get_status(&self) -> EngineStatus {
+        let mut counters: Counters =
+            self.counters.iter().map(|(name, count)| (name.to_string(), *count)).collect();
+        self.gossip.add_counters(&mut counters);
+        self.propagator.add_counters(&mut counters);
+        EngineStatus {
+            phase: self.get_phase(),
+            height: self.executed_height,
+            round: self.current.machine.get_round(),
+            last_vote_height: self.last_vote_height,
+            reachable_validator_count: self.peers.get_reachable_count(),
+            pending_transaction_count: self.mempool.get_transaction_count(),
+            counters,
+        }
+    }
+
+    /// Returns the highest height for which this node has seen a commit certificate.
+    fn get_certified_height(&self) -> Height {
+        self.highest_certificate.as_ref().map_or(Height(0), |certificate| certificate.vote.height)
+    }
+
+    fn push_input(&mut self, input: Input) {
+        self.tasks.push_back(Task::Input(input));
+    }
+
+    fn send_message(&mut self, to: Vec<ValidatorIndex>, message: Message) {
+        if !to.is_empty() {
+            self.actions.push(Action::Send { to, message });
+        }
+    }
+
+    /// Returns the sequence number of the write.
+    fn write_block_log(&mut self, record: BlockRecord) -> u64 {
+        self.block_log.written += 1;
+        self.actions.push(Action::WriteBlockLog { sequence: self.block_log.written, record });
+        self.block_log.written
+    }
+
+    fn increment_counter(&mut self, name: &'static str) {
+        *self.counters.entry(name).or_default() += 1;
+    }
+
+    fn halt_node(&mut self, reason: HaltReason) {
+        self.is_halted = true;
+        self.actions.push(Action::Halt(reason));
+    }
+}

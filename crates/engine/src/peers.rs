@@ -1,0 +1,148 @@
+//! What the engine knows about each other validator.
+
+use std::time::Duration;
+
+use jonquil_types::{MonotonicTime, SignedProposal, SignedVote, ValidatorIndex};
+
+use crate::Progress;
+
+/// Admits one request per `interval` on average, with bursts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RateLimiter {
+    /// When the requests admitted so far would have ended at the average rate.
+    drained_at: MonotonicTime,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RateLimit {
+    pub(crate) interval: Duration,
+    pub(crate) burst: u32,
+}
+
+impl RateLimiter {
+    pub(crate) fn has_capacity(&self, limit: RateLimit, now: MonotonicTime) -> bool {
+        self.drained_at < now + limit.interval * limit.burst
+    }
+
+    pub(crate) fn try_acquire(&mut self, limit: RateLimit, now: MonotonicTime) -> bool {
+        let has_capacity = self.has_capacity(limit, now);
+        if has_capacity {
+            self.drained_at = self.drained_at.max(now) + limit.interval;
+        }
+        has_capacity
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Peer {
+    is_connected: bool,
+    last_heard_at: MonotonicTime,
+    pub(crate) progress: Progress,
+    /// Returned to the peer in its start-up handshake, where they reveal a rollback.
+    pub(crate) newest_vote: Option<SignedVote>,
+    pub(crate) newest_proposal: Option<SignedProposal>,
+    /// For the requests that are answered with certificates.
+    pub(crate) certificate_limiter: RateLimiter,
+    pub(crate) sync_limiter: RateLimiter,
+}
+
+pub(crate) struct Peers {
+    own_index: ValidatorIndex,
+    peers: Vec<Peer>,
+    /// By validator index: connected and recently heard. True for this validator.
+    reachable: Vec<bool>,
+    reachable_count: usize,
+    /// Where the next `select_peers` starts, so that repeated requests visit every peer.
+    cursor: usize,
+}
+
+impl Peers {
+    pub(crate) fn new(validator_count: usize, own_index: ValidatorIndex) -> Self {
+        let reachable = (0..validator_count).map(|index| index == own_index.to_usize()).collect();
+        let peers = vec![Peer::default(); validator_count];
+        Self { own_index, peers, reachable, reachable_count: 1, cursor: own_index.to_usize() }
+    }
+
+    pub(crate) fn get_peer_mut(&mut self, index: ValidatorIndex) -> &mut Peer {
+        &mut self.peers[index.to_usize()]
+    }
+
+    pub(crate) fn get_reachable(&self) -> &[bool] {
+        &self.reachable
+    }
+
+    pub(crate) fn get_reachable_count(&self) -> usize {
+        self.reachable_count
+    }
+
+    fn set_reachable(&mut self, index: usize, is_reachable: bool) {
+        let was_reachable = std::mem::replace(&mut self.reachable[index], is_reachable);
+        self.reachable_count = self.reachable_count + usize::from(is_reachable) - usize::from(was_reachable);
+    }
+
+    pub(crate) fn set_connected(&mut self, index: ValidatorIndex, is_connected: bool, now: MonotonicTime) {
+        let peer = self.get_peer_mut(index);
+        peer.is_connected = is_connected;
+        // The peer may have restarted from an older disk.
+        peer.progress = Progress::default();
+        self.record_message(index, now);
+    }
+
+    pub(crate) fn record_message(&mut self, index: ValidatorIndex, now: MonotonicTime) {
+        let peer = self.get_peer_mut(index);
+        peer.last_heard_at = now;
+        let is_connected = peer.is_connected;
+        self.set_reachable(index.to_usize(), is_connected);
+    }
+
+    pub(crate) fn expire_silent_peers(&mut self, heard_since: MonotonicTime) {
+        for index in 0..self.peers.len() {
+            if index != self.own_index.to_usize() && self.peers[index].last_heard_at < heard_since {
+                self.set_reachable(index, false);
+            }
+        }
+    }
+
+    pub(crate) fn record_vote(&mut self, signed: SignedVote) {
+        let (peer, vote) = (self.get_peer_mut(signed.signer), signed.vote);
+        if peer.newest_vote.is_none_or(|newest| newest.vote.get_position() < vote.get_position()) {
+            peer.newest_vote = Some(signed);
+        }
+        if vote.height > peer.progress.height {
+            peer.progress = Progress { height: vote.height, ..Progress::default() };
+        }
+        if vote.height == peer.progress.height {
+            peer.progress.round = peer.progress.round.max(vote.round);
+        }
+    }
+
+    pub(crate) fn record_proposal(&mut self, signed: &SignedProposal) {
+        let get_position = |signed: &SignedProposal| (signed.proposal.height, signed.proposal.round);
+        let newest = &mut self.get_peer_mut(signed.signer).newest_proposal;
+        if newest.as_ref().is_none_or(|newest| get_position(newest) <= get_position(signed)) {
+            *newest = Some(*signed);
+        }
+    }
+
+    /// Includes silent peers: a peer that this validator cannot hear may still hear it.
+    pub(crate) fn list_connected(&self) -> Vec<ValidatorIndex> {
+        let peers = (0..).map(ValidatorIndex).zip(&self.peers);
+        peers.filter(|(_, peer)| peer.is_connected).map(|(index, _)| index).collect()
+    }
+
+    /// Returns up to `count` reachable peers that satisfy `predicate`, round-robin across calls.
+    pub(crate) fn select_peers(
+        &mut self,
+        count: usize,
+        predicate: impl Fn(&Peer) -> bool,
+    ) -> Vec<ValidatorIndex> {
+        let indexes = (1..=self.peers.len()).map(|offset| (self.cursor + offset) % self.peers.len());
+        let is_eligible = |index: &usize| {
+            self.reachable[*index] && self.peers[*index].is_connected && predicate(&self.peers[*index])
+        };
+        let selected: Vec<_> =
+            indexes.filter(is_eligible).take(count).map(|index| ValidatorIndex(index as u16)).collect();
+        self.cursor = selected.last().map_or(self.cursor, |last| last.to_usize());
+        selected
+    }
+}

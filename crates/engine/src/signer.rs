@@ -1,0 +1,215 @@
+//! The only user of the validator key. It never signs a contradiction, and it releases a signed
+//! message only after the message and its prerequisites are durable.
+//!
+//! A message first waits for its block log record, then for its vote log frame. Whatever the vote log
+//! holds after a crash may therefore be sent again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use jonquil_propagation::EncodedAnnouncement;
+use jonquil_types::{
+    Block, BlockId, Certificate, ChainId, Height, Proposal, Round, SignedProposal, SignedVote, SigningKey,
+    SigningState, ValidatorIndex, Vote,
+};
+
+use crate::Action;
+
+/// Messages that may wait for a slow disk. Beyond this the oldest is dropped unsent.
+const MAX_WAITING_MESSAGES: usize = 64;
+/// An early proposal, and its replacement if another parent wins.
+const MAX_PROPOSALS_PER_ROUND: usize = 2;
+
+/// A signed message. Outside this module it is always durable.
+pub(crate) enum SignedMessage {
+    Vote(SignedVote),
+    Proposal(SignedProposal, Box<EncodedAnnouncement>, Arc<Block>),
+}
+
+struct WaitingWrite {
+    block_log_sequence: u64,
+    state: SigningState,
+    message: Option<SignedMessage>,
+}
+
+pub(crate) struct Signer {
+    key: SigningKey,
+    own_index: ValidatorIndex,
+    chain_id: ChainId,
+    /// Includes what is not durable yet.
+    state: SigningState,
+    is_stopped: bool,
+    awaiting_block_log: VecDeque<WaitingWrite>,
+    awaiting_vote_log: VecDeque<(u64, SignedMessage)>,
+    vote_log_sequence: u64,
+    synced_vote_log_sequence: u64,
+    /// The newest durable prevote and precommit.
+    released_votes: Vec<SignedVote>,
+}
+
+fn replace_newest_vote(votes: &mut Vec<SignedVote>, signed: SignedVote) {
+    votes.retain(|old| old.vote.ballot.get_kind() != signed.vote.ballot.get_kind());
+    votes.push(signed);
+}
+
+impl Signer {
+    pub(crate) fn new(
+        key: SigningKey,
+        own_index: ValidatorIndex,
+        chain_id: ChainId,
+        state: SigningState,
+    ) -> Self {
+        Self {
+            key,
+            own_index,
+            chain_id,
+            released_votes: state.votes.clone(),
+            state,
+            is_stopped: false,
+            awaiting_block_log: VecDeque::new(),
+            awaiting_vote_log: VecDeque::new(),
+            vote_log_sequence: 0,
+            synced_vote_log_sequence: 0,
+        }
+    }
+
+    pub(crate) fn get_state(&self) -> &SigningState {
+        &self.state
+    }
+
+    pub(crate) fn get_released_votes(&self, height: Height) -> Vec<SignedVote> {
+        self.released_votes.iter().filter(|signed| signed.vote.height == height).copied().collect()
+    }
+
+    fn is_new_vote(&self, vote: &Vote) -> bool {
+        let is_after = |signed: &SignedVote| vote.get_position() > signed.vote.get_position();
+        vote.height > self.state.vote_bound && self.state.votes.iter().all(is_after)
+    }
+
+    fn is_new_proposal(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
+        let mut proposals = self.state.proposals.iter().map(|signed| signed.proposal);
+        let same_round_count =
+            proposals.clone().filter(|old| (old.height, old.round) == (height, round)).count();
+        let forbids = |old: Proposal| {
+            old.height > height + 1
+                || old.height == height
+                    && (old.round > round || old.round == round && old.parent_id == parent_id)
+        };
+        height > self.state.proposal_bound
+            && same_round_count < MAX_PROPOSALS_PER_ROUND
+            && !proposals.any(forbids)
+    }
+
+    pub(crate) fn can_propose(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
+        !self.is_stopped && self.is_new_proposal(height, round, parent_id)
+    }
+
+    /// Whether `signed` is a vote of this key that the vote log does not account for.
+    pub(crate) fn is_unrecorded_vote(&self, signed: &SignedVote) -> bool {
+        let vote = &signed.vote;
+        let conflicts =
+            |old: &SignedVote| old.vote.get_position() == vote.get_position() && old.vote != *vote;
+        signed.signer == self.own_index
+            && vote.height > self.state.vote_bound
+            && (self.is_new_vote(vote) || self.state.votes.iter().any(conflicts))
+    }
+
+    /// Whether `signed` is a proposal of this key that the vote log does not account for.
+    pub(crate) fn is_unrecorded_proposal(&self, signed: &SignedProposal) -> bool {
+        let Proposal { height, round, parent_id, .. } = signed.proposal;
+        signed.signer == self.own_index && self.is_new_proposal(height, round, parent_id)
+    }
+
+    /// Does nothing if `vote` could contradict an earlier one.
+    pub(crate) fn sign_vote(&mut self, vote: Vote, lock: Option<Certificate>, block_log_sequence: u64) {
+        if self.is_stopped || !self.is_new_vote(&vote) {
+            return;
+        }
+        let signed = vote.sign_as(self.own_index, &self.key, self.chain_id);
+        replace_newest_vote(&mut self.state.votes, signed);
+        self.state.lock = lock.or(self.state.lock.take()).filter(|lock| lock.vote.height == vote.height);
+        self.queue_write(block_log_sequence, Some(SignedMessage::Vote(signed)));
+    }
+
+    /// Does nothing unless `can_propose` holds.
+    pub(crate) fn sign_proposal(
+        &mut self,
+        proposal: Proposal,
+        encoded: EncodedAnnouncement,
+        block: Arc<Block>,
+        block_log_sequence: u64,
+    ) {
+        let Proposal { height, round, parent_id, .. } = proposal;
+        if !self.can_propose(height, round, parent_id) {
+            return;
+        }
+        let signed = proposal.sign_as(self.own_index, &self.key, self.chain_id);
+        let is_superseded =
+            |old: &Proposal| old.height + 1 < height || old.height == height && old.round < round;
+        self.state.proposals.retain(|old| !is_superseded(&old.proposal));
+        self.state.proposals.push(signed);
+        self.queue_write(block_log_sequence, Some(SignedMessage::Proposal(signed, Box::new(encoded), block)));
+    }
+
+    /// Gives up every height at which this key may have signed, given that no quorum of peers knows a
+    /// certificate above `certified_height`. `docs/protocol.md` derives the offsets.
+    pub(crate) fn raise_bounds(&mut self, certified_height: Height) {
+        self.state.vote_bound = self.state.vote_bound.max(certified_height + 2);
+        self.state.proposal_bound = self.state.proposal_bound.max(certified_height + 3);
+        self.queue_write(0, None);
+    }
+
+    /// Signs and releases nothing more until the process restarts.
+    pub(crate) fn stop_signing(&mut self) {
+        self.is_stopped = true;
+        self.awaiting_block_log.clear();
+        self.awaiting_vote_log.clear();
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    fn queue_write(&mut self, block_log_sequence: u64, message: Option<SignedMessage>) {
+        // The state is cumulative, so a write also needs the prerequisites of all earlier ones.
+        let earlier_sequence = self.awaiting_block_log.back().map_or(0, |write| write.block_log_sequence);
+        let block_log_sequence = block_log_sequence.max(earlier_sequence);
+        push_bounded(
+            &mut self.awaiting_block_log,
+            WaitingWrite { block_log_sequence, state: self.state.clone(), message },
+        );
+    }
+
+    /// Returns the next vote log write whose block log prerequisite is durable.
+    pub(crate) fn pop_write(&mut self, synced_block_log_sequence: u64) -> Option<Action> {
+        let write = self
+            .awaiting_block_log
+            .pop_front_if(|write| write.block_log_sequence <= synced_block_log_sequence)?;
+        self.vote_log_sequence += 1;
+        if let Some(message) = write.message {
+            push_bounded(&mut self.awaiting_vote_log, (self.vote_log_sequence, message));
+        }
+        Some(Action::WriteVoteLog { sequence: self.vote_log_sequence, state: write.state })
+    }
+
+    pub(crate) fn record_sync(&mut self, sequence: u64) {
+        self.synced_vote_log_sequence = self.synced_vote_log_sequence.max(sequence);
+    }
+
+    pub(crate) fn pop_durable_message(&mut self) -> Option<SignedMessage> {
+        let synced_sequence = self.synced_vote_log_sequence;
+        let (_, message) =
+            self.awaiting_vote_log.pop_front_if(|(sequence, _)| *sequence <= synced_sequence)?;
+        if let SignedMessage::Vote(signed) = message {
+            replace_newest_vote(&mut self.released_votes, signed);
+        }
+        Some(message)
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.len() == MAX_WAITING_MESSAGES {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
