@@ -1,1 +1,179 @@
+//! A full mesh between the validators: TCP with mutual TLS 1.3, pinned to the validator keys.
+//!
+//! A *session* with a peer is one connection per [`Channel`]. Frames are opaque. Within a session
+//! and a channel they arrive in order and at most once; a full send queue or the end of the session
+//! loses frames, so the protocol above must repeat what it needs.
+//!
+//! The connector thread dials, accepts and performs handshakes, so unauthenticated traffic never
+//! runs on the data path. One event loop thread per channel moves the frames.
 
+mod connection;
+mod connector;
+mod counters;
+mod event_loop;
+mod framing;
+mod handshake;
+mod mailbox;
+mod quota;
+mod tls;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use jonquil_types::{ChainId, Channel, PublicKey, SigningKey, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::connector::Connector;
+pub use crate::counters::NetworkCounters;
+use crate::event_loop::EventLoop;
+pub use crate::mailbox::FrameSender;
+use crate::mailbox::{Command, Mailbox};
+pub use crate::quota::InboundPermit;
+
+/// Indexed by `channel as usize`.
+const CHANNELS: [Channel; 2] = [Channel::Consensus, Channel::Bulk];
+/// A shorter `peer_timeout` could expire between two heartbeats.
+const MIN_PEER_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransportConfig {
+    /// A session ends when its consensus connection has been silent for this long.
+    #[serde(with = "humantime_serde")]
+    pub peer_timeout: Duration,
+    /// Per peer. A frame that finds this many bytes queued is dropped and counted.
+    pub consensus_send_queue_bytes: usize,
+    pub bulk_send_queue_bytes: usize,
+    /// Per peer. The socket is not read while [`InboundPermit`]s for this many bytes are alive.
+    pub consensus_inbound_quota_bytes: usize,
+    pub bulk_inbound_quota_bytes: usize,
+}
+
+impl Default for TransportConfig {
+    fn default() -> Self {
+        Self {
+            peer_timeout: Duration::from_secs(2),
+            consensus_send_queue_bytes: 4 << 20,
+            bulk_send_queue_bytes: 16 << 20,
+            consensus_inbound_quota_bytes: 256 << 10,
+            bulk_inbound_quota_bytes: 2 << 20,
+        }
+    }
+}
+
+impl TransportConfig {
+    pub fn check_values(&self) -> Result<(), String> {
+        if self.peer_timeout < MIN_PEER_TIMEOUT {
+            return Err(format!("peer_timeout {:?} is below {MIN_PEER_TIMEOUT:?}", self.peer_timeout));
+        }
+        let byte_limits = [
+            ("consensus_send_queue_bytes", self.consensus_send_queue_bytes),
+            ("bulk_send_queue_bytes", self.bulk_send_queue_bytes),
+            ("consensus_inbound_quota_bytes", self.consensus_inbound_quota_bytes),
+            ("bulk_inbound_quota_bytes", self.bulk_inbound_quota_bytes),
+        ];
+        match byte_limits.iter().find(|(_, limit)| *limit == 0) {
+            Some((name, _)) => Err(format!("{name} must be above 0")),
+            None => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub public_key: PublicKey,
+    /// `host:port`, resolved on each dial. Of each pair, the validator with the lower index dials.
+    pub address: Option<String>,
+    /// Emulated one-way delay of the frames sent to this peer; zero in production.
+    pub emulated_delay: Duration,
+}
+
+pub struct NetworkConfig {
+    pub chain_id: ChainId,
+    pub key: SigningKey,
+    pub listen_address: SocketAddr,
+    /// All validators by index, including this one.
+    pub peers: Vec<Peer>,
+    pub transport: TransportConfig,
+}
+
+/// The two events alternate for each peer. Frames travel on other threads, so one can be handled
+/// shortly before `Connected` or after `Disconnected`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerEvent {
+    Connected(ValidatorIndex),
+    Disconnected(ValidatorIndex),
+}
+
+/// Receives the frames of one channel on that channel's thread, which does no I/O meanwhile.
+pub trait FrameHandler: Send + 'static {
+    /// Keep `permit` for as long as the frame's content occupies a queue.
+    fn handle_frame(&mut self, from: ValidatorIndex, frame: &[u8], permit: InboundPermit);
+
+    /// Called after one read from every readable peer, so that frames which arrived together can
+    /// be verified and passed on together.
+    fn finish_batch(&mut self);
+}
+
+/// The running mesh. Dropping it closes all connections and joins its threads.
+pub struct Network {
+    mailboxes: [Arc<Mailbox>; 2],
+    counters: Arc<NetworkCounters>,
+    stop_connector: Option<oneshot::Sender<()>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Network {
+    /// Binds `config.listen_address` and starts the three threads.
+    pub fn start<Handler: FrameHandler>(
+        config: NetworkConfig,
+        mut build_handler: impl FnMut(Channel) -> Handler,
+        handle_peer_event: impl Fn(PeerEvent) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        config.transport.check_values().map_err(io::Error::other)?;
+        let counters = Arc::new(NetworkCounters::default());
+        let mut build_loop =
+            |channel| EventLoop::new(channel, &config, build_handler(channel), counters.clone());
+        let event_loops = [build_loop(Channel::Consensus)?, build_loop(Channel::Bulk)?];
+        let mailboxes = event_loops.each_ref().map(EventLoop::get_mailbox);
+        let connector =
+            Connector::bind(config, mailboxes.clone(), counters.clone(), Box::new(handle_peer_event))?;
+
+        let (stop_connector, stop_signal) = oneshot::channel();
+        let mut network =
+            Self { mailboxes, counters, stop_connector: Some(stop_connector), threads: Vec::new() };
+        for (name, event_loop) in ["net-consensus", "net-bulk"].into_iter().zip(event_loops) {
+            network.spawn_thread(name, move || event_loop.run_until_stopped())?;
+        }
+        network.spawn_thread("net-connector", move || connector.run_until_stopped(stop_signal))?;
+        Ok(network)
+    }
+
+    fn spawn_thread(&mut self, name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(run)?);
+        Ok(())
+    }
+
+    pub fn create_sender(&self) -> FrameSender {
+        FrameSender::new(self.mailboxes.clone(), self.counters.clone())
+    }
+
+    pub fn get_counters(&self) -> Arc<NetworkCounters> {
+        self.counters.clone()
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.stop_connector = None;
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post_command(Command::Stop));
+        for thread in self.threads.drain(..) {
+            // The panic hook has already reported a thread that failed.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Traffic counters, shared between the network threads and their readers.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use jonquil_types::Counters;
+
+#[derive(Debug, Default)]
+pub(crate) struct Counter(AtomicU64);
+
+#[derive(Debug, Default)]
+pub struct NetworkCounters {
+    /// Socket bytes after the handshake, including TLS and framing overhead.
+    pub(crate) sent_bytes: Counter,
+    pub(crate) received_bytes: Counter,
+    pub(crate) sent_frames: Counter,
+    pub(crate) received_frames: Counter,
+    /// Frames that met a full send queue or exceeded the size limit.
+    pub(crate) dropped_frames: Counter,
+    /// Frames addressed to a peer that had no session.
+    pub(crate) unroutable_frames: Counter,
+    pub(crate) socket_writes: Counter,
+    pub(crate) disconnections: Counter,
+    /// Inbound connections that failed the handshake, timed out or were evicted.
+    pub(crate) rejected_handshakes: Counter,
+}
+
+impl Counter {
+    pub(crate) fn add_count(&self, count: usize) {
+        self.0.fetch_add(count as u64, Ordering::Relaxed);
+    }
+}
+
+impl NetworkCounters {
+    pub fn add_counters(&self, counters: &mut Counters) {
+        let named_counters = [
+            ("network_sent_bytes", &self.sent_bytes),
+            ("network_received_bytes", &self.received_bytes),
+            ("network_sent_frames", &self.sent_frames),
+            ("network_received_frames", &self.received_frames),
+            ("network_dropped_frames", &self.dropped_frames),
+            ("network_unroutable_frames", &self.unroutable_frames),
+            ("network_socket_writes", &self.socket_writes),
+            ("network_disconnections", &self.disconnections),
+            ("network_rejected_handshakes", &self.rejected_handshakes),
+        ];
+        for (name, counter) in named_counters {
+            counters.insert(name.into(), counter.0.load(Ordering::Relaxed));
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! The thread of one channel. Each pass writes once to every peer with due frames and reads once
+//! from every readable peer, so no peer delays another by more than one quantum.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use jonquil_types::{Channel, ValidatorIndex};
+use mio::{Events, Interest, Poll, Token, Waker};
+
+use crate::connection::Connection;
+use crate::mailbox::{Command, Mailbox};
+use crate::quota::InboundQuota;
+use crate::{FrameHandler, NetworkConfig, NetworkCounters};
+
+const WAKER_TOKEN: Token = Token(usize::MAX);
+const MAX_EVENTS_PER_POLL: usize = 1024;
+/// Small, because a consensus byte can cost far more CPU time (signatures) than a bulk byte.
+const CONSENSUS_READ_QUANTUM_BYTES: usize = 16 << 10;
+const BULK_READ_QUANTUM_BYTES: usize = 128 << 10;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// Votes keep a healthy connection busier than this, so heartbeats cost nothing under load.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
+const TIMER_ROUNDING: Duration = Duration::from_micros(500);
+
+struct PeerSlot {
+    connection: Option<Box<Connection>>,
+    quota: Arc<InboundQuota>,
+    emulated_delay: Duration,
+    is_read_scheduled: bool,
+    is_write_scheduled: bool,
+}
+
+pub(crate) struct EventLoop<Handler> {
+    poll: Poll,
+    mailbox: Arc<Mailbox>,
+    handler: Handler,
+    counters: Arc<NetworkCounters>,
+    slots: Vec<PeerSlot>,
+    /// Each schedule holds a peer at most once.
+    read_schedule: Vec<usize>,
+    write_schedule: BinaryHeap<Reverse<(Instant, usize)>>,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    send_queue_bytes: usize,
+    /// Set on the consensus channel, which carries the heartbeats for the whole session.
+    peer_timeout: Option<Duration>,
+    next_maintenance_at: Instant,
+}
+
+impl<Handler: FrameHandler> EventLoop<Handler> {
+    pub(crate) fn new(
+        channel: Channel,
+        config: &NetworkConfig,
+        handler: Handler,
+        counters: Arc<NetworkCounters>,
+    ) -> io::Result<Self> {
+        let transport = &config.transport;
+        let (send_queue_bytes, quota_bytes, read_quantum_bytes) = match channel {
+            Channel::Consensus => (
+                transport.consensus_send_queue_bytes,
+                transport.consensus_inbound_quota_bytes,
+                CONSENSUS_READ_QUANTUM_BYTES,
+            ),
+            Channel::Bulk => {
+                (transport.bulk_send_queue_bytes, transport.bulk_inbound_quota_bytes, BULK_READ_QUANTUM_BYTES)
+            }
+        };
+        let poll = Poll::new()?;
+        let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKER_TOKEN)?));
+        let slots = (0..).zip(&config.peers).map(|(index, peer)| PeerSlot {
+            connection: None,
+            quota: Arc::new(InboundQuota::new(ValidatorIndex(index), quota_bytes, mailbox.clone())),
+            emulated_delay: peer.emulated_delay.saturating_sub(TIMER_ROUNDING),
+            is_read_scheduled: false,
+            is_write_scheduled: false,
+        });
+        Ok(Self {
+            slots: slots.collect(),
+            poll,
+            mailbox,
+            handler,
+            counters,
+            read_schedule: Vec::new(),
+            write_schedule: BinaryHeap::new(),
+            read_buffer: vec![0; read_quantum_bytes],
+            write_buffer: Vec::new(),
+            send_queue_bytes,
+            peer_timeout: (channel == Channel::Consensus).then_some(transport.peer_timeout),
+            next_maintenance_at: Instant::now(),
+        })
+    }
+
+    pub(crate) fn get_mailbox(&self) -> Arc<Mailbox> {
+        self.mailbox.clone()
+    }
+
+    pub(crate) fn run_until_stopped(mut self) {
+        let mut events = Events::with_capacity(MAX_EVENTS_PER_POLL);
+        let (mut commands, mut peer_indexes) = (Vec::new(), Vec::new());
+        loop {
+            let polled_at = Instant::now();
+            match self.poll.poll(&mut events, Some(self.get_poll_timeout(polled_at))) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result.expect("epoll_wait failed"),
+            }
+            self.mailbox.swap_commands(&mut commands);
+            let now = Instant::now();
+            events.iter().for_each(|event| self.record_readiness(event, now));
+            for command in commands.drain(..) {
+                match command {
+                    Command::Send { to, frame, queued_at } => {
+                        to.iter()
+                            .for_each(|peer| self.queue_frame(peer.to_usize(), frame.clone(), queued_at));
+                    }
+                    Command::SetConnection { peer, connection } => {
+                        self.set_connection(peer.to_usize(), connection)
+                    }
+                    Command::ResumeReading(peer) => self.schedule_read(peer.to_usize()),
+                    Command::Stop => return,
+                }
+            }
+            self.write_connections(now, &mut peer_indexes);
+            self.read_connections(now, &mut peer_indexes);
+            // `polled_at`, not `now`: silence is only proven up to the start of the last poll.
+            if polled_at >= self.next_maintenance_at {
+                self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+                (0..self.slots.len()).for_each(|index| self.maintain_connection(index, polled_at));
+            }
+        }
+    }
+
+    fn get_poll_timeout(&self, now: Instant) -> Duration {
+        if !self.read_schedule.is_empty() {
+            return Duration::ZERO;
+        }
+        let write_time = self.write_schedule.peek().map(|Reverse((write_time, _))| *write_time);
+        write_time.map_or(self.next_maintenance_at, |time| time.min(self.next_maintenance_at)) - now
+    }
+
+    fn record_readiness(&mut self, event: &mio::event::Event, now: Instant) {
+        let Token(index) = event.token();
+        let Some(connection) = self.slots.get_mut(index).and_then(|slot| slot.connection.as_mut()) else {
+            return;
+        };
+        connection.is_closing |= event.is_read_closed() || event.is_error();
+        connection.is_readable |= event.is_readable() || connection.is_closing;
+        connection.is_writable |= event.is_writable();
+        self.schedule_read(index);
+        self.schedule_write(index, now);
+    }
+
+    fn set_connection(&mut self, index: usize, connection: Option<Box<Connection>>) {
+        self.slots[index].connection = connection;
+        let Some(connection) = &mut self.slots[index].connection else { return };
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        match self.poll.registry().register(&mut connection.socket, Token(index), interest) {
+            Ok(()) => self.schedule_read(index),
+            Err(error) => self.close_connection(index, error),
+        }
+    }
+
+    fn close_connection(&mut self, index: usize, error: io::Error) {
+        if let Some(connection) = self.slots[index].connection.take() {
+            connection.close_with_error(error);
+        }
+    }
+
+    fn queue_frame(&mut self, index: usize, frame: Bytes, queued_at: Instant) {
+        let Some(PeerSlot { connection: Some(connection), emulated_delay, .. }) = self.slots.get_mut(index)
+        else {
+            return self.counters.unroutable_frames.add_count(1);
+        };
+        if connection.send_queue.get_queued_bytes() >= self.send_queue_bytes {
+            return self.counters.dropped_frames.add_count(1);
+        }
+        connection.send_queue.push_frame(queued_at + *emulated_delay, frame);
+        connection.last_queued_at = queued_at;
+        self.schedule_write(index, queued_at);
+    }
+
+    fn schedule_read(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        let is_readable = slot.connection.as_ref().is_some_and(|connection| connection.is_readable);
+        if is_readable && !slot.is_read_scheduled && slot.quota.allows_reading() {
+            slot.is_read_scheduled = true;
+            self.read_schedule.push(index);
+        }
+    }
+
+    fn schedule_write(&mut self, index: usize, now: Instant) {
+        let slot = &mut self.slots[index];
+        if !slot.is_write_scheduled
+            && let Some(write_time) = slot.connection.as_ref().and_then(|item| item.get_next_write_time(now))
+        {
+            slot.is_write_scheduled = true;
+            self.write_schedule.push(Reverse((write_time, index)));
+        }
+    }
+
+    fn write_connections(&mut self, now: Instant, peer_indexes: &mut Vec<usize>) {
+        while let Some(&Reverse((write_time, index))) = self.write_schedule.peek()
+            && write_time <= now
+        {
+            self.write_schedule.pop();
+            peer_indexes.push(index);
+        }
+        for index in peer_indexes.drain(..) {
+            self.slots[index].is_write_scheduled = false;
+            let Some(connection) = &mut self.slots[index].connection else { continue };
+            match connection.write_frames(&mut self.write_buffer, now, &self.counters) {
+                Ok(()) => self.schedule_write(index, now),
+                Err(error) => self.close_connection(index, error),
+            }
+        }
+    }
+
+    fn read_connections(&mut self, now: Instant, peer_indexes: &mut Vec<usize>) {
+        std::mem::swap(&mut self.read_schedule, peer_indexes);
+        let mut frame_count = 0;
+        for &index in peer_indexes.iter() {
+            let PeerSlot { connection, quota, is_read_scheduled, .. } = &mut self.slots[index];
+            *is_read_scheduled = false;
+            let Some(connection) = connection else { continue };
+            let result = connection.read_frames(&mut self.read_buffer, now, &self.counters, |frame| {
+                if !frame.is_empty() {
+                    frame_count += 1;
+                    self.handler.handle_frame(
+                        ValidatorIndex(index as u16),
+                        frame,
+                        quota.acquire_permit(frame.len()),
+                    );
+                }
+            });
+            if let Err(error) = result {
+                self.close_connection(index, error);
+            }
+        }
+        if frame_count > 0 {
+            self.counters.received_frames.add_count(frame_count);
+            self.handler.finish_batch();
+        }
+        // After `finish_batch`, which may throttle a sender.
+        peer_indexes.drain(..).for_each(|index| self.schedule_read(index));
+    }
+
+    fn maintain_connection(&mut self, index: usize, now: Instant) {
+        self.slots[index].quota.clear_throttle();
+        self.schedule_read(index);
+        let Some(connection) = &mut self.slots[index].connection else { return };
+        connection.send_queue.release_idle_memory();
+        let Some(peer_timeout) = self.peer_timeout else { return };
+        // Unread data is this node's backpressure, not the peer's silence.
+        if now - connection.last_received_at > peer_timeout && !connection.is_readable {
+            let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
+            self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
+        } else if now - connection.last_queued_at >= HEARTBEAT_INTERVAL {
+            self.queue_frame(index, Bytes::new(), now);
+        }
+    }
+}

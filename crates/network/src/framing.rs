@@ -1,0 +1,170 @@
+//! A frame is a 32-bit little-endian length and that many bytes. An empty frame is a heartbeat.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Instant;
+
+use bytes::Bytes;
+use jonquil_types::limits::MAX_MESSAGE_BYTES;
+
+const HEADER_BYTES: usize = 4;
+/// Memory of one queued frame beside its content.
+const QUEUE_ENTRY_BYTES: usize = size_of::<(Instant, Bytes)>();
+/// Entries that an empty queue keeps allocated.
+const IDLE_QUEUE_CAPACITY: usize = 8;
+
+/// Splits a byte stream into frames. It holds no memory between frames, and its buffer grows with
+/// the bytes received, never with the announced length.
+#[derive(Default)]
+pub(crate) struct FrameDecoder {
+    /// The start of an incomplete frame, including its header.
+    partial_frame: Vec<u8>,
+}
+
+/// Frames that wait for the socket, each with the time at which it is due.
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    frames: VecDeque<(Instant, Bytes)>,
+    /// Bytes of the first frame's encoding that have been taken.
+    taken_bytes: usize,
+    queued_bytes: usize,
+}
+
+/// Returns the encoded size of the frame that starts `bytes`, or of a header if that is incomplete.
+fn get_encoded_size(bytes: &[u8]) -> io::Result<usize> {
+    let length = bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header)) as usize;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(io::Error::other(format!("frame of {length} bytes exceeds {MAX_MESSAGE_BYTES} bytes")));
+    }
+    Ok(HEADER_BYTES + length)
+}
+
+impl FrameDecoder {
+    /// Calls `handle_frame` for each frame that `input` completes; without a copy if it lies inside `input`.
+    pub(crate) fn decode_frames(
+        &mut self,
+        mut input: &[u8],
+        mut handle_frame: impl FnMut(&[u8]),
+    ) -> io::Result<()> {
+        while !input.is_empty() {
+            if self.partial_frame.is_empty()
+                && let Some((encoded, rest)) = input.split_at_checked(get_encoded_size(input)?)
+            {
+                handle_frame(&encoded[HEADER_BYTES..]);
+                input = rest;
+                continue;
+            }
+            let missing_bytes = get_encoded_size(&self.partial_frame)? - self.partial_frame.len();
+            let (continuation, rest) = input.split_at(missing_bytes.min(input.len()));
+            self.partial_frame.extend_from_slice(continuation);
+            input = rest;
+            if self.partial_frame.len() == get_encoded_size(&self.partial_frame)? {
+                handle_frame(&std::mem::take(&mut self.partial_frame)[HEADER_BYTES..]);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SendQueue {
+    pub(crate) fn push_frame(&mut self, due_at: Instant, frame: Bytes) {
+        self.queued_bytes += frame.len() + QUEUE_ENTRY_BYTES;
+        self.frames.push_back((due_at, frame));
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub(crate) fn get_next_due_time(&self) -> Option<Instant> {
+        self.frames.front().map(|(due_at, _)| *due_at)
+    }
+
+    /// Appends the encoding of the frames due by `now` to `output`, until that holds `max_bytes`.
+    /// Returns the number of frames completed.
+    pub(crate) fn encode_frames(&mut self, now: Instant, max_bytes: usize, output: &mut Vec<u8>) -> usize {
+        let mut frame_count = 0;
+        while let Some((due_at, frame)) = self.frames.front()
+            && *due_at <= now
+            && output.len() < max_bytes
+        {
+            if self.taken_bytes == 0 {
+                output.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+                self.taken_bytes = HEADER_BYTES;
+            }
+            let rest = &frame[self.taken_bytes - HEADER_BYTES..];
+            let byte_count = rest.len().min(max_bytes.saturating_sub(output.len()));
+            output.extend_from_slice(&rest[..byte_count]);
+            self.taken_bytes += byte_count;
+            if byte_count == rest.len() {
+                self.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
+                self.taken_bytes = 0;
+                self.frames.pop_front();
+                frame_count += 1;
+            }
+        }
+        frame_count
+    }
+
+    pub(crate) fn release_idle_memory(&mut self) {
+        if self.frames.is_empty() {
+            self.frames.shrink_to(IDLE_QUEUE_CAPACITY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn frames_survive_any_split_of_the_stream() {
+        let mut random = StdRng::seed_from_u64(1);
+        let now = Instant::now();
+        for _ in 0..2_000 {
+            let build_frame = |_| (0..random.random_range(0..40)).map(|_| random.random()).collect();
+            let expected: Vec<Vec<u8>> = (0..10).map(build_frame).collect();
+            let mut queue = SendQueue::default();
+            expected.iter().for_each(|frame| queue.push_frame(now, frame.clone().into()));
+            let (mut stream, mut frame_count) = (Vec::new(), 0);
+            while queue.get_next_due_time().is_some() {
+                frame_count +=
+                    queue.encode_frames(now, stream.len() + random.random_range(1..60), &mut stream);
+            }
+            let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
+            for chunk in stream.chunks(random.random_range(1..60)) {
+                decoder.decode_frames(chunk, |frame| decoded.push(frame.to_vec())).unwrap();
+            }
+            assert_eq!(decoded, expected);
+            assert_eq!((frame_count, queue.get_queued_bytes(), decoder.partial_frame.capacity()), (10, 0, 0));
+        }
+    }
+
+    #[test]
+    fn announced_length_is_limited_and_allocates_nothing() {
+        let mut decoder = FrameDecoder::default();
+        let header = (MAX_MESSAGE_BYTES as u32).to_le_bytes();
+        decoder.decode_frames(&[&header[..], &[7; 10]].concat(), |_| panic!("incomplete frame")).unwrap();
+        assert!(decoder.partial_frame.capacity() < 64);
+
+        let header = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
+        let error =
+            FrameDecoder::default().decode_frames(&header, |_| panic!("oversized frame")).unwrap_err();
+        assert!(error.to_string().contains("exceeds"));
+    }
+
+    #[test]
+    fn frame_is_not_encoded_before_it_is_due() {
+        let (now, mut queue, mut output) = (Instant::now(), SendQueue::default(), Vec::new());
+        let due_at = now + Duration::from_millis(1);
+        queue.push_frame(due_at, Bytes::from_static(b"x"));
+        assert_eq!(queue.encode_frames(now, 100, &mut output), 0);
+        assert_eq!(queue.encode_frames(due_at, 100, &mut output), 1);
+        assert_eq!(output, b"\x01\0\0\0x");
+    }
+}

@@ -1,0 +1,172 @@
+//! From a TCP connection to one authenticated half of a session.
+//!
+//! 1. TLS: both keys are proven, and ALPN agrees on the wire version, the chain ID and the channel.
+//! 2. The dialer sends a random session ID, the same on both channels.
+//! 3. Once it holds both channels of that session, the listener sends one byte on each. TLS 1.3
+//!    itself does not tell a client that its key was accepted.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_types::{ChainId, Channel, PublicKey, ValidatorIndex};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::CHANNELS;
+use crate::tls::{PinnedKeys, TlsIdentity};
+
+/// Changes with the framing or with the encoding of any peer message.
+const WIRE_VERSION: u32 = 1;
+/// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds how long sent data may stay unacknowledged or blocked by a closed receive window.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Keeps an idle bulk connection in the tables of firewalls and NATs.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(1));
+
+/// Boxed, because the TLS state is over a kilobyte and passes through channels and futures.
+pub(crate) type Stream = Box<TlsStream<TcpStream>>;
+
+pub(crate) struct Dialer {
+    address: String,
+    connectors: [TlsConnector; 2],
+}
+
+pub(crate) struct Acceptor {
+    tls: TlsAcceptor,
+    clients: Arc<PinnedKeys>,
+    protocols: [Vec<u8>; 2],
+}
+
+/// An authenticated inbound connection that waits for the other channel of its session.
+pub(crate) struct AcceptedConnection {
+    pub(crate) peer: ValidatorIndex,
+    pub(crate) channel: Channel,
+    pub(crate) session_id: u64,
+    pub(crate) stream: Stream,
+}
+
+fn build_protocol_name(chain_id: ChainId, channel: Channel) -> Vec<u8> {
+    format!("jonquil/{WIRE_VERSION}/{chain_id}/{}", channel as usize).into_bytes()
+}
+
+fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    #[cfg(target_os = "linux")]
+    {
+        socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
+        // BBR paces the bursts of a mostly idle connection. The kernel may reserve CUBIC for root.
+        if let Err(error) = socket.set_tcp_congestion(b"cubic") {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!("cannot select CUBIC ({error}); see net.ipv4.tcp_allowed_congestion_control");
+            });
+        }
+    }
+    Ok(())
+}
+
+async fn limit_duration<T>(
+    step: &str,
+    limit: Duration,
+    future: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let build_error = |_| io::Error::new(ErrorKind::TimedOut, format!("{step} took more than {limit:?}"));
+    timeout(limit, future).await.map_err(build_error)?
+}
+
+impl Dialer {
+    pub(crate) fn new(
+        identity: &TlsIdentity,
+        chain_id: ChainId,
+        server: (PublicKey, ValidatorIndex),
+        address: String,
+    ) -> io::Result<Self> {
+        let server = identity.pin_keys([server]);
+        let [consensus, bulk] = CHANNELS.map(|channel| {
+            let config = identity.build_client_config(server.clone(), build_protocol_name(chain_id, channel));
+            config.map(|config| TlsConnector::from(Arc::new(config))).map_err(io::Error::other)
+        });
+        Ok(Self { address, connectors: [consensus?, bulk?] })
+    }
+
+    pub(crate) fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Returns the connections in the order of `CHANNELS`.
+    pub(crate) async fn dial_session(&self) -> io::Result<[Stream; 2]> {
+        let session_id = rand::random();
+        let [consensus, bulk] = CHANNELS.map(|channel| Box::pin(self.dial_channel(channel, session_id)));
+        Ok(tokio::try_join!(consensus, bulk)?.into())
+    }
+
+    async fn dial_channel(&self, channel: Channel, session_id: u64) -> io::Result<Stream> {
+        let socket = limit_duration("connecting", CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await?;
+        configure_socket(&socket)?;
+        let handshake = async {
+            let server_name = socket.peer_addr()?.ip().into();
+            let mut stream = self.connectors[channel as usize].connect(server_name, socket).await?;
+            if stream.get_ref().1.alpn_protocol().is_none() {
+                return Err(io::Error::other("the peer selected no ALPN protocol"));
+            }
+            stream.write_u64_le(session_id).await?;
+            stream.flush().await?;
+            stream.read_u8().await?;
+            Ok(Box::new(stream.into()))
+        };
+        limit_duration("the handshake", HANDSHAKE_TIMEOUT, handshake).await
+    }
+}
+
+impl Acceptor {
+    pub(crate) fn new(
+        identity: &TlsIdentity,
+        chain_id: ChainId,
+        clients: Arc<PinnedKeys>,
+    ) -> io::Result<Self> {
+        let protocols = CHANNELS.map(|channel| build_protocol_name(chain_id, channel));
+        let config =
+            identity.build_server_config(clients.clone(), protocols.to_vec()).map_err(io::Error::other)?;
+        Ok(Self { tls: Arc::new(config).into(), clients, protocols })
+    }
+
+    pub(crate) async fn accept_connection(&self, socket: TcpStream) -> io::Result<AcceptedConnection> {
+        configure_socket(&socket)?;
+        let handshake = async {
+            let mut stream = self.tls.accept(socket).await?;
+            let tls = stream.get_ref().1;
+            let is_selected =
+                |channel: &Channel| tls.alpn_protocol() == Some(&self.protocols[*channel as usize]);
+            let channel = CHANNELS.into_iter().find(is_selected);
+            let raw_key = tls.peer_certificates().and_then(<[_]>::first);
+            let (channel, raw_key) = channel
+                .zip(raw_key)
+                .ok_or_else(|| io::Error::other("the peer offered no ALPN protocol or key"))?;
+            let peer = self.clients.find_validator(raw_key).map_err(io::Error::other)?;
+            let session_id = stream.read_u64_le().await?;
+            Ok(AcceptedConnection { peer, channel, session_id, stream: Box::new(stream.into()) })
+        };
+        limit_duration("the handshake", HANDSHAKE_TIMEOUT, handshake).await
+    }
+}
+
+/// Completes the listener's side of a session.
+pub(crate) async fn confirm_session(streams: &mut [Stream; 2]) -> io::Result<()> {
+    let confirmation = async {
+        for stream in streams {
+            stream.write_u8(1).await?;
+            stream.flush().await?;
+        }
+        Ok(())
+    };
+    limit_duration("the confirmation", HANDSHAKE_TIMEOUT, confirmation).await
+}

@@ -1,0 +1,67 @@
+//! Inbound backpressure. A peer whose frames are not yet consumed is not read, so TCP flow control
+//! slows that peer alone, and the queues behind the network need no overflow policy of their own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use jonquil_types::ValidatorIndex;
+
+use crate::mailbox::{Command, Mailbox};
+
+/// Charged on top of each frame's length, so that the quota also bounds the number of frames.
+const FRAME_OVERHEAD_BYTES: usize = 512;
+
+/// One per peer and channel. It outlives sessions, so reconnecting does not reset it.
+pub(crate) struct InboundQuota {
+    peer: ValidatorIndex,
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+    is_throttled: AtomicBool,
+    mailbox: Arc<Mailbox>,
+}
+
+/// The share of its sender's inbound quota that one frame holds until this value is dropped.
+pub struct InboundPermit {
+    quota: Arc<InboundQuota>,
+    byte_count: usize,
+}
+
+impl InboundQuota {
+    pub(crate) fn new(peer: ValidatorIndex, limit_bytes: usize, mailbox: Arc<Mailbox>) -> Self {
+        Self { peer, limit_bytes, used_bytes: 0.into(), is_throttled: false.into(), mailbox }
+    }
+
+    /// Always succeeds: the frames of a read that has started may exceed the limit.
+    pub(crate) fn acquire_permit(self: &Arc<Self>, frame_bytes: usize) -> InboundPermit {
+        let byte_count = frame_bytes + FRAME_OVERHEAD_BYTES;
+        self.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        InboundPermit { quota: self.clone(), byte_count }
+    }
+
+    pub(crate) fn allows_reading(&self) -> bool {
+        self.used_bytes.load(Ordering::Relaxed) < self.limit_bytes
+            && !self.is_throttled.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn clear_throttle(&self) {
+        self.is_throttled.store(false, Ordering::Relaxed);
+    }
+}
+
+impl InboundPermit {
+    /// Stops reading from the sender for up to 100 ms. For invalid frames, whose rejection costs CPU
+    /// time but occupies no queue.
+    pub fn throttle_sender(&self) {
+        self.quota.is_throttled.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for InboundPermit {
+    fn drop(&mut self) {
+        let InboundQuota { peer, limit_bytes, used_bytes, mailbox, .. } = &*self.quota;
+        let previous_bytes = used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        if previous_bytes >= *limit_bytes && previous_bytes - self.byte_count < *limit_bytes {
+            mailbox.post_command(Command::ResumeReading(*peer));
+        }
+    }
+}

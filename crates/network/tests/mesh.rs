@@ -1,0 +1,280 @@
+//! Real sockets on loopback. Timeouts only bound a failing test; nothing here asserts speed.
+
+use std::io::{self, Read};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use jonquil_network::PeerEvent::{Connected, Disconnected};
+use jonquil_network::{
+    FrameHandler, InboundPermit, Network, NetworkConfig, Peer, PeerEvent, TransportConfig,
+};
+use jonquil_types::limits::MAX_MESSAGE_BYTES;
+use jonquil_types::testing::derive_validator_key;
+use jonquil_types::{ChainId, Channel, Counters, ValidatorIndex};
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt, SeedableRng};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const FIRST: ValidatorIndex = ValidatorIndex(0);
+const SECOND: ValidatorIndex = ValidatorIndex(1);
+const THIRD: ValidatorIndex = ValidatorIndex(2);
+
+type Frame = (ValidatorIndex, Vec<u8>, InboundPermit);
+
+struct FrameRecorder(Sender<Frame>);
+
+impl FrameHandler for FrameRecorder {
+    fn handle_frame(&mut self, from: ValidatorIndex, frame: &[u8], permit: InboundPermit) {
+        let _ = self.0.send((from, frame.to_vec(), permit));
+    }
+
+    fn finish_batch(&mut self) {}
+}
+
+struct TestNode {
+    network: Network,
+    frames: [Receiver<Frame>; 2],
+    events: Receiver<PeerEvent>,
+}
+
+/// Returns free ports below the ephemeral range, so that no outgoing connection takes one meanwhile.
+fn allocate_addresses(count: usize) -> Vec<SocketAddr> {
+    static NEXT_OFFSET: AtomicU16 = AtomicU16::new(0);
+    let base_port = 10_000 + (std::process::id() % 50) as u16 * 100;
+    std::iter::repeat_with(|| {
+        ([127, 0, 0, 1], base_port + NEXT_OFFSET.fetch_add(1, Ordering::Relaxed)).into()
+    })
+    .filter(|address| TcpListener::bind(address).is_ok())
+    .take(count)
+    .collect()
+}
+
+fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkConfig {
+    let peers = (0..).zip(addresses).map(|(index, address)| Peer {
+        public_key: derive_validator_key(0, ValidatorIndex(index)).get_public_key(),
+        address: Some(format!("localhost:{}", address.port())),
+        emulated_delay: Duration::ZERO,
+    });
+    NetworkConfig {
+        chain_id: ChainId([1; 32]),
+        key: derive_validator_key(0, own_index),
+        listen_address: addresses[own_index.to_usize()],
+        peers: peers.collect(),
+        transport: TransportConfig::default(),
+    }
+}
+
+/// Starts `count` nodes and waits for the full mesh.
+fn start_mesh(count: u16, edit_config: impl Fn(&mut NetworkConfig)) -> Vec<TestNode> {
+    let addresses = allocate_addresses(count.into());
+    let start_node = |index| {
+        let mut config = build_config(&addresses, ValidatorIndex(index));
+        edit_config(&mut config);
+        TestNode::start(config)
+    };
+    let nodes: Vec<_> = (0..count).map(start_node).collect();
+    for node in &nodes {
+        (1..count).for_each(|_| assert!(matches!(node.receive_event(), Connected(_))));
+    }
+    nodes
+}
+
+fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+impl TestNode {
+    fn start(config: NetworkConfig) -> Self {
+        let (senders, frames): (Vec<_>, Vec<_>) = (0..2).map(|_| unbounded()).unzip();
+        let (event_sender, events) = unbounded();
+        let build_handler = |channel| FrameRecorder(senders[channel as usize].clone());
+        let network =
+            Network::start(config, build_handler, move |event| _ = event_sender.send(event)).unwrap();
+        Self { network, frames: frames.try_into().unwrap(), events }
+    }
+
+    fn send_frame(&self, to: &[ValidatorIndex], channel: Channel, frame: impl Into<Bytes>) {
+        let mut sender = self.network.create_sender();
+        sender.queue_frame(to.to_vec(), channel, frame.into());
+        sender.flush_frames();
+    }
+
+    fn receive_frame(&self, channel: Channel) -> (ValidatorIndex, Vec<u8>) {
+        let (from, frame, _) = self.frames[channel as usize].recv_timeout(TIMEOUT).unwrap();
+        (from, frame)
+    }
+
+    fn receive_event(&self) -> PeerEvent {
+        self.events.recv_timeout(TIMEOUT).unwrap()
+    }
+
+    fn get_counter(&self, name: &str) -> u64 {
+        let mut counters = Counters::new();
+        self.network.get_counters().add_counters(&mut counters);
+        counters[name]
+    }
+}
+
+#[test]
+fn broadcast_frames_arrive_whole_and_in_order() {
+    let nodes = start_mesh(3, |_| {});
+    let mut random = StdRng::seed_from_u64(1);
+    for channel in [Channel::Consensus, Channel::Bulk] {
+        let mut lengths: Vec<usize> = (0..300).map(|_| 1 << random.random_range(0..16)).collect();
+        lengths.push(MAX_MESSAGE_BYTES);
+        let mut expected: Vec<_> = lengths.into_iter().map(|length| vec![0; length]).collect();
+        for frame in &mut expected {
+            random.fill_bytes(frame);
+            nodes[1].send_frame(&[FIRST, THIRD], channel, frame.clone());
+        }
+        for node in [&nodes[0], &nodes[2]] {
+            for frame in &expected {
+                assert!(node.receive_frame(channel) == (SECOND, frame.clone()));
+            }
+        }
+    }
+    nodes[1].send_frame(&[FIRST], Channel::Bulk, vec![0; MAX_MESSAGE_BYTES + 1]);
+    assert_eq!(nodes[1].get_counter("network_dropped_frames"), 1);
+}
+
+#[test]
+fn restarted_dialer_and_listener_are_reconnected() {
+    let addresses = allocate_addresses(2);
+    for (survivor_index, restarted_index) in [(FIRST, SECOND), (SECOND, FIRST)] {
+        let survivor = TestNode::start(build_config(&addresses, survivor_index));
+        for _ in 0..3 {
+            let restarted = TestNode::start(build_config(&addresses, restarted_index));
+            assert_eq!(survivor.receive_event(), Connected(restarted_index));
+            survivor.send_frame(&[restarted_index], Channel::Bulk, "frame");
+            assert_eq!(restarted.receive_frame(Channel::Bulk), (survivor_index, b"frame".to_vec()));
+            drop(restarted);
+            assert_eq!(survivor.receive_event(), Disconnected(restarted_index));
+        }
+    }
+}
+
+#[test]
+fn unknown_key_or_other_chain_is_rejected() {
+    let use_unknown_key = |config: &mut NetworkConfig, index: ValidatorIndex| {
+        config.key = derive_validator_key(99, index);
+        config.peers[index.to_usize()].public_key = config.key.get_public_key();
+    };
+    for case in ["dialer key", "listener key", "chain ID"] {
+        let addresses = allocate_addresses(2);
+        let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
+        match case {
+            "dialer key" => use_unknown_key(&mut dialer, FIRST),
+            "listener key" => use_unknown_key(&mut listener, SECOND),
+            _ => dialer.chain_id = ChainId([2; 32]),
+        }
+        let [dialer, listener] = [dialer, listener].map(TestNode::start);
+        wait_until(case, || listener.get_counter("network_rejected_handshakes") >= 4);
+        assert!(dialer.events.is_empty() && listener.events.is_empty(), "{case}");
+    }
+}
+
+#[test]
+fn silent_connections_are_evicted_and_do_not_block_a_validator() {
+    let addresses = allocate_addresses(2);
+    let listener = TestNode::start(build_config(&addresses, SECOND));
+    let mut sockets: Vec<_> = (0..200).map(|_| TcpStream::connect(addresses[1]).unwrap()).collect();
+    let _dialer = TestNode::start(build_config(&addresses, FIRST));
+    assert_eq!(listener.receive_event(), Connected(FIRST));
+    assert!(listener.get_counter("network_rejected_handshakes") >= 200 - 132);
+    sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn unconsumed_frames_slow_only_their_sender_and_channel() {
+    const FRAME_COUNT: u64 = 4_000;
+    let nodes = start_mesh(3, |config| {
+        config.transport.bulk_inbound_quota_bytes = 64 << 10;
+        config.transport.bulk_send_queue_bytes = 1 << 20;
+    });
+    let frame = Bytes::from(vec![7; 16 << 10]);
+    (0..FRAME_COUNT).for_each(|_| nodes[0].send_frame(&[THIRD], Channel::Bulk, frame.clone()));
+    wait_until("the send queue overflows", || nodes[0].get_counter("network_dropped_frames") > 0);
+
+    nodes[0].send_frame(&[THIRD], Channel::Consensus, "vote");
+    assert_eq!(nodes[2].receive_frame(Channel::Consensus), (FIRST, b"vote".to_vec()));
+    nodes[1].send_frame(&[THIRD], Channel::Bulk, "gossip");
+    let bulk_frames = &nodes[2].frames[Channel::Bulk as usize];
+    let receive_frame = || bulk_frames.recv_timeout(TIMEOUT).unwrap();
+    let held: Vec<_> = std::iter::repeat_with(receive_frame).take_while(|frame| frame.0 == FIRST).collect();
+    // The quota, plus one read of 128 KiB.
+    assert!(held.len() + bulk_frames.len() <= 13, "{} frames were read", held.len() + bulk_frames.len());
+
+    let received_count = AtomicU64::new(held.len() as u64);
+    drop(held);
+    wait_until("each frame is received or counted as dropped", || {
+        received_count.fetch_add(bulk_frames.try_iter().count() as u64, Ordering::Relaxed);
+        received_count.load(Ordering::Relaxed) + nodes[0].get_counter("network_dropped_frames") == FRAME_COUNT
+    });
+}
+
+#[test]
+fn emulated_delay_is_a_lower_bound_and_keeps_the_order() {
+    let delay = Duration::from_millis(50);
+    let nodes = start_mesh(2, |config| config.peers[1].emulated_delay = delay);
+    let started_at = Instant::now();
+    (0..100).for_each(|index| nodes[0].send_frame(&[SECOND], Channel::Consensus, vec![index]));
+    for index in 0..100 {
+        assert_eq!(nodes[1].receive_frame(Channel::Consensus).1, [index]);
+        assert!(started_at.elapsed() >= delay - Duration::from_millis(1));
+    }
+}
+
+/// Forwards connections to `target`. Once `generation` changes, older connections stay open but
+/// lose all data, as behind a partition.
+fn start_proxy(target: SocketAddr, generation: Arc<AtomicU64>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward_bytes = move |mut source: TcpStream, mut destination: TcpStream| {
+        let (generation, mut buffer) = (generation.clone(), [0; 4096]);
+        let own_generation = generation.load(Ordering::SeqCst);
+        thread::spawn(move || {
+            while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+                if generation.load(Ordering::SeqCst) == own_generation {
+                    let _ = io::copy(&mut &buffer[..byte_count], &mut destination);
+                }
+            }
+        });
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { continue };
+            forward_bytes(client.try_clone().unwrap(), server.try_clone().unwrap());
+            forward_bytes(server, client);
+        }
+    });
+    address
+}
+
+#[test]
+fn silent_session_times_out_and_a_newer_one_replaces_it() {
+    let (addresses, generation) = (allocate_addresses(2), Arc::new(AtomicU64::new(0)));
+    let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
+    dialer.peers[1].address = Some(start_proxy(addresses[1], generation.clone()).to_string());
+    listener.transport.peer_timeout = Duration::from_secs(3600);
+    let peer_timeout = dialer.transport.peer_timeout;
+    let [listener, dialer] = [listener, dialer].map(TestNode::start);
+    assert_eq!([dialer.receive_event(), listener.receive_event()], [Connected(SECOND), Connected(FIRST)]);
+    assert!(dialer.events.recv_timeout(peer_timeout * 3 / 2).is_err(), "heartbeats keep an idle session");
+
+    generation.fetch_add(1, Ordering::SeqCst);
+    for (node, peer) in [(&dialer, SECOND), (&listener, FIRST)] {
+        assert_eq!([node.receive_event(), node.receive_event()], [Disconnected(peer), Connected(peer)]);
+    }
+    listener.send_frame(&[FIRST], Channel::Bulk, "frame");
+    assert_eq!(dialer.receive_frame(Channel::Bulk), (SECOND, b"frame".to_vec()));
+}
