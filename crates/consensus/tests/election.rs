@@ -1,0 +1,94 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use jonquil_consensus::{FIRST_PLAIN_ROUND, Rotation, Schedule, update_reputation};
+use jonquil_types::testing::build_genesis;
+use jonquil_types::{
+    Ballot, Certificate, Hash, Height, ReputationEntry, Round, Signature, ValidatorIndex, ValidatorSet, Vote,
+};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+fn build_validators(count: usize) -> ValidatorSet {
+    build_genesis(0, count, Duration::from_millis(200), Hash::default()).validators
+}
+
+fn build_certificate(signers: impl Iterator<Item = ValidatorIndex>) -> Certificate {
+    let vote = Vote { height: Height(1), round: Round(0), ballot: Ballot::Precommit(None) };
+    Certificate { vote, signatures: signers.map(|signer| (signer, Signature([0; 64]))).collect() }
+}
+
+/// Returns the schedule and the deciding round of each height.
+fn run_chain(
+    validators: &ValidatorSet,
+    height_count: u64,
+    is_signing: impl Fn(Height, ValidatorIndex) -> bool,
+    is_proposing: impl Fn(Height, ValidatorIndex) -> bool,
+) -> Vec<(Schedule, Round)> {
+    let rotation = Rotation::new(validators);
+    let mut reputations: [Vec<ReputationEntry>; 2] = Default::default();
+    let decide_height = |height: Height| {
+        let schedule = rotation.build_schedule(height, &reputations[0]);
+        let round =
+            (0..).map(Round).find(|round| is_proposing(height, schedule.get_proposer(*round))).unwrap();
+        let certificate = build_certificate(validators.iter_indexes().filter(|it| is_signing(height, *it)));
+        reputations[0] = update_reputation(&reputations[1], &schedule, round, Some(&certificate));
+        reputations.swap(0, 1);
+        (schedule, round)
+    };
+    (1..=height_count).map(Height).map(decide_height).collect()
+}
+
+fn collect_proposers(heights: &[(Schedule, Round)]) -> BTreeSet<ValidatorIndex> {
+    heights.iter().map(|(schedule, round)| schedule.get_proposer(*round)).collect()
+}
+
+#[test]
+fn healthy_rotation_elects_everyone_and_alternates_regions() {
+    let heights = run_chain(&build_validators(100), 100, |_, _| true, |_, _| true);
+    assert_eq!(collect_proposers(&heights).len(), 100);
+    let regions: Vec<_> =
+        heights.iter().map(|(schedule, _)| schedule.get_proposer(Round(0)).0 / 25).collect();
+    assert!(regions.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+#[test]
+fn dead_validators_are_skipped_and_return_after_a_restart() {
+    let is_up = |height: Height, validator: ValidatorIndex| validator.0 >= 33 || height > Height(200);
+    let heights = run_chain(&build_validators(100), 2000, is_up, is_up);
+    assert!(heights[..4].iter().any(|(_, round)| *round > Round(0)));
+    assert!(heights[4..].iter().all(|(_, round)| *round == Round(0)));
+    assert_eq!(collect_proposers(&heights[1900..]).len(), 100);
+}
+
+#[test]
+fn validator_that_votes_but_never_proposes_fails_ever_fewer_rounds() {
+    let heights = run_chain(&build_validators(4), 2000, |_, _| true, |_, validator| validator.0 != 2);
+    let failure_count = heights.iter().filter(|(_, round)| *round > Round(0)).count();
+    assert!((1..=7).contains(&failure_count), "{failure_count} failed rounds");
+}
+
+#[test]
+fn one_certificate_that_omits_a_validator_does_not_skip_it() {
+    let is_signing =
+        |height: Height, validator: ValidatorIndex| validator.0 != 1 || height.0.is_multiple_of(2);
+    let heights = run_chain(&build_validators(4), 40, is_signing, |_, _| true);
+    assert!(heights.chunks(4).all(|rotation| collect_proposers(rotation).len() == 4));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn skips_at_most_f_and_plain_rounds_elect_everyone(count in 1usize..40, absence_count: u16, height in 1u64..1 << 40) {
+        let validators = build_validators(count);
+        let build_entry = |validator| ReputationEntry { validator, absence_count, ..ReputationEntry::default() };
+        let reputation: Vec<_> = validators.iter_indexes().map(build_entry).collect();
+        let rotation = Rotation::new(&validators);
+        let get_proposer = |offset: u64, round| rotation.build_schedule(Height(height + offset), &reputation).get_proposer(round);
+        let early: BTreeSet<_> = (0..count as u64).map(|offset| get_proposer(offset, Round(0))).collect();
+        prop_assert!(early.len() >= count - validators.get_fault_tolerance());
+        let plain: BTreeSet<_> = (0..count as u32).map(|offset| get_proposer(0, FIRST_PLAIN_ROUND + offset)).collect();
+        prop_assert_eq!(plain.len(), count);
+    }
+}
