@@ -48,6 +48,13 @@ impl Tier {
     }
 }
 
+/// A waiting fragment is planned again at each poll of the mempool.
+enum Step {
+    Ask { peer: ValidatorIndex, tier: Tier, can_defer: bool },
+    Wait,
+    EndPass,
+}
+
 /// The behaviour of one peer during one reconstruction.
 #[derive(Clone, Copy, Default)]
 struct PeerRecord {
@@ -87,7 +94,7 @@ pub(crate) struct RepairSchedule {
     pub proposer: Option<ValidatorIndex>,
     /// A quorum certified the block.
     pub is_required: bool,
-    started_at: Option<MonotonicTime>,
+    proposer_allowed_at: Option<MonotonicTime>,
     /// Indexed by validator.
     peers: Vec<PeerRecord>,
     fragments: BTreeMap<usize, FragmentSchedule>,
@@ -113,6 +120,18 @@ impl FragmentSchedule {
     fn get_backoff_factor(&self) -> u32 {
         (self.pass_count + 1).min(MAX_BACKOFF_FACTOR)
     }
+
+    fn restart_after_backoff(&mut self, now: MonotonicTime) {
+        let backoff_factor = self.get_backoff_factor();
+        if now >= self.pass_started_at + PASS_INTERVAL * backoff_factor {
+            *self = Self {
+                stage: self.stage,
+                pass_count: backoff_factor,
+                pass_started_at: now,
+                ..Self::default()
+            };
+        }
+    }
 }
 
 impl RepairSchedule {
@@ -122,7 +141,7 @@ impl RepairSchedule {
             block_id,
             proposer: None,
             is_required: false,
-            started_at: None,
+            proposer_allowed_at: None,
             peers,
             fragments: BTreeMap::new(),
         }
@@ -197,7 +216,7 @@ impl RepairSchedule {
         context: &Context,
     ) -> BTreeMap<ValidatorIndex, Vec<FragmentRequest>> {
         let now = context.now.monotonic;
-        self.started_at.get_or_insert(now);
+        self.proposer_allowed_at.get_or_insert(now + PROPOSER_DELAY);
         self.fragments.retain(|index, fragment| {
             assembly.get_deficit(*index).is_some_and(|(stage, _)| stage == fragment.stage)
         });
@@ -214,16 +233,18 @@ impl RepairSchedule {
                 self.record_failure(attempt.peer);
                 environment.statistics.repair_timeouts += 1;
             }
-            if let Some(attempt) =
-                self.choose_attempt(index, &mut fragment, &candidates, environment, context)
-            {
-                let timeout = environment.get_hedge_timeout(attempt.peer) + transfer_time;
-                fragment.hedge_at = Some(now + timeout * fragment.get_backoff_factor());
-                fragment.attempts.push(attempt);
-                self.peers[attempt.peer.to_usize()].was_asked = true;
-                let (needs_ids, can_defer) = (stage == Stage::AwaitingIds, attempt.can_defer);
-                let request = FragmentRequest { index: index as u16, slot_mask, needs_ids, can_defer };
-                requests.entry(attempt.peer).or_default().push(request);
+            match self.choose_step(index, &fragment, &candidates, environment, context) {
+                Step::Ask { peer, tier, can_defer } => {
+                    let timeout = environment.get_hedge_timeout(peer) + transfer_time;
+                    fragment.hedge_at = Some(now + timeout * fragment.get_backoff_factor());
+                    fragment.attempts.push(Attempt { peer, tier, can_defer, sent_at: Some(now) });
+                    self.peers[peer.to_usize()].was_asked = true;
+                    let needs_ids = stage == Stage::AwaitingIds;
+                    let request = FragmentRequest { index: index as u16, slot_mask, needs_ids, can_defer };
+                    requests.entry(peer).or_default().push(request);
+                }
+                Step::Wait => {}
+                Step::EndPass => fragment.restart_after_backoff(now),
             }
             self.fragments.insert(index, fragment);
         }
@@ -243,73 +264,79 @@ impl RepairSchedule {
         }
     }
 
-    /// Returns the next attempt for `fragment`, or `None` to wait. Starts a new pass after the last tier.
-    fn choose_attempt(
+    fn choose_step(
         &self,
         index: usize,
-        fragment: &mut FragmentSchedule,
+        fragment: &FragmentSchedule,
         candidates: &Candidates,
         environment: &Environment,
         context: &Context,
-    ) -> Option<Attempt> {
-        let now = context.now.monotonic;
-        let build_attempt =
-            |peer, tier, can_defer| Some(Attempt { peer, tier, can_defer, sent_at: Some(now) });
-        let is_suspended =
-            |deferred_until: Option<MonotonicTime>| deferred_until.is_some_and(|until| now < until);
-        let outstanding_tier = fragment.hedge_at.and(fragment.attempts.last()).map(|attempt| attempt.tier);
+    ) -> Step {
         // A certified block must be obtainable without its proposer, whatever the configuration.
-        if !environment.config.repair_from_proposer_only || self.is_required {
-            if matches!(outstanding_tier, Some(Tier::GroupSource | Tier::GroupMember)) {
-                return None;
-            }
-            // A new source in the group answers sooner than an outstanding remote request.
-            let group_sources = candidates.group_sources.iter().copied();
-            if let Some(peer) =
-                self.choose_source(index, fragment, Tier::GroupSource, group_sources, environment)
-            {
-                return build_attempt(peer, Tier::GroupSource, false);
-            }
-            if outstanding_tier.is_some() {
-                return None;
-            }
-            let holder =
-                self.proposer.filter(|_| !environment.config.skip_fragment_broadcast).and_then(|proposer| {
-                    environment.find_fragment_holder(self.block_id, proposer, index, context)
-                });
-            if let Some((peer, has_better_rank)) =
-                self.choose_member(index, fragment, holder, candidates, environment)
-            {
-                return build_attempt(
-                    peer,
-                    Tier::GroupMember,
-                    has_better_rank && fragment.group_deferred_until.is_none(),
-                );
-            }
-            if is_suspended(fragment.group_deferred_until) {
-                return None;
-            }
-            let remote_holder = holder.filter(|holder| !environment.is_group_member(*holder));
-            let remote_sources = candidates.remote_sources.iter().copied().chain(remote_holder);
-            if let Some(peer) = self.choose_source(index, fragment, Tier::Remote, remote_sources, environment)
-            {
-                return build_attempt(peer, Tier::Remote, fragment.remote_deferred_until.is_none());
-            }
-            if is_suspended(fragment.remote_deferred_until) || now < self.started_at? + PROPOSER_DELAY {
-                return None;
-            }
-        } else if outstanding_tier.is_some() {
-            return None;
+        let asks_peers = !environment.config.repair_from_proposer_only || self.is_required;
+        let peer_step =
+            asks_peers.then(|| self.choose_peer_step(index, fragment, candidates, environment, context));
+        let is_usable = |peer: &ValidatorIndex| {
+            environment.is_peer(*peer)
+                && context.is_reachable(*peer)
+                && fragment.has_attempts_left(Tier::Proposer)
+        };
+        match (peer_step.flatten(), self.proposer.filter(is_usable)) {
+            (Some(step), _) => step,
+            _ if fragment.hedge_at.is_some() => Step::Wait,
+            (None, Some(peer)) => Step::Ask { peer, tier: Tier::Proposer, can_defer: false },
+            (None, None) => Step::EndPass,
         }
-        let proposer = self.proposer.filter(|peer| environment.is_peer(*peer) && context.is_reachable(*peer));
-        if let Some(peer) = proposer.filter(|_| fragment.has_attempts_left(Tier::Proposer)) {
-            return build_attempt(peer, Tier::Proposer, false);
+    }
+
+    /// Returns `None` once the tiers before the proposer are exhausted.
+    fn choose_peer_step(
+        &self,
+        index: usize,
+        fragment: &FragmentSchedule,
+        candidates: &Candidates,
+        environment: &Environment,
+        context: &Context,
+    ) -> Option<Step> {
+        let is_in_future =
+            |time: Option<MonotonicTime>| time.is_some_and(|time| context.now.monotonic < time);
+        let outstanding_tier = fragment.hedge_at.and(fragment.attempts.last()).map(|attempt| attempt.tier);
+        if matches!(outstanding_tier, Some(Tier::GroupSource | Tier::GroupMember)) {
+            return Some(Step::Wait);
         }
-        if now >= fragment.pass_started_at + PASS_INTERVAL * fragment.get_backoff_factor() {
-            let (stage, pass_count) = (fragment.stage, fragment.get_backoff_factor());
-            *fragment = FragmentSchedule { stage, pass_count, pass_started_at: now, ..Default::default() };
+        // A new source in the group answers sooner than an outstanding remote request.
+        let group_sources = candidates.group_sources.iter().copied();
+        if let Some(peer) = self.choose_source(index, fragment, Tier::GroupSource, group_sources, environment)
+        {
+            return Some(Step::Ask { peer, tier: Tier::GroupSource, can_defer: false });
         }
-        None
+        if outstanding_tier.is_some() {
+            return Some(Step::Wait);
+        }
+        let holder = self
+            .proposer
+            .filter(|_| !environment.config.skip_fragment_broadcast)
+            .and_then(|proposer| environment.find_fragment_holder(self.block_id, proposer, index, context));
+        if let Some((peer, has_better_rank)) =
+            self.choose_member(index, fragment, holder, candidates, environment)
+        {
+            let can_defer = has_better_rank && fragment.group_deferred_until.is_none();
+            return Some(Step::Ask { peer, tier: Tier::GroupMember, can_defer });
+        }
+        if is_in_future(fragment.group_deferred_until) {
+            return Some(Step::Wait);
+        }
+        let remote_holder = holder.filter(|holder| !environment.is_group_member(*holder));
+        let remote_sources = candidates.remote_sources.iter().copied().chain(remote_holder);
+        if let Some(peer) = self.choose_source(index, fragment, Tier::Remote, remote_sources, environment) {
+            return Some(Step::Ask {
+                peer,
+                tier: Tier::Remote,
+                can_defer: fragment.remote_deferred_until.is_none(),
+            });
+        }
+        (is_in_future(fragment.remote_deferred_until) || is_in_future(self.proposer_allowed_at))
+            .then_some(Step::Wait)
     }
 
     /// Chooses among the most reliable and nearest `sources`, spread by fragment and by requester.

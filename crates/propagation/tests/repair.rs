@@ -1,0 +1,260 @@
+//! Correct validators with incomplete mempools, crashes and cleanup. Times are virtual, so they are exact.
+
+mod support;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_propagation::{PropagationConfig, PropagationMessage};
+use jonquil_types::{Block, BlockMetadata, BlockPosition, Height, Round};
+use support::fixtures::*;
+use support::{Network, deliver_message};
+
+/// Runs one proposal of validator 0 for `duration_ms`, and checks that every validator has the block.
+fn run_proposal(
+    mut network: Network,
+    transaction_count: usize,
+    duration_ms: u64,
+    is_pending: impl Fn(usize, usize) -> bool,
+) -> (Network, Arc<Block>) {
+    let transactions = get_transactions(transaction_count);
+    let block = build_block(transactions);
+    network.fill_mempools(transactions, is_pending);
+    network.propose_block(0, &block);
+    network.run_for_millis(duration_ms);
+    network.assert_ready(&block, 1..network.nodes.len());
+    (network, block)
+}
+
+#[test]
+fn complete_mempools_need_no_repair() {
+    for validator_count in [1, 2, 3, 4, 7, 16, 100, 130] {
+        for transaction_count in [0, 1, 64, 65, 500] {
+            let (network, _) =
+                run_proposal(Network::new(validator_count), transaction_count, 150, |_, _| true);
+            assert_eq!(network.sum_counter("repaired_txs") + network.sum_counter("announcement_pulls"), 0);
+            assert!(network.nodes.iter().all(|node| node.verified_count == 0));
+            assert!(network.nodes.iter().all(|node| node.propagator.get_next_deadline().is_none()));
+        }
+    }
+}
+
+#[test]
+fn gossip_lag_stays_within_the_latency_and_upload_targets() {
+    let (healthy, block) = run_proposal(Network::new(100), 8000, 300, |_, _| true);
+    let (lagging, _) = run_proposal(Network::new(100), 8000, 300, is_pending_under_lag);
+    assert!(lagging.compute_commit_time(&block) <= healthy.compute_commit_time(&block).mul_f64(1.1));
+    assert!(lagging.sum_counter("repaired_txs") > 15_000);
+    assert_eq!(lagging.sum_counter("repaired_txs_from_proposer"), 0);
+    assert_eq!(lagging.sum_counter("proposer_bytes"), lagging.nodes[0].sent_bytes as u64);
+    assert!(lagging.nodes[0].sent_bytes <= 3_000_000);
+}
+
+#[test]
+fn few_misses_take_one_group_round_trip() {
+    let (network, block) =
+        run_proposal(Network::new(100), 1000, 200, |node, position| node != 80 || position % 300 != 0);
+    let repair_time = network.assert_ready(&block, [80]) - network.nodes[80].decoded_at.unwrap();
+    assert!(repair_time < Duration::from_micros(3200), "{repair_time:?}");
+    assert_eq!(network.nodes[80].verified_count, 4);
+}
+
+#[test]
+fn miss_of_a_whole_group_crosses_regions_once() {
+    let (network, _) =
+        run_proposal(Network::new(100), 1000, 400, |node, position| node < 75 || position % 10 != 0);
+    assert!((1..=100).contains(&network.remote_repair_count), "{}", network.remote_repair_count);
+    assert_eq!(network.sum_counter("repaired_txs_from_proposer"), 0);
+}
+
+#[test]
+fn late_gossip_completes_the_block_before_a_remote_reply() {
+    let (mut network, transactions) = (Network::new(4), get_transactions(200));
+    let block = build_block(transactions);
+    network.fill_mempools(transactions, |node, _| node != 3);
+    network.filter = Box::new(|_, _, message| match message {
+        PropagationMessage::Fragments { .. } => Vec::new(),
+        message => deliver_message(message),
+    });
+    network.schedule_gossip(3, Duration::from_millis(90), transactions);
+    network.propose_block(0, &block);
+    network.run_for_millis(93);
+    network.assert_ready(&block, 1..4);
+    assert_eq!(network.nodes[3].verified_count, 0);
+}
+
+#[test]
+fn unseen_block_comes_from_the_fragment_holders() {
+    for validator_count in [2, 4, 16, 100] {
+        let (network, _) = run_proposal(Network::new(validator_count), 700, 400, |_, _| false);
+        assert_eq!(network.sum_counter("repaired_txs_from_proposer"), 0);
+        assert!(network.nodes[1..].iter().all(|node| node.verified_count == 700));
+    }
+}
+
+#[test]
+fn transactions_gossiped_to_one_group_reach_all() {
+    let (network, _) =
+        run_proposal(Network::new(100), 700, 400, |node, position| node < 25 || position % 4 != 0);
+    assert_eq!(network.sum_counter("repaired_txs_from_proposer"), 0);
+}
+
+#[test]
+fn same_nonce_rivals_do_not_block_repair() {
+    let mut network = Network::new(16);
+    network.fill_mempools(&sign_transactions(0..200, 1), |_, _| true);
+    let (network, _) = run_proposal(network, 200, 400, |_, _| false);
+    assert_eq!(network.nodes[5].mempool.get_transaction_count(), 200);
+}
+
+#[test]
+fn proposer_budget_grows_until_the_block_is_served() {
+    let config = PropagationConfig { skip_fragment_broadcast: true, ..PropagationConfig::default() };
+    let mut network = Network::with_config(16, config, 32);
+    (2..16).for_each(|node| network.reachable[node] = false);
+    let block = build_block(get_transactions(2000));
+    network.propose_block(0, &block);
+    network.run_for_millis(190);
+    assert!((1..200).contains(&network.sum_counter("repaired_txs_from_proposer")));
+    network.run_for_millis(1500);
+    network.assert_ready(&block, [1]);
+}
+
+#[test]
+fn alternative_configurations_deliver_the_block() {
+    let is_pending = |node: usize, position: usize| !(node + position).is_multiple_of(20);
+    let build_network = |config| Network::with_config(16, config, 32);
+    let full_ids = PropagationConfig { announce_full_ids: true, ..PropagationConfig::default() };
+    let (full_ids, _) = run_proposal(build_network(full_ids), 500, 200, is_pending);
+    let (short_ids, _) = run_proposal(Network::new(16), 500, 200, is_pending);
+    assert!(full_ids.nodes[0].sent_bytes > short_ids.nodes[0].sent_bytes + 500 * 24 * 4);
+    let proposer_only = PropagationConfig { repair_from_proposer_only: true, ..PropagationConfig::default() };
+    let (network, _) = run_proposal(build_network(proposer_only), 500, 300, is_pending);
+    assert!(network.sum_counter("repaired_txs") > 0);
+    assert_eq!(network.sum_counter("repaired_txs"), network.sum_counter("repaired_txs_from_proposer"));
+}
+
+#[test]
+fn colliding_short_ids_yield_the_exact_block() {
+    for (validator_count, prefix_bits, keyed_bits) in
+        [(4, 8, 2), (16, 10, 0), (16, 1, 8), (16, 0, 0), (100, 9, 3)]
+    {
+        let config = PropagationConfig { short_id_keyed_bits: keyed_bits, ..PropagationConfig::default() };
+        let mut network = Network::with_config(validator_count, config, prefix_bits);
+        network.fill_mempools(&get_transactions(1000)[300..], |_, _| true);
+        let (network, _) = run_proposal(network, 300, 1000, |node, position| (node + position) % 7 != 0);
+        assert!(network.sum_counter("short_id_collisions") > 0);
+    }
+}
+
+#[test]
+fn crashed_validators_do_not_delay_the_others() {
+    let mut network = Network::new(100);
+    let is_crashed = |node: usize| (25..50).contains(&node) || node % 10 == 1;
+    for node in (0..100).filter(|node| is_crashed(*node)) {
+        (network.nodes[node].is_crashed, network.reachable[node]) = (true, false);
+    }
+    let block = build_block(get_transactions(1000));
+    network.fill_mempools(get_transactions(1000), is_pending_under_lag);
+    network.propose_block(0, &block);
+    network.run_for_millis(90);
+    network.assert_ready(&block, (1..100).filter(|node| !is_crashed(*node)));
+    assert_eq!(network.sum_counter("repair_timeouts"), 0);
+}
+
+#[test]
+fn proposer_crash_during_the_shards_completes_from_peers() {
+    for validator_count in [4, 16, 100] {
+        let (mut network, block) = (Network::new(validator_count), build_block(get_transactions(500)));
+        network.fill_mempools(get_transactions(500), is_pending_under_lag);
+        let mut sent_count = 0;
+        network.filter = Box::new(move |from, _, message| {
+            sent_count += usize::from(from == 0);
+            if from == 0 && sent_count > validator_count * 3 / 10 {
+                Vec::new()
+            } else {
+                deliver_message(message)
+            }
+        });
+        let proposal = network.propose_block(0, &block);
+        network.nodes[0].is_crashed = true;
+        network.run_for_millis(1000);
+        network.assert_ready(&block, 1..validator_count);
+        assert!(network.nodes[1..].iter().all(|node| node.proposals == [proposal]));
+        assert!(network.sum_counter("announcement_pulls") > 0);
+    }
+}
+
+#[test]
+fn proposer_crash_during_the_fragments_leaves_nothing_after_cleanup() {
+    let (mut network, block) = (Network::new(16), build_block(get_transactions(1000)));
+    network.filter = Box::new(|_, to, message| match message {
+        PropagationMessage::Fragments { .. } if to >= 8 => Vec::new(),
+        message => deliver_message(message),
+    });
+    network.propose_block(0, &block);
+    network.run_for_millis(10);
+    network.nodes[0].is_crashed = true;
+    network.run_for_millis(200);
+    for node in &mut network.nodes[1..] {
+        assert!(node.propagator.get_last_progress(block.get_id()).is_some());
+        node.propagator.retain_proposals(|_| false, |_| false);
+    }
+    network.run_for_millis(1000);
+    for node in &network.nodes[1..] {
+        assert!(node.ready_blocks.is_empty() && node.invalid_block_ids.is_empty());
+        assert_eq!(node.propagator.get_last_progress(block.get_id()), None);
+        assert_eq!(node.propagator.get_next_deadline(), None);
+    }
+}
+
+#[test]
+fn reproposal_of_a_held_block_is_forwarded_but_not_rebuilt() {
+    let (mut network, block) = (Network::new(16), build_block(get_transactions(300)));
+    network.fill_mempools(get_transactions(300), |_, _| true);
+    network.nodes[15].is_crashed = true;
+    network.propose_block(0, &block);
+    network.run_for_millis(300);
+    network.nodes.iter_mut().for_each(|node| node.propagator.retain_proposals(|_| false, |_| true));
+    (network.nodes[15].is_crashed, network.round, network.is_voting_enabled) = (false, Round(1), false);
+    network.propose_block(4, &block);
+    network.run_for_millis(300);
+    network.assert_ready(&block, 1..16);
+    assert_eq!(network.sum_counter("announcement_pulls"), 0);
+}
+
+#[test]
+fn required_block_is_fetched_without_a_proposal_after_an_outage() {
+    let (mut network, block) = (Network::new(4), build_block(get_transactions(300)));
+    network.nodes[2].propagator.insert_block(block.clone());
+    network.nodes[2].is_crashed = true;
+    network.require_block(3, block.get_id(), 0..4);
+    network.run_for_millis(20_000);
+    network.nodes[2].is_crashed = false;
+    network.run_for_millis(8000);
+    network.assert_ready(&block, [3]);
+}
+
+#[test]
+fn only_the_last_committed_blocks_are_served() {
+    let (mut network, block) = (Network::new(4), build_block(get_transactions(100)));
+    let commit_empty_block = |network: &mut Network, height| {
+        let position = BlockPosition { height: Height(height), ..BlockPosition::default() };
+        network.nodes[0].propagator.commit_block(Arc::new(Block::new(
+            position,
+            BlockMetadata::default(),
+            Vec::new(),
+        )));
+    };
+    network.is_voting_enabled = false;
+    network.nodes[0].propagator.commit_block(block.clone());
+    commit_empty_block(&mut network, 4);
+    network.nodes[0].propagator.retain_proposals(|_| false, |_| false);
+    network.require_block(1, block.get_id(), [0]);
+    network.run_for_millis(1000);
+    network.assert_ready(&block, [1]);
+    commit_empty_block(&mut network, 5);
+    network.require_block(2, block.get_id(), [0]);
+    network.run_for_millis(1000);
+    assert!(network.nodes[2].ready_blocks.is_empty());
+}
