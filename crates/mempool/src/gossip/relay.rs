@@ -11,7 +11,9 @@ use super::rate_limiter::RateLimiter;
 
 /// How long a relay waits for the other batches of the same tick.
 const COMBINE_DELAY: Duration = Duration::from_millis(2);
-/// Messages that a relay may send after `COMBINE_DELAY` before the tick limits its rate.
+/// Limit on a relay's mean rate, just below one message per tick to a full group.
+const MAX_FRAMES_PER_TICK: u32 = 21;
+/// Messages that a relay may send in a burst before `MAX_FRAMES_PER_TICK` applies.
 const BURST_MESSAGE_COUNT: u32 = 6;
 /// A queue of this size is sent at once.
 const MAX_QUEUE_BYTES: usize = 1 << 20;
@@ -33,8 +35,8 @@ pub struct Relay {
 impl Relay {
     pub fn new(members: Vec<ValidatorIndex>, validator_count: usize, tick: Duration) -> Self {
         Self {
+            message_interval: tick * members.len() as u32 / MAX_FRAMES_PER_TICK,
             members,
-            message_interval: tick + tick / 8,
             message_limiter: RateLimiter::default(),
             origin_limiters: vec![RateLimiter::default(); validator_count],
             queue: Vec::new(),

@@ -226,13 +226,7 @@ impl Mempool {
         self.origins.get_origin_mut(origin).weight += weight;
         let (prefix, nonce_key) = (self.get_prefix(&transaction.get_id()), transaction.get_nonce_key());
         let priority = (self.classify)(transaction.get_payload());
-        let slot = self.queues.push_entry(Arrival {
-            transaction,
-            origin,
-            priority,
-            weight,
-            arrived_at: now.monotonic,
-        });
+        let slot = self.queues.push_entry(Arrival { transaction, origin, priority, weight, now });
         self.prefix_index.insert_slot(prefix, slot);
         self.nonce_index.insert_slot(nonce_key, slot);
         self.expiry_index.insert((window.expires_at, slot));

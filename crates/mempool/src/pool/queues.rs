@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jonquil_types::{Address, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{Address, MonotonicTime, Now, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
 
 use super::containers::{Arena, Slot, SlotIndex};
 
-/// A `valid_from` this close to the committed time is not deferred: the next block may reach it.
+/// A `valid_from` this close to the block time or the local clock is not deferred: the next block may reach it.
 const DEFERRAL_MARGIN: Duration = Duration::from_millis(500);
 
 pub struct Entry {
@@ -51,7 +51,7 @@ pub struct Arrival {
     pub origin: ValidatorIndex,
     pub priority: Priority,
     pub weight: usize,
-    pub arrived_at: MonotonicTime,
+    pub now: Now,
 }
 
 pub struct AccountQueues {
@@ -96,7 +96,8 @@ impl AccountQueues {
     }
 
     pub fn push_entry(&mut self, arrival: Arrival) -> Slot {
-        let Arrival { transaction, origin, priority, weight, arrived_at } = arrival;
+        let Arrival { transaction, origin, priority, weight, now } = arrival;
+        self.deferral_time = self.deferral_time.max(now.wall + DEFERRAL_MARGIN);
         let address = transaction.get_signer();
         let existing_slot = self.find_account(address);
         let account_slot = existing_slot.unwrap_or_else(|| self.create_account(address));
@@ -106,7 +107,7 @@ impl AccountQueues {
             transaction,
             origin,
             priority,
-            arrived_at,
+            arrived_at: now.monotonic,
             arrival_index,
             next: None,
             previous,

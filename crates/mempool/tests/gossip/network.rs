@@ -1,0 +1,230 @@
+//! Gossip instances on virtual time, with the delays of the reference network and FIFO links.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_mempool::{Gossip, GossipAction, GossipConfig, GossipMessage};
+use jonquil_types::testing::{build_genesis, get_reference_delay, sign_transaction};
+use jonquil_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const NONCE_RANGE: std::ops::Range<usize> = 33..41;
+const MAX_JITTER_MICROS: u64 = 1000;
+
+/// Takes the sender, the recipient and the message, and returns the messages that arrive instead.
+pub type Filter = Box<dyn FnMut(usize, usize, GossipMessage) -> Vec<GossipMessage>>;
+
+enum Event {
+    Message(usize, GossipMessage),
+    Timeout,
+}
+
+pub struct Network {
+    pub nodes: Vec<Gossip>,
+    pub reachable: Vec<bool>,
+    pub clock_offsets: Vec<Duration>,
+    pub filter: Filter,
+    pub time: MonotonicTime,
+    pub frame_count: usize,
+    /// Transaction bytes by sender and recipient.
+    pub link_bytes: Vec<Vec<usize>>,
+    /// From publication to the first delivery at each validator.
+    pub latencies: Vec<Duration>,
+    pub duplicate_count: usize,
+    pub reordered_count: usize,
+    topology: Arc<Topology>,
+    delays: Vec<Vec<Duration>>,
+    last_arrivals: Vec<Vec<MonotonicTime>>,
+    events: BTreeMap<(MonotonicTime, u64), (usize, Event)>,
+    event_count: u64,
+    timers: Vec<Option<MonotonicTime>>,
+    /// By nonce: the time of publication and the validators that have the transaction.
+    published: Vec<(MonotonicTime, Vec<bool>)>,
+    /// By validator and origin.
+    highest_nonces: Vec<Vec<u64>>,
+    template: Vec<u8>,
+    rng: ChaCha8Rng,
+}
+
+impl Network {
+    pub fn new(count: usize) -> Self {
+        let validators = build_genesis(0, count, Duration::from_millis(200), Hash::default()).validators;
+        let regions = || validators.as_slice().iter().map(|validator| validator.region.as_str());
+        let mut network = Self {
+            nodes: Vec::new(),
+            reachable: vec![true; count],
+            clock_offsets: vec![Duration::ZERO; count],
+            filter: Box::new(|_, _, message| vec![message]),
+            time: MonotonicTime(0),
+            frame_count: 0,
+            link_bytes: vec![vec![0; count]; count],
+            latencies: Vec::new(),
+            duplicate_count: 0,
+            reordered_count: 0,
+            topology: Arc::new(Topology::new(&validators)),
+            delays: regions()
+                .map(|from| regions().flat_map(|to| get_reference_delay(from, to)).collect())
+                .collect(),
+            last_arrivals: vec![vec![MonotonicTime(0); count]; count],
+            events: BTreeMap::new(),
+            event_count: 0,
+            timers: vec![None; count],
+            published: Vec::new(),
+            highest_nonces: vec![vec![0; count]; count],
+            template: sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &[0; 129]).as_bytes().to_vec(),
+            rng: ChaCha8Rng::seed_from_u64(1),
+        };
+        network.nodes = (0..count).map(|index| network.build_node(index)).collect();
+        network
+    }
+
+    pub fn build_node(&self, index: usize) -> Gossip {
+        Gossip::new(
+            GossipConfig::default(),
+            self.topology.clone(),
+            ValidatorIndex(index as u16),
+            0,
+            self.get_now(index),
+        )
+    }
+
+    fn get_now(&self, index: usize) -> Now {
+        Now {
+            monotonic: self.time,
+            wall: Timestamp(1_800_000_000_000_000 + self.time.0) + self.clock_offsets[index],
+        }
+    }
+
+    /// Gossip does not verify signatures, so a patched nonce is enough.
+    pub fn build_transaction(&self, nonce: u64) -> Transaction {
+        let mut bytes = self.template.clone();
+        bytes[NONCE_RANGE].copy_from_slice(&nonce.to_le_bytes());
+        Transaction::from_bytes(&bytes).unwrap()
+    }
+
+    pub fn publish_transaction(&mut self, origin: usize) {
+        let (transaction, now) = (self.build_transaction(self.published.len() as u64), self.get_now(origin));
+        self.published.push((self.time, (0..self.nodes.len()).map(|index| index == origin).collect()));
+        self.nodes[origin].publish_transaction(transaction, now);
+        self.apply_actions(origin, Vec::new());
+    }
+
+    /// Publishes `rate` transactions per second, each at a random one of `origins`.
+    pub fn run_load(&mut self, origins: &[usize], rate: u32, duration_ms: u32) {
+        for _ in 0..rate * duration_ms / 1000 {
+            let origin = origins[self.rng.random_range(0..origins.len())];
+            self.publish_transaction(origin);
+            self.run_for(Duration::from_secs(1) / rate);
+        }
+    }
+
+    /// Runs until every message has arrived, and asserts that no timer is left.
+    pub fn run_until_idle(&mut self) {
+        self.run_for(Duration::from_secs(4));
+        assert!(self.events.is_empty() && self.nodes.iter().all(|node| node.get_next_deadline().is_none()));
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.time + duration;
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((time, _), (index, event)) = entry.remove_entry();
+            self.time = time;
+            let (now, mut actions) = (self.get_now(index), Vec::new());
+            let node = &mut self.nodes[index];
+            match event {
+                Event::Message(from, message) => node.handle_message(
+                    ValidatorIndex(from as u16),
+                    message,
+                    now,
+                    &self.reachable,
+                    &mut actions,
+                ),
+                Event::Timeout => {
+                    node.handle_timeout(now, &self.reachable, &mut actions);
+                    assert!(node.get_next_deadline().is_none_or(|deadline| deadline > time));
+                }
+            }
+            self.apply_actions(index, actions);
+        }
+        self.time = end;
+    }
+
+    fn push_event(&mut self, time: MonotonicTime, index: usize, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), (index, event));
+    }
+
+    pub fn send_message(&mut self, from: usize, to: usize, message: GossipMessage) {
+        self.frame_count += 1;
+        let transaction_count = match &message {
+            GossipMessage::Publish(batch) => batch.transactions.len(),
+            GossipMessage::Forward(batches) => batches.iter().map(|batch| batch.transactions.len()).sum(),
+            _ => 0,
+        };
+        self.link_bytes[from][to] += transaction_count * self.template.len();
+        let jitter = Duration::from_micros(self.rng.random_range(0..MAX_JITTER_MICROS));
+        let arrival = self.last_arrivals[from][to].max(self.time + self.delays[from][to] + jitter);
+        self.last_arrivals[from][to] = arrival;
+        for message in (self.filter)(from, to, message) {
+            self.push_event(arrival, to, Event::Message(from, message));
+        }
+    }
+
+    fn apply_actions(&mut self, index: usize, actions: Vec<GossipAction>) {
+        for action in actions {
+            match action {
+                GossipAction::Send { to, message } => {
+                    to.iter().for_each(|to| self.send_message(index, to.to_usize(), message.clone()))
+                }
+                GossipAction::Deliver { origin, transactions, .. } => {
+                    transactions.iter().for_each(|item| self.record_delivery(index, origin, item.get_nonce()))
+                }
+            }
+        }
+        let deadline = self.nodes[index].get_next_deadline();
+        if std::mem::replace(&mut self.timers[index], deadline) != deadline
+            && let Some(deadline) = deadline
+        {
+            self.push_event(deadline.max(self.time), index, Event::Timeout);
+        }
+    }
+
+    fn record_delivery(&mut self, index: usize, origin: ValidatorIndex, nonce: u64) {
+        let Some((published_at, holders)) = self.published.get_mut(nonce as usize) else { return };
+        if std::mem::replace(&mut holders[index], true) {
+            self.duplicate_count += 1;
+            return;
+        }
+        self.latencies.push(self.time - *published_at);
+        let highest_nonce = &mut self.highest_nonces[index][origin.to_usize()];
+        self.reordered_count += usize::from(nonce < *highest_nonce);
+        *highest_nonce = nonce.max(*highest_nonce);
+    }
+
+    /// Counts the pairs of a transaction and a reachable validator that lacks it.
+    pub fn count_missing(&self) -> usize {
+        let pairs = self.published.iter().flat_map(|item| item.1.iter().zip(&self.reachable));
+        pairs.filter(|(is_holder, is_reachable)| **is_reachable && !**is_holder).count()
+    }
+
+    pub fn get_latency_ms(&mut self, quantile: f64) -> u128 {
+        let Some(last_index) = self.latencies.len().checked_sub(1) else { return 0 };
+        self.latencies.select_nth_unstable((last_index as f64 * quantile) as usize).1.as_millis()
+    }
+
+    pub fn sum_counter(&self, name: &str) -> u64 {
+        let mut counters = Counters::new();
+        self.nodes.iter().for_each(|node| node.add_counters(&mut counters));
+        counters[name]
+    }
+
+    pub fn print_summary(&mut self, label: &str) {
+        let latencies = [0.5, 0.99, 1.0].map(|quantile| self.get_latency_ms(quantile));
+        let counts = [self.latencies.len(), self.count_missing(), self.reordered_count, self.duplicate_count];
+        println!(
+            "{label}: p50, p99, max {latencies:?} ms; delivered, missing, reordered, duplicate {counts:?}"
+        );
+    }
+}

@@ -1,0 +1,189 @@
+//! Admission, lookup and replay protection, and a comparison with a reference model.
+
+mod fixture;
+mod selection;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fixture::*;
+use jonquil_mempool::*;
+use jonquil_types::{NonceKey, Timestamp, Transaction, VerifiedTransaction};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+#[test]
+fn admission_names_each_refusal() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let (transaction, rival) = (sign_payload(1, 1, NORMAL), sign_payload(1, 1, HIGH));
+    assert!(fixture.mempool.needs_verification(&transaction));
+    fixture.insert_new(&transaction);
+    assert!(!fixture.mempool.needs_verification(&transaction));
+    assert_eq!(fixture.try_insert(&transaction, 2), Ok(Inserted::AlreadyPending));
+    assert_eq!(fixture.try_insert(&rival, 2), Err(AdmissionError::NonceConflict));
+
+    // A pending rival does not make a block invalid, and the commit removes it.
+    let block = build_block(1000, vec![rival.into_inner()]);
+    assert_eq!(fixture.mempool.check_block(&block), Ok(()));
+    fixture.mempool.commit_block(&block);
+    assert_eq!(fixture.mempool.get_transaction(&transaction.get_id()), None);
+    assert_eq!(fixture.try_insert(&transaction, 2), Err(AdmissionError::NonceUsed));
+    assert_eq!(fixture.try_insert(&sign_with_window(1, 2, NORMAL, 0..1000), 2), Err(AdmissionError::Expired));
+
+    let post_dated = sign_with_window(1, 3, NORMAL, 125_000..126_000);
+    assert_eq!(fixture.try_insert(&post_dated, OWN_INDEX), Err(AdmissionError::NotYetValid));
+    fixture.insert_new(&post_dated);
+    fixture.time_ms = 3_600_000;
+    fixture.insert_new(&sign_with_window(1, 4, NORMAL, 0..1001));
+}
+
+#[test]
+fn floods_leave_room_for_other_senders() {
+    let mut fixture = Fixture::new(MempoolConfig { max_transaction_count: 1000, ..Default::default() });
+    let mut next_nonce = 0;
+    let mut flood_pool = |fixture: &mut Fixture, origin, account: Option<u64>| loop {
+        next_nonce += 1;
+        if let Err(error) =
+            fixture.try_insert(&sign_payload(account.unwrap_or(next_nonce), next_nonce, NORMAL), origin)
+        {
+            return (error, fixture.mempool.get_transaction_count());
+        }
+    };
+    assert_eq!(flood_pool(&mut fixture, OWN_INDEX, Some(0)), (AdmissionError::AccountLimit, 101));
+    assert_eq!(flood_pool(&mut fixture, OWN_INDEX, None), (AdmissionError::MempoolFull, 801));
+    assert_eq!(flood_pool(&mut fixture, 1, None), (AdmissionError::MempoolFull, 978));
+    assert_eq!(fixture.try_insert(&sign_payload(9999, 0, NORMAL), 2), Ok(Inserted::New));
+    fixture.commit_next_block(1000);
+    assert_eq!(flood_pool(&mut fixture, OWN_INDEX, Some(0)), (AdmissionError::AccountLimit, 101));
+}
+
+#[test]
+fn limits_hold_for_any_number_of_origins() {
+    for (config, expected_count) in [
+        (MempoolConfig { max_transaction_count: 10, ..Default::default() }, 10),
+        (MempoolConfig { max_bytes: 5000, ..Default::default() }, 4),
+        (MempoolConfig { max_transaction_count: 0, ..Default::default() }, 0),
+    ] {
+        let mut fixture = Fixture::new(config);
+        let results =
+            (0..20).map(|index| fixture.try_insert(&sign_payload(index, 0, &[0; 1000]), index as u16));
+        assert_eq!(results.flatten().count(), expected_count);
+    }
+}
+
+#[test]
+fn candidates_match_the_prefix_and_are_capped() {
+    let transactions: Vec<_> = (0..300).map(|nonce| sign_payload(nonce % 7, nonce, NORMAL)).collect();
+    let get_prefix = |item: &VerifiedTransaction| u32::from_le_bytes(*item.get_id().0.first_chunk().unwrap());
+    let prefixes: Vec<_> = transactions.iter().map(get_prefix).collect();
+    for (prefix_bits, mask) in [(0, 0), (6, 63), (32, u32::MAX)] {
+        let mut fixture = Fixture::new(MempoolConfig { prefix_bits, ..Default::default() });
+        transactions.iter().for_each(|transaction| fixture.insert_new(transaction));
+        let mut candidates = vec![BTreeSet::new(); prefixes.len()];
+        fixture.mempool.visit_candidates(&prefixes, |position, candidate| {
+            assert_eq!(get_prefix(candidate) & mask, prefixes[position] & mask);
+            assert!(candidates[position].insert(candidate.get_id()));
+        });
+        for (position, transaction) in transactions.iter().enumerate() {
+            let match_count =
+                prefixes.iter().filter(|prefix| (**prefix ^ prefixes[position]) & mask == 0).count();
+            assert_eq!(candidates[position].len(), match_count.min(MAX_PREFIX_CANDIDATES));
+            assert_eq!(fixture.mempool.get_transaction(&transaction.get_id()), Some(transaction));
+        }
+    }
+}
+
+#[test]
+fn check_block_enforces_exact_boundaries() {
+    let mut mempool = Fixture::new(MempoolConfig::default()).mempool;
+    let first = sign_with_window(1, 1, NORMAL, 100..200).into_inner();
+    let second = sign_with_window(1, 1, NORMAL, 100..900).into_inner();
+    for (time_ms, is_valid) in [(99, false), (100, true), (199, true), (200, false)] {
+        let expected = if is_valid { Ok(()) } else { Err(BlockValidityError::OutsideWindow(first.get_id())) };
+        assert_eq!(mempool.check_block(&build_block(time_ms, vec![first.clone()])), expected);
+    }
+    let result = mempool.check_block(&build_block(150, vec![first.clone(), second.clone()]));
+    assert_eq!(result, Err(BlockValidityError::DuplicateNonce(second.get_id())));
+    mempool.commit_block(&build_block(150, vec![first]));
+    let result = mempool.check_block(&build_block(199, vec![second.clone()]));
+    assert_eq!(result, Err(BlockValidityError::ReplayedNonce(second.get_id())));
+    assert_eq!(mempool.check_block(&build_block(200, vec![second])), Ok(()));
+}
+
+/// Random arrivals, pipelined proposals, foreign blocks and pauses, against maps that never collect garbage.
+#[test]
+fn random_histories_agree_with_the_reference_model() {
+    for seed in 0..8 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::new(MempoolConfig { prefix_bits: 4, ..Default::default() });
+        let mut used_until = BTreeMap::<NonceKey, Timestamp>::new();
+        let mut pending = Vec::<Transaction>::new();
+        let mut pipelined = Vec::new();
+        for _ in 0..200 {
+            let time_ms = fixture.time_ms + 200 + if rng.random_ratio(1, 60) { 4_294_000 } else { 0 };
+            let is_used = |item: &Transaction, time| {
+                used_until.get(&item.get_nonce_key()).is_some_and(|end| *end > time)
+            };
+            let mut foreign = Vec::new();
+            for _ in 0..8 {
+                let valid_from = fixture.time_ms + rng.random_range(0..2) * rng.random_range(0..2000);
+                let window_ms = valid_from..valid_from + rng.random_range(1..6000);
+                let payload = [HIGH, NORMAL][rng.random_range(0..2)];
+                let item =
+                    sign_with_window(rng.random_range(0..8), rng.random_range(0..30), payload, window_ms);
+                let is_valid = item.get_window().contains_time(build_time(time_ms))
+                    && !is_used(&item, build_time(time_ms));
+                foreign = vec![Transaction::clone(&item)];
+                assert_eq!(
+                    fixture.mempool.check_block(&build_block(time_ms, foreign.clone())).is_ok(),
+                    is_valid
+                );
+                foreign.retain(|_| is_valid);
+                let is_new = !is_used(&item, build_time(fixture.time_ms))
+                    && pending.iter().all(|other| other.get_nonce_key() != item.get_nonce_key());
+                assert_eq!(fixture.try_insert(&item, rng.random_range(0..3)) == Ok(Inserted::New), is_new);
+                pending.extend(is_new.then(|| item.into_inner()));
+            }
+            let is_pipelined = time_ms == fixture.time_ms + 200 && rng.random_ratio(3, 4);
+            let block = build_block(time_ms, if is_pipelined { pipelined } else { foreign });
+            assert_eq!(fixture.mempool.check_block(&block), Ok(()), "seed {seed}");
+            let request = SelectionRequest {
+                uncommitted_parent: Some(&block),
+                ..build_request(time_ms + 200, rng.random_range(0..12))
+            };
+            pipelined = fixture.mempool.select_transactions(request, build_now(time_ms));
+            fixture.mempool.commit_block(&block);
+            fixture.time_ms = time_ms;
+            used_until.extend(
+                block
+                    .get_transactions()
+                    .iter()
+                    .map(|item| (item.get_nonce_key(), item.get_window().expires_at)),
+            );
+            pending.retain(|item| {
+                let is_live = |end: &Timestamp| *end > build_time(time_ms);
+                is_live(&item.get_window().expires_at)
+                    && !used_until.get(&item.get_nonce_key()).is_some_and(is_live)
+            });
+            assert_eq!(fixture.mempool.get_transaction_count(), pending.len(), "seed {seed}");
+            assert_account_prefixes(&pipelined, &pending, build_time(time_ms + 200));
+        }
+    }
+}
+
+/// Asserts that each account's part of `selected` is a prefix of its unexpired `pending` transactions.
+fn assert_account_prefixes(selected: &[Transaction], pending: &[Transaction], time: Timestamp) {
+    for signer in selected.iter().map(Transaction::get_signer) {
+        let is_relevant =
+            |item: &&Transaction| item.get_signer() == signer && item.get_window().expires_at > time;
+        let queue: Vec<_> = pending.iter().filter(is_relevant).collect();
+        assert!(queue.starts_with(&selected.iter().filter(is_relevant).collect::<Vec<_>>()));
+    }
+}
+
+#[test]
+fn configuration_has_defaults_and_rejects_unknown_keys() {
+    let config: MempoolConfig = toml::from_str("min_age = \"5ms\"").unwrap();
+    assert_eq!(config, MempoolConfig { min_age: std::time::Duration::from_millis(5), ..Default::default() });
+    assert!(toml::from_str::<MempoolConfig>("max_age = 1").unwrap_err().to_string().contains("max_age"));
+    assert!(toml::from_str::<GossipConfig>("tik = 1").unwrap_err().to_string().contains("tik"));
+}

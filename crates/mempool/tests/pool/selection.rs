@@ -1,0 +1,97 @@
+//! Age, fairness and order of selected transactions.
+
+use jonquil_mempool::{MempoolConfig, SelectionRequest};
+
+use crate::fixture::*;
+
+#[test]
+fn min_age_grows_with_misses_within_a_limit_and_decays() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let missed = sign_payload(1, 1, NORMAL);
+    fixture.insert_new(&missed);
+    fixture.try_insert(&sign_payload(2, 2, NORMAL), OWN_INDEX).unwrap();
+    assert_eq!([19, 20, 39, 40].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1, 2]);
+    (40..3000).for_each(|time_ms| fixture.mempool.record_miss(&missed.get_id(), build_now(time_ms)));
+    fixture.commit_next_block(9);
+    for (start_ms, expected_age_ms) in [(3000, 120), (53_000, 70), (110_000, 20)] {
+        fixture.time_ms = start_ms;
+        let window_ms = start_ms..start_ms + 1000;
+        fixture.insert_new(&sign_with_window(1, start_ms, NORMAL, window_ms.clone()));
+        fixture.try_insert(&sign_with_window(2, start_ms, NORMAL, window_ms), 2).unwrap();
+        let age_ms = (0..200).find(|age_ms| fixture.select_at(start_ms + age_ms, 9).len() == 2);
+        assert_eq!(age_ms, Some(expected_age_ms));
+    }
+}
+
+#[test]
+fn a_flood_gets_only_the_space_that_others_leave() {
+    for payload in [NORMAL, HIGH] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        (1000..2000).for_each(|nonce| fixture.insert_new(&sign_payload(0, nonce, payload)));
+        (1..=30).for_each(|account| fixture.insert_new(&sign_payload(account, account, NORMAL)));
+        assert_eq!(get_nonces(&fixture.commit_next_block(40)), Vec::from_iter((1000..1010).chain(1..=30)));
+        assert_eq!(get_nonces(&fixture.commit_next_block(8000)), Vec::from_iter(1010..2000));
+    }
+}
+
+#[test]
+fn the_round_robin_continues_across_blocks() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    for (account, round) in (0..9).flat_map(|account| (0..2).map(move |round| (account, round))) {
+        fixture.insert_new(&sign_payload(account, round * 9 + account, NORMAL));
+    }
+    let nonces: Vec<_> = (0..6).flat_map(|_| get_nonces(&fixture.commit_next_block(3))).collect();
+    assert_eq!(nonces, Vec::from_iter(0..18));
+}
+
+#[test]
+fn high_priority_overtakes_other_accounts_only() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let arrivals = [(1, NORMAL), (2, NORMAL), (2, HIGH), (2, NORMAL), (3, HIGH), (3, NORMAL)];
+    for (nonce, (account, payload)) in (0..).zip(arrivals) {
+        fixture.insert_new(&sign_payload(account, nonce, payload));
+    }
+    assert_eq!(get_nonces(&fixture.commit_next_block(9)), [4, 1, 2, 0, 3, 5]);
+}
+
+#[test]
+fn high_priority_gets_three_quarters_of_scarce_space() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..100).for_each(|index| {
+        fixture.insert_new(&sign_payload(index, index, if index < 50 { NORMAL } else { HIGH }))
+    });
+    assert_eq!(get_nonces(&fixture.commit_next_block(8)), [50, 51, 52, 53, 54, 55, 0, 1]);
+}
+
+#[test]
+fn large_transactions_use_several_turns_and_respect_max_bytes() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..20).for_each(|nonce| fixture.insert_new(&sign_payload(1, nonce, &[0; 3900])));
+    (100..200).for_each(|nonce| fixture.insert_new(&sign_payload(2, nonce, &[0; 380])));
+    let request = SelectionRequest { max_bytes: 32_200, ..build_request(100, 1000) };
+    let selected = fixture.mempool.select_transactions(request, build_now(100));
+    assert_eq!(get_nonces(&selected), Vec::from_iter((0..4).chain(100..132)));
+}
+
+#[test]
+fn a_post_dated_transaction_delays_only_its_own_account() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.insert_new(&sign_with_window(1, 0, NORMAL, 5000..9000));
+    fixture.insert_new(&sign_payload(1, 1, HIGH));
+    fixture.insert_new(&sign_payload(2, 2, NORMAL));
+    assert_eq!(get_nonces(&fixture.commit_next_block(9)), [2]);
+    assert_eq!(fixture.select_at(4999, 9), []);
+    assert_eq!(get_nonces(&fixture.select_at(5000, 9)), [0, 1]);
+}
+
+#[test]
+fn a_mass_expiry_is_spread_over_commits_and_delays_nobody() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..9000).for_each(|account| fixture.insert_new(&sign_with_window(account, 0, NORMAL, 0..100)));
+    fixture.insert_new(&sign_payload(9000, 1, NORMAL));
+    fixture.mempool.commit_block(&build_block(100, Vec::new()));
+    assert_eq!(fixture.mempool.get_transaction_count(), 9001 - 4096);
+    assert_eq!(get_nonces(&fixture.commit_next_block(9)), [1]);
+    fixture.commit_next_block(9);
+    assert_eq!(fixture.mempool.get_transaction_count(), 0);
+}
