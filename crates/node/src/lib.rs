@@ -1,1 +1,30 @@
+//! Runs the engine and its workers on threads, with the peer network and the RPC server.
+//!
+//! ```text
+//! net-consensus, net-bulk ── decode, verify votes ──┐           ┌─► net-consensus, net-bulk
+//! rpc ─► verify-mempool ────────────────────────────┼─► engine ─┼─► verify-mempool, verify-block
+//! results of the workers ───────────────────────────┘           └─► vote-log, block-log, execution, serving
+//! ```
+//!
+//! This crate holds no protocol logic: only threads, bounded queues and the files of a home directory.
 
+mod admission;
+mod backend;
+mod config;
+mod engine_thread;
+mod home;
+mod inbound;
+mod inbox;
+mod key_file;
+mod node;
+mod process;
+mod protocol;
+mod threads;
+mod workers;
+
+pub use config::*;
+pub use home::*;
+pub use key_file::*;
+pub use node::Node;
+pub use process::*;
+pub use protocol::Protocol;

@@ -1,0 +1,115 @@
+//! The node as the RPC server sees it.
+
+use std::sync::Arc;
+
+use jonquil_engine::SubmissionError;
+use jonquil_mempool::{AdmissionError, Inserted};
+use jonquil_network::NetworkCounters;
+use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
+use jonquil_state::State;
+use jonquil_storage::{BlockReader, EvidenceStore};
+use jonquil_types::{
+    CertifiedBlock, CertifiedHeader, EngineStatus, Evidence, Height, NodePhase, Transaction, TransactionId,
+    VerifiedTransaction,
+};
+use jonquil_workers::SharedState;
+use parking_lot::RwLock;
+use tokio::sync::oneshot;
+
+use crate::admission::AdmissionVerifier;
+
+pub(crate) struct NodeBackend {
+    pub(crate) admission: Arc<AdmissionVerifier>,
+    pub(crate) status: Arc<RwLock<EngineStatus>>,
+    pub(crate) network_counters: Arc<NetworkCounters>,
+    pub(crate) committed_state: SharedState,
+    pub(crate) block_reader: BlockReader,
+    pub(crate) evidence: EvidenceStore,
+}
+
+/// A submission whose authentic transactions are with the engine.
+pub(crate) struct PendingSubmission {
+    /// `Ok` stands for the next verdict of the engine.
+    results: Vec<Result<(), Refusal>>,
+    reply: oneshot::Sender<Admission>,
+}
+
+impl Backend for NodeBackend {
+    fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
+        self.admission.queue_submission(transactions, reply);
+    }
+
+    fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader)) {
+        let committed = self.committed_state.read_committed();
+        if let Some(certified) = &committed.certified {
+            visit(&committed.state, certified);
+        }
+    }
+
+    fn get_phase(&self) -> NodePhase {
+        self.status.read().phase
+    }
+
+    fn get_status(&self) -> EngineStatus {
+        let mut status = self.status.read().clone();
+        self.network_counters.add_counters(&mut status.counters);
+        self.admission.add_counters(&mut status.counters);
+        status
+    }
+
+    fn get_earliest_height(&self) -> Height {
+        self.block_reader.get_earliest_height().unwrap_or(Height(1))
+    }
+
+    fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
+        let Some(CertifiedBlock { block, certificate }) = self.block_reader.read_block(height)? else {
+            return Ok(None);
+        };
+        Ok(Some(StoredBlock {
+            block,
+            certificate,
+            output: self.block_reader.read_output(height)?.map(Arc::new),
+        }))
+    }
+
+    fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
+        Ok(self.block_reader.read_certified_header(height)?)
+    }
+
+    fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError> {
+        Ok(self.evidence.list_evidence())
+    }
+}
+
+impl PendingSubmission {
+    /// Also returns the transactions for `Event::Submit`.
+    pub(crate) fn new(
+        verified: Vec<Result<VerifiedTransaction, TransactionId>>,
+        reply: oneshot::Sender<Admission>,
+    ) -> (Self, Vec<VerifiedTransaction>) {
+        let results =
+            verified.iter().map(|item| item.as_ref().map(drop).map_err(|_| Refusal::InvalidSignature));
+        (Self { results: results.collect(), reply }, verified.into_iter().flatten().collect())
+    }
+
+    pub(crate) fn send_reply(mut self, height: Height, verdicts: Vec<Result<Inserted, SubmissionError>>) {
+        for (result, verdict) in self.results.iter_mut().filter(|result| result.is_ok()).zip(verdicts) {
+            *result = verdict.map(drop).map_err(convert_to_refusal);
+        }
+        // The client may have disconnected.
+        let _ = self.reply.send(Admission { height, results: self.results });
+    }
+}
+
+fn convert_to_refusal(error: SubmissionError) -> Refusal {
+    match error {
+        SubmissionError::ChainStalled => Refusal::ChainStalled,
+        SubmissionError::NodeBehind => Refusal::NodeBehind,
+        SubmissionError::Refused(AdmissionError::Expired) => Refusal::Expired,
+        SubmissionError::Refused(AdmissionError::NotYetValid) => Refusal::NotYetValid,
+        SubmissionError::Refused(AdmissionError::NonceUsed) => Refusal::NonceUsed,
+        SubmissionError::Refused(AdmissionError::NonceConflict) => Refusal::NonceConflict,
+        SubmissionError::Refused(AdmissionError::MempoolFull) => Refusal::MempoolFull,
+        SubmissionError::Refused(AdmissionError::AccountLimit) => Refusal::AccountLimit,
+    }
+}

@@ -1,0 +1,110 @@
+//! The content of `config.toml`. Every key has a default, and an unknown key is an error.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::path::PathBuf;
+
+use jonquil_engine::EngineConfig;
+use jonquil_network::TransportConfig;
+use jonquil_types::{PublicKey, strip_byte_order_mark};
+use jonquil_workers::StorageConfig;
+use serde::{Deserialize, Serialize};
+
+pub const DEFAULT_PEER_PORT: u16 = 26600;
+pub const DEFAULT_RPC_PORT: u16 = 26601;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The state at height 0. A relative path starts at the home directory.
+    pub genesis_state_file: PathBuf,
+    pub network: NetworkSection,
+    pub rpc: RpcSection,
+    pub threads: ThreadSection,
+    pub storage: StorageConfig,
+    pub engine: EngineConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkSection {
+    pub listen_address: SocketAddr,
+    /// Delays frames by the reference network's one-way delay between the validators' regions.
+    /// For clusters on one machine.
+    pub emulate_latency: bool,
+    pub transport: TransportConfig,
+    /// `host:port` by validator key. The own key may be listed, so that all nodes can share one table.
+    pub peers: BTreeMap<PublicKey, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RpcSection {
+    pub listen_address: SocketAddr,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ThreadSection {
+    /// Threads that verify the signatures of client and gossip transactions.
+    pub verification: NonZeroUsize,
+    /// Threads of the RPC server.
+    pub rpc: NonZeroUsize,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            genesis_state_file: "genesis.state".into(),
+            network: NetworkSection::default(),
+            rpc: RpcSection::default(),
+            threads: ThreadSection::default(),
+            storage: StorageConfig::default(),
+            engine: EngineConfig::default(),
+        }
+    }
+}
+
+impl Default for NetworkSection {
+    fn default() -> Self {
+        Self {
+            listen_address: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
+            emulate_latency: false,
+            transport: TransportConfig::default(),
+            peers: BTreeMap::new(),
+        }
+    }
+}
+
+impl Default for RpcSection {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_RPC_PORT).into() }
+    }
+}
+
+impl Default for ThreadSection {
+    fn default() -> Self {
+        Self { verification: NonZeroUsize::MIN, rpc: NonZeroUsize::MIN }
+    }
+}
+
+impl NodeConfig {
+    pub fn from_toml(text: &str) -> anyhow::Result<Self> {
+        let config: Self = toml::from_str(strip_byte_order_mark(text))?;
+        config
+            .network
+            .transport
+            .check_values()
+            .map_err(|reason| anyhow::anyhow!("network.transport.{reason}"))?;
+        for (public_key, address) in &config.network.peers {
+            let has_port =
+                |(host, port): (&str, &str)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok();
+            anyhow::ensure!(
+                address.rsplit_once(':').is_some_and(has_port),
+                "network.peers.{public_key}: expected host:port, found {address:?}"
+            );
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,197 @@
+//! The engine thread: takes a batch of input, handles it, dispatches the actions, and sleeps until
+//! more input or the next deadline. It performs no I/O and verifies no signature.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use jonquil_engine::{Action, Event, ExecutionJob, Message, TransactionSource};
+use jonquil_network::FrameSender;
+use jonquil_rpc::Feed;
+use jonquil_types::{
+    EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, Transaction, ValidatorIndex, encode_value,
+};
+use parking_lot::RwLock;
+
+use crate::Protocol;
+use crate::admission::AdmissionVerifier;
+use crate::backend::PendingSubmission;
+use crate::inbox::{Inbox, Input, Lane};
+use crate::workers::WorkerQueues;
+
+/// The status is also published after each commit and each change of phase.
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// The engine answers a submission at once. If a `Protocol` does not, the oldest is refused.
+const MAX_PENDING_SUBMISSIONS: usize = 4096;
+
+pub(crate) struct Clock {
+    origin: Instant,
+}
+
+/// The queues that the engine thread reads and writes.
+pub(crate) struct EnginePorts {
+    pub(crate) inbox: Arc<Inbox>,
+    pub(crate) frame_sender: FrameSender,
+    pub(crate) workers: WorkerQueues,
+    pub(crate) admission: Arc<AdmissionVerifier>,
+    pub(crate) feed: Feed,
+    pub(crate) status: Arc<RwLock<EngineStatus>>,
+}
+
+pub(crate) struct EngineThread<P> {
+    protocol: P,
+    clock: Clock,
+    ports: EnginePorts,
+    gossip_jobs: Vec<(ValidatorIndex, Vec<Transaction>)>,
+    pending_submissions: BTreeMap<u64, PendingSubmission>,
+    next_token: u64,
+    published_phase: NodePhase,
+    status_due_at: MonotonicTime,
+    dropped_job_count: u64,
+}
+
+impl Clock {
+    pub(crate) fn new() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub(crate) fn read_now(&self) -> Now {
+        Now { monotonic: self.read_monotonic(), wall: Timestamp::read_system_clock() }
+    }
+
+    fn read_monotonic(&self) -> MonotonicTime {
+        MonotonicTime(0) + self.origin.elapsed()
+    }
+
+    fn to_instant(&self, time: MonotonicTime) -> Instant {
+        self.origin + (time - MonotonicTime(0))
+    }
+}
+
+/// Encodes `message` once for all of `to`.
+pub(crate) fn queue_message(sender: &mut FrameSender, to: Vec<ValidatorIndex>, message: &Message) {
+    sender.queue_frame(to, message.get_channel(), encode_value(message).into());
+}
+
+impl<P: Protocol> EngineThread<P> {
+    pub(crate) fn new(protocol: P, clock: Clock, ports: EnginePorts) -> Self {
+        Self {
+            protocol,
+            clock,
+            ports,
+            gossip_jobs: Vec::new(),
+            pending_submissions: BTreeMap::new(),
+            next_token: 0,
+            published_phase: NodePhase::default(),
+            status_due_at: MonotonicTime(0),
+            dropped_job_count: 0,
+        }
+    }
+
+    /// Fails on `Action::Halt`.
+    pub(crate) fn run_until_closed(mut self) -> Result<()> {
+        let mut batch = Vec::new();
+        self.dispatch_actions()?;
+        loop {
+            self.flush_outputs();
+            let deadline = self.protocol.get_next_deadline().min(self.status_due_at);
+            if !self.ports.inbox.take_batch(self.clock.to_instant(deadline), &mut batch) {
+                return Ok(());
+            }
+            // Before the timeout: votes that have arrived must count against it.
+            for (_, input) in batch.drain(..batch.partition_point(|(lane, _)| *lane == Lane::Consensus)) {
+                self.handle_input(input)?;
+            }
+            if self.protocol.get_next_deadline() <= self.clock.read_monotonic() {
+                self.handle_event(Event::Timeout)?;
+            }
+            self.ports.frame_sender.flush_frames();
+            for (_, input) in batch.drain(..) {
+                self.handle_input(input)?;
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) -> Result<()> {
+        match input {
+            Input::Event(event, _permit) => self.handle_event(event),
+            Input::Submission { results, reply } => {
+                let (submission, transactions) = PendingSubmission::new(results, reply);
+                let token = self.next_token;
+                self.next_token += 1;
+                if self.pending_submissions.len() == MAX_PENDING_SUBMISSIONS {
+                    self.pending_submissions.pop_first();
+                }
+                self.pending_submissions.insert(token, submission);
+                self.handle_event(Event::Submit { token, transactions })
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<()> {
+        self.protocol.handle_event(event, self.clock.read_now());
+        self.dispatch_actions()
+    }
+
+    fn dispatch_actions(&mut self) -> Result<()> {
+        self.protocol.drain_actions().into_iter().try_for_each(|action| self.dispatch_action(action))
+    }
+
+    /// A worker's queue is closed only after a failure, which that worker's thread reports.
+    fn dispatch_action(&mut self, action: Action) -> Result<()> {
+        let workers = &self.ports.workers;
+        match action {
+            Action::Send { to, message } => queue_message(&mut self.ports.frame_sender, to, &message),
+            Action::VerifyTransactions { source: TransactionSource::Gossip { origin }, transactions } => {
+                self.gossip_jobs.push((origin, transactions));
+            }
+            Action::VerifyTransactions { source, transactions } => {
+                _ = workers.repairs.send((source, transactions))
+            }
+            Action::VerifyCertificate { block_id, certificate } => {
+                _ = workers.certificates.send((block_id, certificate));
+            }
+            Action::WriteVoteLog { sequence, state } => _ = workers.vote_log.send((sequence, state)),
+            Action::WriteBlockLog { sequence, record } => _ = workers.block_log.send((sequence, record)),
+            Action::Execute(job) => {
+                if matches!(job, ExecutionJob::Commit(_)) {
+                    self.status_due_at = MonotonicTime(0);
+                }
+                _ = workers.execution.send(job);
+            }
+            Action::Serve { to, request } => {
+                self.dropped_job_count += u64::from(workers.sync_requests.try_send((to, request)).is_err());
+            }
+            Action::StoreEvidence(evidence) => {
+                self.dropped_job_count += u64::from(workers.evidence.try_send(evidence).is_err());
+            }
+            Action::Admitted { token, height, results } => {
+                if let Some(submission) = self.pending_submissions.remove(&token) {
+                    submission.send_reply(height, results);
+                }
+            }
+            Action::RecordTimeline(timeline) => self.ports.feed.publish_timeline(timeline),
+            Action::Halt(reason) => return Err(reason.into()),
+        }
+        Ok(())
+    }
+
+    fn flush_outputs(&mut self) {
+        self.ports.frame_sender.flush_frames();
+        if !self.gossip_jobs.is_empty() {
+            self.ports.admission.queue_gossip(self.gossip_jobs.drain(..));
+        }
+        let (now, phase) = (self.clock.read_monotonic(), self.protocol.get_phase());
+        if phase == self.published_phase && now < self.status_due_at {
+            return;
+        }
+        let mut status = self.protocol.get_status();
+        if phase != self.published_phase {
+            tracing::info!(height = %status.height, "the phase is now {phase:?}");
+        }
+        status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
+        *self.ports.status.write() = status;
+        (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);
+    }
+}

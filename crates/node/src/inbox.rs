@@ -1,0 +1,147 @@
+//! The input queue of the engine thread. Each batch takes a bounded share of every lane, most
+//! urgent first: a vote waits for at most one share of gossip, and no lane starves.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use jonquil_engine::Event;
+use jonquil_network::InboundPermit;
+use jonquil_rpc::Admission;
+use jonquil_types::{TransactionId, VerifiedTransaction};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+/// The weight of an input is its transaction count, and at least this.
+const MIN_INPUT_WEIGHT: usize = 8;
+/// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
+const BATCH_WEIGHTS: [usize; 4] = [2048, 128, 64, 512];
+/// Verification threads wait while `Lane::Admission` holds this much.
+const MAX_ADMISSION_WEIGHT: usize = 4096;
+
+/// Peer messages are bounded by their permits, and worker results by the jobs that the engine started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// The consensus channel, peer events and the results of workers.
+    Consensus,
+    /// The bulk channel except gossip: fragments, repair and sync.
+    BlockData,
+    Gossip,
+    /// Verified transactions for the mempool.
+    Admission,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
+pub(crate) enum Input {
+    /// The permit of a peer message is released once the engine has handled it.
+    Event(Event, Option<InboundPermit>),
+    Submission {
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        reply: oneshot::Sender<Admission>,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    lanes: Mutex<Lanes>,
+    input_added: Condvar,
+    admission_drained: Condvar,
+}
+
+#[derive(Default)]
+struct Lanes {
+    queues: [VecDeque<Input>; 4],
+    weights: [usize; 4],
+    is_closed: bool,
+}
+
+impl Input {
+    fn get_weight(&self) -> usize {
+        match self {
+            Self::Submission { results, .. }
+            | Self::Event(Event::TransactionsVerified { results, .. }, _) => {
+                results.len().max(MIN_INPUT_WEIGHT)
+            }
+            Self::Event(..) => MIN_INPUT_WEIGHT,
+        }
+    }
+}
+
+impl Inbox {
+    /// Never blocks, and wakes the engine thread at most once.
+    pub(crate) fn push_inputs(&self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
+        let mut lanes = self.lanes.lock();
+        if lanes.is_closed {
+            return;
+        }
+        for (lane, input) in inputs {
+            lanes.weights[lane as usize] += input.get_weight();
+            lanes.queues[lane as usize].push_back(input);
+        }
+        drop(lanes);
+        self.input_added.notify_one();
+    }
+
+    pub(crate) fn push_event(&self, event: Event) {
+        self.push_inputs([(Lane::Consensus, Input::Event(event, None))]);
+    }
+
+    pub(crate) fn wait_for_admission_capacity(&self) {
+        self.admission_drained.wait_while(&mut self.lanes.lock(), |lanes| {
+            lanes.weights[Lane::Admission as usize] >= MAX_ADMISSION_WEIGHT
+        });
+    }
+
+    /// Waits for input until `deadline` and appends one batch. Returns `false` once the inbox is closed.
+    pub(crate) fn take_batch(&self, deadline: Instant, batch: &mut Vec<(Lane, Input)>) -> bool {
+        let mut lanes = self.lanes.lock();
+        self.input_added.wait_while_until(
+            &mut lanes,
+            |lanes| !lanes.is_closed && lanes.weights == [0; 4],
+            deadline,
+        );
+        for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission] {
+            let mut taken_weight = 0;
+            while taken_weight < BATCH_WEIGHTS[lane as usize]
+                && let Some(input) = lanes.queues[lane as usize].pop_front()
+            {
+                taken_weight += input.get_weight();
+                batch.push((lane, input));
+            }
+            lanes.weights[lane as usize] -= taken_weight;
+        }
+        self.admission_drained.notify_all();
+        !lanes.is_closed
+    }
+
+    /// Drops all present and future input.
+    pub(crate) fn close_inbox(&self) {
+        *self.lanes.lock() = Lanes { is_closed: true, ..Lanes::default() };
+        self.input_added.notify_all();
+        self.admission_drained.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_starts_with_consensus_and_serves_every_lane() {
+        let inbox = Inbox::default();
+        for lane in [Lane::Admission, Lane::Gossip, Lane::BlockData, Lane::Consensus] {
+            inbox.push_inputs((0..1_000).map(|_| (lane, Input::Event(Event::Timeout, None))));
+        }
+        let mut batch = Vec::new();
+        assert!(inbox.take_batch(Instant::now(), &mut batch));
+        let runs: Vec<_> =
+            batch.chunk_by(|left, right| left.0 == right.0).map(|run| (run[0].0, run.len())).collect();
+        assert_eq!(
+            runs,
+            [(Lane::Consensus, 256), (Lane::BlockData, 16), (Lane::Gossip, 8), (Lane::Admission, 64)]
+        );
+
+        inbox.close_inbox();
+        inbox.wait_for_admission_capacity();
+        assert!(!inbox.take_batch(Instant::now(), &mut batch));
+    }
+}

@@ -1,0 +1,223 @@
+//! Start-up and shutdown: builds every part of a validator and connects their queues.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use jonquil_engine::{BootState, Engine, Event, Verifier};
+use jonquil_exchange::Exchange;
+use jonquil_network::{Network, NetworkConfig, Peer, PeerEvent};
+use jonquil_rpc::{RpcConfig, RpcServer};
+use jonquil_storage::FileSystemDisk;
+use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
+use jonquil_types::{Validator, ValidatorIndex};
+use jonquil_workers::{BootParameters, Workers, boot, read_genesis_state};
+use parking_lot::RwLock;
+use tokio::runtime::Runtime;
+
+use crate::admission::AdmissionVerifier;
+use crate::backend::NodeBackend;
+use crate::engine_thread::{Clock, EnginePorts, EngineThread};
+use crate::inbound::MessageDecoder;
+use crate::inbox::Inbox;
+use crate::threads::{ThreadPriority, ThreadSet};
+use crate::workers::{WorkerContext, spawn_workers};
+use crate::{Home, Protocol};
+
+const INDEX_DIRECTORY_NAME: &str = "index";
+
+/// A running validator. Dropping it stops it and unlocks its data directory. Its methods block, so
+/// call them outside a Tokio runtime.
+pub struct Node {
+    inbox: Arc<Inbox>,
+    admission: Arc<AdmissionVerifier>,
+    threads: ThreadSet,
+    rpc_address: SocketAddr,
+    rpc_server: Option<RpcServer>,
+    runtime: Runtime,
+    _network: Network,
+    /// Holds the lock of the data directory until all else has stopped.
+    _disk: Arc<FileSystemDisk>,
+}
+
+impl Node {
+    /// Recovers the chain from the disk, then joins the network and serves RPC. The engine thread
+    /// drives `wrap_engine(engine)`.
+    pub fn start<P: Protocol>(home: &Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<Self> {
+        let (committee, public_key) = (home.genesis.to_committee(), home.key.get_public_key());
+        let (chain_id, validator_count) = (committee.chain_id, committee.validators.get_count());
+        let own_index = committee.validators.find_index(public_key);
+        let own_index =
+            own_index.with_context(|| format!("the genesis file has no validator {public_key}"))?;
+        let network_config = build_network_config(home, own_index)?;
+        let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
+        let (boot_state, workers) = recover_chain(home, disk.clone())?;
+
+        let (inbox, verifier) = (Arc::new(Inbox::default()), Arc::new(Verifier::new(committee)));
+        let admission = Arc::new(AdmissionVerifier::new(chain_id, validator_count, inbox.clone()));
+        let network = start_network(network_config, &verifier, &inbox)?;
+        let status = Arc::new(RwLock::default());
+        let backend = NodeBackend {
+            admission: admission.clone(),
+            status: status.clone(),
+            network_counters: network.get_counters(),
+            committed_state: workers.committed_state.clone(),
+            block_reader: workers.block_reader.clone(),
+            evidence: workers.evidence.clone(),
+        };
+        let (runtime, rpc_server) = start_rpc_server(home, own_index, backend)?;
+        let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());
+        let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
+        // From here an error drops `node`, which stops the threads that have started.
+        let mut node = Self {
+            inbox: inbox.clone(),
+            admission: admission.clone(),
+            threads: ThreadSet::new(),
+            rpc_address,
+            rpc_server: Some(rpc_server),
+            runtime,
+            _network: network,
+            _disk: disk,
+        };
+        node.spawn_verification_threads(home.config.threads.verification.get())?;
+        let context = WorkerContext {
+            chain_id,
+            inbox: inbox.clone(),
+            verifier,
+            frame_sender: serving_sender,
+            feed: feed.clone(),
+        };
+        let workers = spawn_workers(&mut node.threads, workers, context)?;
+
+        let (clock, config) = (Clock::new(), home.config.engine.clone());
+        let engine = Engine::new(
+            config,
+            &home.genesis,
+            home.key.clone(),
+            boot_state,
+            rand::random(),
+            clock.read_now(),
+        )?;
+        let ports = EnginePorts { inbox, frame_sender, workers, admission, feed, status };
+        let engine_thread = EngineThread::new(wrap_engine(engine), clock, ports);
+        node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
+        tracing::info!(validator = %own_index, %chain_id, %rpc_address, "started");
+        Ok(node)
+    }
+
+    fn spawn_verification_threads(&mut self, thread_count: usize) -> Result<()> {
+        for admission in std::iter::repeat_n(self.admission.clone(), thread_count) {
+            self.threads.spawn_thread("verify-mempool", ThreadPriority::Background, move || {
+                admission.verify_until_closed();
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn get_rpc_address(&self) -> SocketAddr {
+        self.rpc_address
+    }
+
+    /// Runs until `shutdown` completes or a thread fails, then stops the node.
+    pub fn run_until(mut self, shutdown: impl Future<Output = Result<()>>) -> Result<()> {
+        let result = self.runtime.block_on(async {
+            tokio::select! {
+                result = shutdown => result,
+                error = self.threads.wait_for_failure() => Err(error),
+            }
+        });
+        result.and(self.stop_threads())
+    }
+
+    /// The engine stops first. That closes the workers' queues, and they finish the queued writes.
+    fn stop_threads(&mut self) -> Result<()> {
+        self.inbox.close_inbox();
+        self.admission.close_queues();
+        if let Some(rpc_server) = self.rpc_server.take() {
+            self.runtime.block_on(rpc_server.stop());
+        }
+        self.threads.join_threads()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop_threads() {
+            tracing::error!("{error:#}");
+        }
+    }
+}
+
+fn recover_chain(home: &Home, disk: Arc<FileSystemDisk>) -> Result<(BootState, Workers<Exchange>)> {
+    let parameters = BootParameters {
+        disk,
+        genesis: &home.genesis,
+        storage: &home.config.storage,
+        mempool: &home.config.engine.mempool,
+        seed: rand::random(),
+    };
+    boot(parameters, || read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root))
+        .with_context(|| format!("cannot recover from {}", home.get_data_directory().display()))
+}
+
+fn build_network_config(home: &Home, own_index: ValidatorIndex) -> Result<NetworkConfig> {
+    let (section, validators) = (&home.config.network, &home.genesis.validators);
+    if let Some(public_key) = section.peers.keys().find(|key| validators.find_index(**key).is_none()) {
+        bail!("network.peers lists {public_key}, which is not a validator in the genesis file");
+    }
+    let own_region = &validators.as_slice()[own_index.to_usize()].region;
+    let build_peer = |Validator { public_key, region, .. }: &Validator| {
+        let delay = if section.emulate_latency {
+            get_reference_delay(own_region, region)
+        } else {
+            Some(Duration::ZERO)
+        };
+        let emulated_delay = delay.with_context(|| {
+            format!("network.emulate_latency needs the regions {REGION_NAMES:?}, found {own_region:?} and {region:?}")
+        })?;
+        Ok(Peer { public_key: *public_key, address: section.peers.get(public_key).cloned(), emulated_delay })
+    };
+    Ok(NetworkConfig {
+        chain_id: home.genesis.compute_chain_id(),
+        key: home.key.clone(),
+        listen_address: section.listen_address,
+        peers: validators.as_slice().iter().map(build_peer).collect::<Result<_>>()?,
+        transport: section.transport.clone(),
+    })
+}
+
+fn start_network(config: NetworkConfig, verifier: &Arc<Verifier>, inbox: &Arc<Inbox>) -> Result<Network> {
+    let build_decoder = |channel| MessageDecoder::new(channel, verifier.clone(), inbox.clone());
+    let inbox = inbox.clone();
+    let handle_peer_event = move |event| {
+        inbox.push_event(match event {
+            PeerEvent::Connected(peer) => Event::PeerConnected(peer),
+            PeerEvent::Disconnected(peer) => Event::PeerDisconnected(peer),
+        });
+    };
+    Network::start(config, build_decoder, handle_peer_event).context("cannot start the peer network")
+}
+
+fn start_rpc_server(
+    home: &Home,
+    own_index: ValidatorIndex,
+    backend: NodeBackend,
+) -> Result<(Runtime, RpcServer)> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(home.config.threads.rpc.get())
+        .thread_name("rpc")
+        .enable_all()
+        .build()
+        .context("cannot start the RPC threads")?;
+    let config = RpcConfig {
+        listen_address: home.config.rpc.listen_address,
+        index_directory: home.get_data_directory().join(INDEX_DIRECTORY_NAME),
+        chain_id: home.genesis.compute_chain_id(),
+        validator_index: Some(own_index),
+        region: home.genesis.validators.as_slice()[own_index.to_usize()].region.clone(),
+    };
+    let server = runtime.block_on(RpcServer::start(config, Arc::new(backend)))?;
+    Ok((runtime, server))
+}

@@ -1,0 +1,36 @@
+//! What the engine thread drives.
+
+use jonquil_engine::{Action, Engine, Event};
+use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now};
+
+/// The methods of [`Engine`]. A test binary implements it with a wrapper that rewrites the engine's
+/// events and actions, so that the node itself needs no fault switch.
+pub trait Protocol: Send + 'static {
+    fn handle_event(&mut self, event: Event, now: Now);
+    fn drain_actions(&mut self) -> Vec<Action>;
+    fn get_next_deadline(&self) -> MonotonicTime;
+    fn get_phase(&self) -> NodePhase;
+    fn get_status(&self) -> EngineStatus;
+}
+
+impl Protocol for Engine {
+    fn handle_event(&mut self, event: Event, now: Now) {
+        Engine::handle_event(self, event, now);
+    }
+
+    fn drain_actions(&mut self) -> Vec<Action> {
+        Engine::drain_actions(self)
+    }
+
+    fn get_next_deadline(&self) -> MonotonicTime {
+        Engine::get_next_deadline(self)
+    }
+
+    fn get_phase(&self) -> NodePhase {
+        Engine::get_phase(self)
+    }
+
+    fn get_status(&self) -> EngineStatus {
+        Engine::get_status(self)
+    }
+}

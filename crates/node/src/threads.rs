@@ -1,0 +1,69 @@
+//! Named threads whose failure stops the node.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Error, Result, anyhow};
+use tokio::sync::mpsc;
+
+/// Gives a background thread a third of the CPU share of a normal one when both are runnable.
+#[cfg(target_os = "linux")]
+const BACKGROUND_NICENESS: i32 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ThreadPriority {
+    Normal,
+    Background,
+}
+
+pub(crate) struct ThreadSet {
+    handles: Vec<JoinHandle<()>>,
+    failure_sender: mpsc::Sender<Error>,
+    /// Holds the first failure; later ones are its consequences and are dropped.
+    failures: mpsc::Receiver<Error>,
+}
+
+impl ThreadSet {
+    pub(crate) fn new() -> Self {
+        let (failure_sender, failures) = mpsc::channel(1);
+        Self { handles: Vec::new(), failure_sender, failures }
+    }
+
+    pub(crate) fn spawn_thread(
+        &mut self,
+        name: &'static str,
+        priority: ThreadPriority,
+        run: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let failure_sender = self.failure_sender.clone();
+        let handle = thread::Builder::new().name(name.into()).spawn(move || {
+            if priority == ThreadPriority::Background {
+                lower_thread_priority();
+            }
+            if let Err(error) = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(anyhow!("panic")))
+            {
+                let _ = failure_sender.try_send(error.context(format!("the {name} thread failed")));
+            }
+        });
+        self.handles.push(handle.with_context(|| format!("cannot start the {name} thread"))?);
+        Ok(())
+    }
+
+    pub(crate) async fn wait_for_failure(&mut self) -> Error {
+        self.failures.recv().await.expect("this set holds a sender")
+    }
+
+    /// Returns the first failure that `wait_for_failure` has not.
+    pub(crate) fn join_threads(&mut self) -> Result<()> {
+        self.handles.drain(..).for_each(|handle| handle.join().expect("the thread catches its panics"));
+        self.failures.try_recv().map_or(Ok(()), Err)
+    }
+}
+
+fn lower_thread_priority() {
+    // Only on Linux does the nice value belong to the thread and not to the process.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
+        tracing::warn!("cannot lower the priority of a thread: {error}");
+    }
+}

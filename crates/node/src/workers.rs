@@ -1,0 +1,246 @@
+//! Runs each worker on its own thread behind a bounded queue. A thread ends when its queue closes.
+//!
+//! Results go to the inbox, which never blocks, so the engine may wait for a full queue without a deadlock.
+
+use std::collections::VecDeque;
+use std::iter;
+use std::sync::Arc;
+
+use anyhow::Result;
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased};
+use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest, TransactionSource, Verifier};
+use jonquil_exchange::Exchange;
+use jonquil_network::FrameSender;
+use jonquil_rpc::Feed;
+use jonquil_storage::EvidenceStore;
+use jonquil_types::{
+    BlockId, BlockRecord, Certificate, ChainId, Evidence, SigningState, Transaction, ValidatorIndex,
+    verify_transactions,
+};
+use jonquil_workers::{
+    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, ServingWorker,
+    VoteLogWorker, Workers,
+};
+
+use crate::engine_thread::queue_message;
+use crate::inbox::Inbox;
+use crate::threads::ThreadPriority::{Background, Normal};
+use crate::threads::ThreadSet;
+
+/// Of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
+/// execution must slow the node, not fill its memory.
+const MAX_QUEUED_BLOCK_JOBS: usize = 128;
+/// Of the other queues. Sync requests and evidence that find it full are dropped and counted; for
+/// the rest the engine waits.
+const MAX_QUEUED_SMALL_JOBS: usize = 1024;
+/// The execution thread waits for a full queue, which is drained between any two chunks.
+const MAX_QUEUED_CHECKPOINTS: usize = 4;
+/// Signatures per batch of a repair job. Certificates are verified between batches.
+const REPAIR_BATCH_SIGNATURES: usize = 256;
+
+pub(crate) struct WorkerQueues {
+    pub(crate) vote_log: Sender<(u64, SigningState)>,
+    pub(crate) block_log: Sender<(u64, BlockRecord)>,
+    pub(crate) execution: Sender<ExecutionJob>,
+    pub(crate) certificates: Sender<(BlockId, Certificate)>,
+    pub(crate) repairs: Sender<(TransactionSource, Vec<Transaction>)>,
+    pub(crate) sync_requests: Sender<(ValidatorIndex, SyncRequest)>,
+    pub(crate) evidence: Sender<Evidence>,
+}
+
+/// Where the workers send their results, and what they verify with.
+pub(crate) struct WorkerContext {
+    pub(crate) chain_id: ChainId,
+    pub(crate) inbox: Arc<Inbox>,
+    pub(crate) verifier: Arc<Verifier>,
+    pub(crate) frame_sender: FrameSender,
+    pub(crate) feed: Feed,
+}
+
+pub(crate) fn spawn_workers(
+    threads: &mut ThreadSet,
+    workers: Workers<Exchange>,
+    context: WorkerContext,
+) -> Result<WorkerQueues> {
+    let WorkerContext { chain_id, inbox: shared_inbox, verifier, frame_sender, feed } = context;
+
+    let ((vote_log, states), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
+    threads.spawn_thread("vote-log", Normal, move || run_vote_log(workers.vote_log, &states, &inbox))?;
+
+    let ((block_log, records), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
+    threads.spawn_thread("block-log", Normal, move || run_block_log(workers.block_log, &records, &inbox))?;
+
+    // Normal priority, because it holds the lock of the state for which a commit waits.
+    let (checkpoints, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
+    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(workers.checkpoint, &jobs))?;
+
+    let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
+    threads.spawn_thread("execution", Normal, move || {
+        run_execution(workers.execution, &jobs, &inbox, &checkpoints, &feed)
+    })?;
+
+    let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
+    let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
+    let block_verifier =
+        BlockVerifier { chain_id, verifier, inbox: shared_inbox, certificate_jobs, repair_jobs };
+    threads.spawn_thread("verify-block", Normal, move || {
+        block_verifier.verify_until_closed();
+        Ok(())
+    })?;
+
+    let (sync_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
+    let (evidence, new_evidence) = bounded(MAX_QUEUED_SMALL_JOBS);
+    threads.spawn_thread("serving", Background, move || {
+        run_serving(workers.serving, &requests, frame_sender, &workers.evidence, &new_evidence)
+    })?;
+    Ok(WorkerQueues { vote_log, block_log, execution, certificates, repairs, sync_requests, evidence })
+}
+
+fn run_vote_log(
+    mut worker: VoteLogWorker,
+    states: &Receiver<(u64, SigningState)>,
+    inbox: &Inbox,
+) -> Result<()> {
+    while let Ok(first) = states.recv() {
+        if let Some(event) =
+            worker.write_states(iter::once(first).chain(states.try_iter().take(states.len())))?
+        {
+            inbox.push_event(event);
+        }
+    }
+    Ok(())
+}
+
+fn run_block_log(
+    mut worker: BlockLogWorker,
+    records: &Receiver<(u64, BlockRecord)>,
+    inbox: &Inbox,
+) -> Result<()> {
+    let mut queue = VecDeque::new();
+    loop {
+        if queue.is_empty() {
+            let Ok(record) = records.recv() else { return Ok(()) };
+            queue.push_back(record);
+        }
+        queue.extend(records.try_iter().take(MAX_QUEUED_BLOCK_JOBS - queue.len()));
+        if let Some(event) = worker.write_batch(&mut queue)? {
+            inbox.push_event(event);
+        }
+    }
+}
+
+fn run_execution(
+    mut worker: ExecutionWorker<Exchange>,
+    jobs: &Receiver<ExecutionJob>,
+    inbox: &Inbox,
+    checkpoints: &Sender<CheckpointJob>,
+    feed: &Feed,
+) -> Result<()> {
+    for job in jobs {
+        for outcome in worker.handle_job(job)? {
+            match outcome {
+                ExecutionOutcome::Event(event) => inbox.push_event(event),
+                ExecutionOutcome::Committed(committed) => feed.publish_block(jonquil_rpc::CommittedBlock {
+                    certificate: committed.certified.certificate.clone(),
+                    block: committed.block,
+                    output: committed.output,
+                    receipt_tree: committed.receipt_tree,
+                }),
+                ExecutionOutcome::Restored(certified) => {
+                    tracing::info!(height = %certified.header.height, "restored the state from a snapshot");
+                }
+                // The queue is closed only after a failure, which its thread reports.
+                ExecutionOutcome::Checkpoint(job) => _ = checkpoints.send(job),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn run_checkpoints(mut worker: CheckpointWorker, jobs: &Receiver<CheckpointJob>) -> Result<()> {
+    let mut pause = None;
+    loop {
+        match pause.map_or_else(|| Ok(jobs.recv()?), |pause| jobs.recv_timeout(pause)) {
+            Ok(job) => worker.start_checkpoint(job)?,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+        pause = worker.run_step()?;
+    }
+}
+
+fn run_serving(
+    mut worker: ServingWorker,
+    requests: &Receiver<(ValidatorIndex, SyncRequest)>,
+    mut frame_sender: FrameSender,
+    evidence_store: &EvidenceStore,
+    new_evidence: &Receiver<Evidence>,
+) -> Result<()> {
+    loop {
+        select_biased! {
+            recv(new_evidence) -> evidence => {
+                let Ok(evidence) = evidence else { return Ok(()) };
+                if evidence_store.insert_evidence(evidence)? {
+                    tracing::warn!(validator = %evidence.first.signer, "stored evidence of conflicting votes");
+                }
+            }
+            recv(requests) -> request => {
+                let Ok((to, request)) = request else { return Ok(()) };
+                queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(worker.handle_request(request)));
+                frame_sender.flush_frames();
+            }
+        }
+    }
+}
+
+/// The signature checks for which a prevote waits. They have their own thread at normal priority,
+/// so they never queue behind submissions or gossip.
+struct BlockVerifier {
+    chain_id: ChainId,
+    verifier: Arc<Verifier>,
+    inbox: Arc<Inbox>,
+    certificate_jobs: Receiver<(BlockId, Certificate)>,
+    repair_jobs: Receiver<(TransactionSource, Vec<Transaction>)>,
+}
+
+impl BlockVerifier {
+    fn verify_until_closed(&self) {
+        loop {
+            select_biased! {
+                recv(self.certificate_jobs) -> job => {
+                    let Ok(job) = job else { return };
+                    self.verify_certificate(job);
+                }
+                recv(self.repair_jobs) -> job => {
+                    let Ok(job) = job else { return };
+                    self.verify_repairs(job);
+                }
+            }
+        }
+    }
+
+    fn verify_certificate(&self, (block_id, certificate): (BlockId, Certificate)) {
+        let is_valid = self.verifier.is_valid_certificate(&certificate);
+        self.inbox.push_event(Event::CertificateVerified { block_id, is_valid });
+    }
+
+    /// Verifies `first_job` together with small jobs that wait behind it.
+    fn verify_repairs(&self, first_job: (TransactionSource, Vec<Transaction>)) {
+        let (mut transactions, mut sources) = (Vec::new(), Vec::new());
+        for (source, mut job_transactions) in iter::once(first_job).chain(self.repair_jobs.try_iter()) {
+            sources.push((source, job_transactions.len()));
+            transactions.append(&mut job_transactions);
+            if transactions.len() >= REPAIR_BATCH_SIGNATURES {
+                break;
+            }
+        }
+        let mut all_results = transactions.chunks(REPAIR_BATCH_SIGNATURES).flat_map(|batch| {
+            self.certificate_jobs.try_iter().for_each(|job| self.verify_certificate(job));
+            verify_transactions(self.chain_id, batch.to_vec())
+        });
+        for (source, transaction_count) in sources {
+            let results = all_results.by_ref().take(transaction_count).collect();
+            self.inbox.push_event(Event::TransactionsVerified { source, results });
+        }
+    }
+}
