@@ -1,1 +1,25 @@
+//! The verifying client. It trusts the genesis file and no node.
+//!
+//! [`verification`] checks certificates and proofs without I/O. [`Client`] adds connections,
+//! failover and resubmission.
 
+mod client;
+mod config;
+mod connection;
+mod endpoint;
+mod error;
+mod expiry;
+mod reads;
+mod signing;
+mod submission;
+pub mod verification;
+
+pub use client::Client;
+pub use config::ClientConfig;
+pub use error::ClientError;
+pub use jonquil_api::{BlockDetail, ErrorKind, NodeStatus, RetryHint, RpcError};
+pub use signing::{SigningError, TransactionSigner, build_default_window};
+pub use submission::Outcome;
+pub use verification::{
+    Confirmation, TransactionLookup, VerificationError, Verified, VerifiedBlock, VerifiedHeader, Verifier,
+};

@@ -1,0 +1,47 @@
+//! Parameters, results and errors of the JSON-RPC interface, shared by the server and the client.
+//!
+//! Nothing here is verified: a value of these types is what a node claims.
+
+mod encoding;
+mod error;
+pub mod limits;
+mod parameters;
+mod results;
+
+pub use encoding::{Base64, DecodeError, Encoded};
+pub use error::{ErrorData, ErrorKind, RetryHint, RpcError};
+pub use parameters::*;
+pub use results::*;
+
+/// Method names.
+pub mod methods {
+    pub const SEND_TRANSACTION: &str = "sendTransaction";
+    pub const SEND_TRANSACTIONS: &str = "sendTransactions";
+    pub const GET_TRANSACTION: &str = "getTransaction";
+    pub const GET_ACCOUNT: &str = "getAccount";
+    pub const GET_ORDER_BOOK: &str = "getOrderBook";
+    pub const GET_OPEN_ORDERS: &str = "getOpenOrders";
+    pub const GET_BLOCK: &str = "getBlock";
+    pub const GET_STATUS: &str = "getStatus";
+    pub const GET_BLOCK_TIMELINES: &str = "getBlockTimelines";
+    pub const GET_EVIDENCE: &str = "getEvidence";
+
+    /// The three method names of one subscription.
+    #[derive(Clone, Copy, Debug)]
+    pub struct SubscriptionMethods {
+        pub subscribe: &'static str,
+        pub notification: &'static str,
+        pub unsubscribe: &'static str,
+    }
+
+    pub const CONFIRMATIONS: SubscriptionMethods = SubscriptionMethods {
+        subscribe: "subscribeConfirmations",
+        notification: "confirmations",
+        unsubscribe: "unsubscribeConfirmations",
+    };
+    pub const BLOCKS: SubscriptionMethods = SubscriptionMethods {
+        subscribe: "subscribeBlocks",
+        notification: "block",
+        unsubscribe: "unsubscribeBlocks",
+    };
+}

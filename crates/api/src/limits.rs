@@ -1,0 +1,12 @@
+//! Limits that both ends of a connection must know. A request past one gets `InvalidParams`.
+
+/// Transactions in one `sendTransactions` call.
+pub const MAX_SUBMISSION_COUNT: usize = 1024;
+/// Size of one request. It holds `MAX_SUBMISSION_BYTES` of transactions in base64.
+pub const MAX_REQUEST_BYTES: u32 = 2 << 20;
+/// Summed transaction sizes that always fit in one request.
+pub const MAX_SUBMISSION_BYTES: usize = 1 << 20;
+/// Size of one response: a full block with its receipts, in base64.
+pub const MAX_RESPONSE_BYTES: u32 = 64 << 20;
+/// Length of `knownHeights`.
+pub const MAX_KNOWN_HEIGHTS: usize = 16;

@@ -1,0 +1,104 @@
+//! Parameters. Each method takes one JSON object, in which an unknown member is an error.
+
+use jonquil_exchange::{MarketId, OrderId};
+use jonquil_types::{Address, Height, TransactionId};
+use serde::{Deserialize, Serialize};
+use serde_with::{As, DisplayFromStr};
+
+use crate::Base64;
+
+const DEFAULT_BOOK_DEPTH: u32 = 10;
+const DEFAULT_ORDER_LIMIT: u32 = 100;
+
+/// Defines the parameters of a read: the given members, then those that every read takes.
+macro_rules! define_read_parameters {
+    ($(#[$documentation:meta])* $name:ident { $($members:tt)* }) => {
+        $(#[$documentation])*
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[serde(rename_all = "camelCase", deny_unknown_fields)]
+        pub struct $name {
+            $($members)*
+            /// The node answers only once it has committed this height.
+            #[serde(default)]
+            pub min_height: Height,
+            /// Heights whose certified header the caller has, and which the answer therefore omits.
+            #[serde(default)]
+            pub known_heights: Vec<Height>,
+        }
+    };
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SendTransactionParameters {
+    pub transaction: Base64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SendTransactionsParameters {
+    pub transactions: Vec<Base64>,
+    /// Number of this call on its connection, from 0. Concurrent calls are admitted in this order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum BlockDetail {
+    #[default]
+    Header,
+    TransactionIds,
+    /// The transactions and their receipts.
+    Full,
+}
+
+define_read_parameters!(GetTransactionParameters { pub id: TransactionId, });
+
+define_read_parameters!(GetAccountParameters {
+    pub address: Address,
+    /// Omits `value` from the result.
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
+define_read_parameters!(GetOrderBookParameters {
+    pub market: MarketId,
+    #[serde(default = "get_default_depth")]
+    pub depth: u32,
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
+define_read_parameters!(GetOpenOrdersParameters {
+    pub address: Address,
+    /// Exclusive: the last order ID of the previous page.
+    #[serde(default, with = "As::<Option<DisplayFromStr>>")]
+    pub after_order_id: Option<OrderId>,
+    #[serde(default = "get_default_limit")]
+    pub limit: u32,
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
+define_read_parameters!(GetBlockParameters {
+    /// The latest block by default.
+    pub height: Option<Height>,
+    #[serde(default)]
+    pub detail: BlockDetail,
+});
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct GetBlockTimelinesParameters {
+    #[serde(default)]
+    pub from_height: Height,
+}
+
+fn get_default_depth() -> u32 {
+    DEFAULT_BOOK_DEPTH
+}
+
+fn get_default_limit() -> u32 {
+    DEFAULT_ORDER_LIMIT
+}

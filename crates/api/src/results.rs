@@ -1,0 +1,139 @@
+//! Results and notifications.
+
+use std::sync::Arc;
+
+use jonquil_state::RangeProof;
+use jonquil_types::{
+    Block, BlockId, CertifiedHeader, ChainId, EngineStatus, Evidence, Hash, Height, Receipts, Round,
+    Timestamp, TransactionId, ValidatorIndex,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Base64, Encoded, RpcError};
+
+/// Absent if the request listed the height in `knownHeights`.
+pub type OptionalHeader = Option<Encoded<CertifiedHeader>>;
+
+/// The receipts of some transactions of one block, with one Merkle proof for all of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ConfirmationBatch {
+    pub height: Height,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certified_header: OptionalHeader,
+    /// In ascending order of index.
+    pub transactions: Vec<ConfirmedTransaction>,
+    pub proof: Encoded<Vec<Hash>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmedTransaction {
+    pub index: u32,
+    pub id: TransactionId,
+    pub receipt: Base64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum TransactionStatus {
+    Unknown,
+    Pending,
+    Confirmed,
+    Expired,
+}
+
+/// The result of `getTransaction` and `sendTransaction`. Only `confirmed` has a proof.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransactionResult {
+    pub id: TransactionId,
+    pub status: TransactionStatus,
+    /// The committed height of the node.
+    pub height: Height,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confirmation: Option<ConfirmationBatch>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum SubmissionResult {
+    Result(TransactionResult),
+    Error(RpcError),
+}
+
+/// The result of a state query. `value` is for callers that trust the node; a verifying client
+/// decodes it from `proof`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct StateResult<T> {
+    pub height: Height,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<T>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certified_header: OptionalHeader,
+    /// One proof for each key range of the query.
+    pub proof: Encoded<Vec<RangeProof>>,
+}
+
+/// The result of `getBlock`, and the notification of `subscribeBlocks`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BlockResult {
+    pub height: Height,
+    pub block_id: BlockId,
+    pub time: Timestamp,
+    pub proposer: ValidatorIndex,
+    pub transaction_count: u32,
+    pub state_root: Hash,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certified_header: OptionalHeader,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transaction_ids: Option<Vec<TransactionId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub contents: Option<Encoded<(Arc<Block>, Receipts)>>,
+}
+
+/// The result of `getStatus`. None of it is certified.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub engine: EngineStatus,
+    pub chain_id: ChainId,
+    /// `None` for a node that is not a validator.
+    pub validator_index: Option<ValidatorIndex>,
+    pub region: String,
+    /// The lowest height from which the node has every block.
+    pub earliest_height: Height,
+    /// The wall clock of the node when it answered.
+    pub time: Timestamp,
+    pub started_at: Timestamp,
+    /// User and system time of the process.
+    pub cpu_seconds: f64,
+    pub peak_rss_bytes: u64,
+}
+
+/// One element of the result of `getEvidence`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvidenceResult {
+    pub validator: ValidatorIndex,
+    pub height: Height,
+    pub round: Round,
+    pub votes: Encoded<Evidence>,
+}
+
+impl BlockResult {
+    /// Returns the result for `certified` with no optional member.
+    pub fn from_header(CertifiedHeader { header, result, .. }: &CertifiedHeader) -> Self {
+        Self {
+            height: header.height,
+            block_id: header.compute_id(),
+            time: header.time,
+            proposer: header.proposer,
+            transaction_count: header.transaction_count,
+            state_root: result.state_root,
+            certified_header: None,
+            transaction_ids: None,
+            contents: None,
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The client handle, and the state that its clones share.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use jonquil_types::{ChainId, Genesis, Height};
+use parking_lot::Mutex;
+
+use crate::endpoint::Endpoint;
+use crate::expiry::IdListCache;
+use crate::submission::Waiters;
+use crate::{ClientConfig, ClientError, Verifier};
+
+/// Clones and views share connections, endpoint health and the highest verified height. Every
+/// method that contacts a node must be called inside a Tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) context: Arc<Context>,
+    all_endpoints: Arc<[Arc<Endpoint>]>,
+    /// In order of preference; never empty.
+    pub(crate) endpoints: Arc<[Arc<Endpoint>]>,
+    min_height: Option<Height>,
+}
+
+pub(crate) struct Context {
+    pub config: ClientConfig,
+    pub chain: Arc<ChainCache>,
+    pub waiters: Waiters,
+    highest_height: AtomicU64,
+}
+
+/// Verified facts about one chain, shared by all of its clients in the process.
+pub(crate) struct ChainCache {
+    pub verifier: Verifier,
+    pub id_lists: IdListCache,
+}
+
+static CHAIN_CACHES: Mutex<BTreeMap<ChainId, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
+
+fn get_chain_cache(genesis: &Genesis) -> Arc<ChainCache> {
+    let mut caches = CHAIN_CACHES.lock();
+    caches.retain(|_, cache| cache.strong_count() > 0);
+    let entry = caches.entry(genesis.compute_chain_id()).or_default();
+    entry.upgrade().unwrap_or_else(|| {
+        let cache =
+            Arc::new(ChainCache { verifier: Verifier::new(genesis), id_lists: IdListCache::default() });
+        *entry = Arc::downgrade(&cache);
+        cache
+    })
+}
+
+impl Context {
+    pub fn raise_highest_height(&self, height: Height) {
+        self.highest_height.fetch_max(height.0, Ordering::AcqRel);
+    }
+}
+
+impl Client {
+    /// `endpoints` are `host:port`, `ws://host:port` or `http://host:port`, in order of preference.
+    /// A connection is opened when it is first needed.
+    pub fn new(genesis: &Genesis, endpoints: &[String], config: ClientConfig) -> Result<Self, ClientError> {
+        if endpoints.is_empty() {
+            return Err(ClientError::NoEndpoints);
+        }
+        let chain = get_chain_cache(genesis);
+        let context =
+            Arc::new(Context { config, chain, waiters: Waiters::default(), highest_height: 0.into() });
+        let endpoints: Arc<[_]> =
+            endpoints.iter().map(|text| Endpoint::new(text, context.clone())).collect::<Result<_, _>>()?;
+        Ok(Self { context, all_endpoints: endpoints.clone(), endpoints, min_height: None })
+    }
+
+    /// Returns a view that uses only the endpoints at `indexes` in the list given to [`Client::new`],
+    /// in that order of preference.
+    ///
+    /// # Panics
+    /// If `indexes` is empty or an index is out of range.
+    pub fn with_endpoint_order(&self, indexes: &[usize]) -> Self {
+        assert!(!indexes.is_empty(), "indexes must not be empty");
+        Self {
+            endpoints: indexes.iter().map(|&index| self.all_endpoints[index].clone()).collect(),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a view whose reads require `min_height` instead of the highest verified height.
+    pub fn with_min_height(&self, min_height: Height) -> Self {
+        Self { min_height: Some(min_height), ..self.clone() }
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.get_verifier().get_chain_id()
+    }
+
+    pub fn get_verifier(&self) -> &Verifier {
+        &self.context.chain.verifier
+    }
+
+    /// Returns the highest height of a confirmation or a read that this client has verified.
+    pub fn get_highest_height(&self) -> Height {
+        Height(self.context.highest_height.load(Ordering::Acquire))
+    }
+
+    /// Restores a height that an earlier process verified, so that reads do not go back before it.
+    pub fn raise_highest_height(&self, height: Height) {
+        self.context.raise_highest_height(height);
+    }
+
+    pub(crate) fn get_min_height(&self) -> Height {
+        self.min_height.unwrap_or_else(|| self.get_highest_height())
+    }
+
+    /// Returns the index of the preferred endpoint among those that are not in `tried`, or `None`
+    /// if all are. A suspended endpoint is the last resort.
+    pub(crate) fn select_endpoint(&self, tried: &[usize]) -> Option<usize> {
+        let mut untried = (0..self.endpoints.len()).filter(|index| !tried.contains(index));
+        untried.clone().find(|&index| self.endpoints[index].check_availability()).or_else(|| untried.next())
+    }
+}

@@ -1,0 +1,40 @@
+//! Timeouts and retry limits.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// For the TCP and WebSocket handshakes together.
+    pub connect_timeout: Duration,
+    /// For one call to one node. Keep it above the 500 ms for which a node waits for `minHeight`.
+    pub request_timeout: Duration,
+    /// Minimum time between two `sendTransactions` calls to one node. The first submission after an
+    /// idle period is sent at once.
+    pub coalescing_interval: Duration,
+    /// Time without a confirmation after which the same bytes go to the next endpoint. It doubles
+    /// with each resend after the third.
+    pub resend_timeout: Duration,
+    /// Sends of one transaction, the first included.
+    pub max_send_count: usize,
+    /// Nodes that must refuse a transaction before it is reported as refused, if there are that many.
+    pub max_refusal_count: usize,
+    /// Nodes that one read is sent to, not counting those that cannot be connected to.
+    pub max_read_attempt_count: usize,
+    /// Time after the end of a validity window in which the client tries to verify the expiry.
+    pub expiry_timeout: Duration,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            connect_timeout: Duration::from_secs(2),
+            request_timeout: Duration::from_millis(1500),
+            coalescing_interval: Duration::from_millis(1),
+            resend_timeout: Duration::from_secs(1),
+            max_send_count: 8,
+            max_refusal_count: 3,
+            max_read_attempt_count: 4,
+            expiry_timeout: Duration::from_secs(30),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! One WebSocket connection to one node.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+
+use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
+use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, methods};
+use jsonrpsee::client_transport::ws::{Url, WsTransportClientBuilder};
+use jsonrpsee::core::client::{self as json_rpc, ClientT, Subscription, SubscriptionClientT};
+use jsonrpsee::core::traits::ToRpcParams;
+use jsonrpsee::types::ErrorObjectOwned;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use tokio::net::TcpStream;
+
+use crate::endpoint::Endpoint;
+use crate::{ClientConfig, ClientError};
+
+/// Further calls wait for the socket.
+const MAX_QUEUED_CALLS: usize = 4096;
+/// A longer backlog ends the subscription, and with it the connection.
+const MAX_QUEUED_NOTIFICATIONS: usize = 256;
+
+pub(crate) type ConnectError = Box<dyn std::error::Error + Send + Sync>;
+
+pub(crate) struct Connection {
+    client: json_rpc::Client,
+    endpoint_name: String,
+    /// The `sequence` of the next `sendTransactions` call.
+    pub next_sequence: AtomicU64,
+}
+
+struct NamedParameters<T>(T);
+
+impl<T: Serialize> ToRpcParams for NamedParameters<T> {
+    fn to_rpc_params(self) -> Result<Option<Box<RawValue>>, serde_json::Error> {
+        serde_json::value::to_raw_value(&self.0).map(Some)
+    }
+}
+
+impl Connection {
+    /// Connects to `url` and subscribes to confirmations.
+    pub async fn connect_to(
+        url: &Url,
+        endpoint_name: &str,
+        config: &ClientConfig,
+    ) -> Result<(Arc<Self>, Subscription<ConfirmationBatch>), ConnectError> {
+        let port = url.port_or_known_default().unwrap_or_default();
+        let stream = TcpStream::connect(format!("{}:{port}", url.host_str().unwrap_or_default())).await?;
+        stream.set_nodelay(true)?;
+        // With a stream of our own, the transport follows no redirect that an untrusted node sends.
+        let (sender, receiver) = WsTransportClientBuilder::default()
+            .max_request_size(MAX_REQUEST_BYTES)
+            .max_response_size(MAX_RESPONSE_BYTES)
+            .build_with_stream(url.clone(), stream)
+            .await?;
+        let client = json_rpc::Client::builder()
+            .request_timeout(config.request_timeout)
+            .max_concurrent_requests(MAX_QUEUED_CALLS)
+            .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
+            .build_with_tokio(sender, receiver);
+        let names = methods::CONFIRMATIONS;
+        let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await?;
+        let connection = Self { client, endpoint_name: endpoint_name.to_owned(), next_sequence: 0.into() };
+        Ok((Arc::new(connection), subscription))
+    }
+
+    pub async fn call_method<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        parameters: impl Serialize + Send,
+    ) -> Result<R, ClientError> {
+        self.client.request(method, NamedParameters(parameters)).await.map_err(|error| {
+            let endpoint = self.endpoint_name.clone();
+            match error {
+                json_rpc::Error::Call(object) => ClientError::Rpc {
+                    endpoint,
+                    error: get_error_kind(&object).with_message(object.message()),
+                },
+                error => ClientError::NoResponse { endpoint, reason: error.to_string() },
+            }
+        })
+    }
+}
+
+fn get_error_kind(object: &ErrorObjectOwned) -> ErrorKind {
+    let data = object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok());
+    data.map_or(ErrorKind::InternalError, |data| data.name)
+}
+
+/// Verifies each notification and wakes its submissions, until the connection ends or the node lies.
+/// Holds weak references, so that dropping the last client closes the connection.
+pub(crate) async fn receive_confirmations(
+    endpoint: Weak<Endpoint>,
+    connection: Weak<Connection>,
+    mut subscription: Subscription<ConfirmationBatch>,
+) {
+    while let Some(Ok(batch)) = subscription.next().await {
+        let Some(endpoint) = endpoint.upgrade() else { return };
+        match endpoint.context.chain.verifier.verify_confirmations(&batch) {
+            Ok(confirmations) => {
+                endpoint.context.raise_highest_height(batch.height);
+                endpoint.context.waiters.deliver_confirmations(confirmations);
+            }
+            Err(error) => {
+                tracing::warn!(endpoint = endpoint.name, %error, "a confirmation failed verification");
+                break;
+            }
+        }
+    }
+    if let Some(endpoint) = endpoint.upgrade() {
+        endpoint.close_connection(&connection);
+    }
+}

@@ -1,0 +1,294 @@
+//! One node as the client sees it: a lazy connection, a health record and a queue of submissions.
+//!
+//! A suspended endpoint is used only when no other is left. It becomes available again when a
+//! background `getStatus` probe succeeds, so that no user request pays for finding out.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
+use jonquil_api::{Base64, ErrorKind, NodeStatus, SendTransactionsParameters, SubmissionResult, methods};
+use jonquil_types::{NodePhase, Transaction};
+use jsonrpsee::client_transport::ws::Url;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::Context;
+use crate::connection::{Connection, receive_confirmations};
+use crate::{ClientError, TransactionLookup, VerificationError};
+
+/// A submission past this fails with `QueueFull`, and goes to the next endpoint.
+const MAX_QUEUED_SUBMISSIONS: usize = 65_536;
+/// The suspension doubles with each consecutive failure, between these bounds.
+const MIN_SUSPENSION: Duration = Duration::from_millis(500);
+const MAX_SUSPENSION: Duration = Duration::from_secs(30);
+/// A suspended node is probed at least this often, so that a restarted one is soon used again.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) type Reply = Result<TransactionLookup, ClientError>;
+
+pub(crate) struct Endpoint {
+    pub name: String,
+    pub context: Arc<Context>,
+    /// Notified when the endpoint becomes suspended: its pending submissions then move on.
+    pub suspension_signal: Notify,
+    url: Url,
+    connection: Mutex<Option<Arc<Connection>>>,
+    /// Held while connecting. Callers that waited for a failed attempt share its error.
+    last_connect_failure: tokio::sync::Mutex<Option<(Instant, ClientError)>>,
+    health: Mutex<Health>,
+    queue: OnceLock<mpsc::Sender<QueuedSubmission>>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// `Some` while suspended.
+    next_probe_at: Option<Instant>,
+    /// Suspensions since the last timely confirmation.
+    failure_count: u32,
+    last_confirmation_at: Option<Instant>,
+}
+
+struct QueuedSubmission {
+    transaction: Transaction,
+    reply: oneshot::Sender<Reply>,
+}
+
+fn parse_url(text: &str) -> Result<Url, String> {
+    let address = match text.split_once("://") {
+        None => text,
+        Some((scheme, address)) if ["ws", "http"].contains(&&*scheme.to_ascii_lowercase()) => address,
+        Some((scheme, _)) => return Err(format!("expected the scheme ws or http, found {scheme}")),
+    };
+    Url::parse(&format!("ws://{address}")).map_err(|error| error.to_string())
+}
+
+impl Endpoint {
+    pub fn new(text: &str, context: Arc<Context>) -> Result<Arc<Self>, ClientError> {
+        let name = text.trim().to_owned();
+        let url = parse_url(&name)
+            .map_err(|reason| ClientError::InvalidEndpoint { endpoint: name.clone(), reason })?;
+        Ok(Arc::new(Self {
+            name,
+            context,
+            suspension_signal: Notify::new(),
+            url,
+            connection: Mutex::default(),
+            last_connect_failure: Default::default(),
+            health: Mutex::default(),
+            queue: OnceLock::new(),
+        }))
+    }
+
+    /// Returns false while the endpoint is suspended, and starts a probe when one is due.
+    pub fn check_availability(self: &Arc<Self>) -> bool {
+        let mut health = self.health.lock();
+        let Some(next_probe_at) = &mut health.next_probe_at else { return true };
+        let now = Instant::now();
+        if now >= *next_probe_at {
+            *next_probe_at = now + MAX_PROBE_INTERVAL;
+            tokio::spawn(self.clone().probe_status());
+        }
+        false
+    }
+
+    async fn probe_status(self: Arc<Self>) {
+        let status = self.call_method::<NodeStatus>(methods::GET_STATUS, [(); 0]).await;
+        if status.is_ok_and(|status| status.engine.phase == NodePhase::Active) {
+            self.health.lock().next_probe_at = None;
+        }
+    }
+
+    fn suspend_use(&self) {
+        let mut health = self.health.lock();
+        if health.next_probe_at.is_none() {
+            let suspension = MIN_SUSPENSION.saturating_mul(2u32.saturating_pow(health.failure_count));
+            health.next_probe_at = Some(Instant::now() + suspension.min(MAX_SUSPENSION));
+            health.failure_count = health.failure_count.saturating_add(1);
+            drop(health);
+            self.suspension_signal.notify_waiters();
+        }
+    }
+
+    /// Records that a transaction that was sent only to this node was confirmed in time.
+    pub fn record_confirmation(&self) {
+        let mut health = self.health.lock();
+        (health.failure_count, health.last_confirmation_at) = (0, Some(Instant::now()));
+    }
+
+    /// Suspends a node that has confirmed nothing since `sent_at`: it is silent or drops submissions.
+    pub fn record_overdue(&self, sent_at: Instant) {
+        if self.health.lock().last_confirmation_at.is_none_or(|time| time < sent_at) {
+            self.suspend_use();
+        }
+    }
+
+    /// Suspends the node for an answer that failed verification.
+    pub fn reject_answer(&self, error: VerificationError) -> ClientError {
+        self.suspend_use();
+        ClientError::Verification { endpoint: self.name.clone(), error }
+    }
+
+    /// Drops `connection` and suspends the node, unless a newer connection has replaced it.
+    pub fn close_connection(&self, connection: &Weak<Connection>) {
+        let closed = self.connection.lock().take_if(|current| Arc::as_ptr(current) == connection.as_ptr());
+        if closed.is_some() {
+            self.suspend_use();
+        }
+    }
+
+    async fn get_connection(self: &Arc<Self>) -> Result<Arc<Connection>, ClientError> {
+        if let Some(connection) = self.connection.lock().clone() {
+            return Ok(connection);
+        }
+        let requested_at = Instant::now();
+        let mut last_failure = self.last_connect_failure.lock().await;
+        if let Some(connection) = self.connection.lock().clone() {
+            return Ok(connection);
+        }
+        if let Some((_, error)) = last_failure.as_ref().filter(|(failed_at, _)| *failed_at > requested_at) {
+            return Err(error.clone());
+        }
+        let config = &self.context.config;
+        let attempt =
+            timeout(config.connect_timeout, Connection::connect_to(&self.url, &self.name, config)).await;
+        match attempt
+            .unwrap_or_else(|_| Err(format!("no handshake within {:?}", config.connect_timeout).into()))
+        {
+            Ok((connection, subscription)) => {
+                *self.connection.lock() = Some(connection.clone());
+                tokio::spawn(receive_confirmations(
+                    Arc::downgrade(self),
+                    Arc::downgrade(&connection),
+                    subscription,
+                ));
+                Ok(connection)
+            }
+            Err(reason) => {
+                let error =
+                    ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() };
+                *last_failure = Some((Instant::now(), error.clone()));
+                self.suspend_use();
+                Err(error)
+            }
+        }
+    }
+
+    pub async fn call_method<R: DeserializeOwned>(
+        self: &Arc<Self>,
+        method: &str,
+        parameters: impl Serialize + Send,
+    ) -> Result<R, ClientError> {
+        self.call_on_connection(&self.get_connection().await?, method, parameters).await
+    }
+
+    async fn call_on_connection<R: DeserializeOwned>(
+        &self,
+        connection: &Arc<Connection>,
+        method: &str,
+        parameters: impl Serialize + Send,
+    ) -> Result<R, ClientError> {
+        let result = connection.call_method(method, parameters).await;
+        match &result {
+            Err(ClientError::NoResponse { .. }) => self.close_connection(&Arc::downgrade(connection)),
+            Err(ClientError::Rpc { error, .. })
+                if error.kind == ErrorKind::ChainStalled
+                    || (error.kind == ErrorKind::NodeBehind && method == methods::SEND_TRANSACTIONS) =>
+            {
+                self.suspend_use();
+            }
+            _ => {}
+        }
+        result
+    }
+
+    /// Queues `transaction` behind all that were queued before.
+    pub fn enqueue_transaction(self: &Arc<Self>, transaction: Transaction) -> oneshot::Receiver<Reply> {
+        let queue = self.queue.get_or_init(|| {
+            let (sender, receiver) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
+            tokio::spawn(send_queued(Arc::downgrade(self), receiver));
+            sender
+        });
+        let (reply, receiver) = oneshot::channel();
+        if let Err(error) = queue.try_send(QueuedSubmission { transaction, reply }) {
+            let _ =
+                error.into_inner().reply.send(Err(ClientError::QueueFull { endpoint: self.name.clone() }));
+        }
+        receiver
+    }
+
+    async fn send_batch(
+        self: Arc<Self>,
+        connection: Arc<Connection>,
+        sequence: u64,
+        batch: Vec<QueuedSubmission>,
+    ) {
+        let transactions = batch.iter().map(|item| Base64::from_bytes(item.transaction.as_bytes())).collect();
+        let parameters = SendTransactionsParameters { transactions, sequence: Some(sequence) };
+        let results: Vec<SubmissionResult> =
+            match self.call_on_connection(&connection, methods::SEND_TRANSACTIONS, parameters).await {
+                Ok(results) => results,
+                Err(error) => return fail_batch(batch, &error),
+            };
+        // A submission without a result sees its reply dropped, which counts as no response.
+        for (item, result) in batch.into_iter().zip(results) {
+            let _ = item.reply.send(match result {
+                SubmissionResult::Error(error) => {
+                    Err(ClientError::Rpc { endpoint: self.name.clone(), error })
+                }
+                SubmissionResult::Result(result) => {
+                    let lookup =
+                        self.context.chain.verifier.verify_transaction(item.transaction.get_id(), &result);
+                    lookup.map_err(|error| self.reject_answer(error))
+                }
+            });
+        }
+    }
+}
+
+fn fail_batch(batch: Vec<QueuedSubmission>, error: &ClientError) {
+    for item in batch {
+        let _ = item.reply.send(Err(error.clone()));
+    }
+}
+
+/// Removes from `queue` what fits in one call behind `first`.
+fn collect_batch(
+    first: QueuedSubmission,
+    queue: &mut mpsc::Receiver<QueuedSubmission>,
+) -> Vec<QueuedSubmission> {
+    let mut byte_count = first.transaction.get_size();
+    let mut batch = vec![first];
+    while batch.len() < MAX_SUBMISSION_COUNT
+        && byte_count < MAX_SUBMISSION_BYTES
+        && let Ok(item) = queue.try_recv()
+    {
+        byte_count += item.transaction.get_size();
+        batch.push(item);
+    }
+    batch
+}
+
+/// Sends the queued submissions in batches, without waiting for the replies.
+async fn send_queued(endpoint: Weak<Endpoint>, mut queue: mpsc::Receiver<QueuedSubmission>) {
+    while let Some(first) = queue.recv().await {
+        let Some(endpoint) = endpoint.upgrade() else { return };
+        let connection = endpoint.get_connection().await;
+        let batch = collect_batch(first, &mut queue);
+        let interval = endpoint.context.config.coalescing_interval;
+        match connection {
+            Ok(connection) => {
+                let sequence = connection.next_sequence.fetch_add(1, Ordering::Relaxed);
+                tokio::spawn(endpoint.send_batch(connection, sequence, batch));
+            }
+            Err(error) => fail_batch(batch, &error),
+        }
+        if queue.len() < MAX_SUBMISSION_COUNT / 8 && !interval.is_zero() {
+            sleep(interval).await;
+        }
+    }
+}

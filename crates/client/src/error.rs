@@ -1,0 +1,50 @@
+//! Why a call or a submission failed.
+
+use jonquil_api::RpcError;
+
+use crate::VerificationError;
+
+/// After a failover, the error is the most informative one among the nodes that were tried.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error("invalid endpoint {endpoint:?}: {reason}")]
+    InvalidEndpoint { endpoint: String, reason: String },
+    #[error("at least one endpoint is required")]
+    NoEndpoints,
+    /// The request was not sent.
+    #[error("cannot connect to {endpoint}: {reason}")]
+    Unreachable { endpoint: String, reason: String },
+    /// The request was not sent.
+    #[error("too many submissions are waiting to be sent to {endpoint}")]
+    QueueFull { endpoint: String },
+    /// The node may have received the request.
+    #[error("no valid response from {endpoint}: {}", reason.escape_debug())]
+    NoResponse { endpoint: String, reason: String },
+    #[error("{endpoint} answered {error}")]
+    Rpc { endpoint: String, error: RpcError },
+    #[error("the answer of {endpoint} failed verification: {error}")]
+    Verification { endpoint: String, error: VerificationError },
+    #[error("neither inclusion nor expiry could be verified within expiry_timeout")]
+    ExpiryTimeout,
+}
+
+impl ClientError {
+    /// Returns the error that a node answered with, if any.
+    pub fn get_rpc_error(&self) -> Option<&RpcError> {
+        match self {
+            Self::Rpc { error, .. } => Some(error),
+            _ => None,
+        }
+    }
+
+    /// Returns `self` or `earlier`, whichever says more about the request; `earlier` on a tie.
+    pub(crate) fn select_informative(self, earlier: Option<Self>) -> Self {
+        let get_rank = |error: &Self| match error {
+            Self::Unreachable { .. } | Self::QueueFull { .. } => 0,
+            Self::NoResponse { .. } => 1,
+            Self::Verification { .. } => 2,
+            _ => 3,
+        };
+        earlier.filter(|earlier| get_rank(earlier) >= get_rank(&self)).unwrap_or(self)
+    }
+}

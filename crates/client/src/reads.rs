@@ -1,0 +1,179 @@
+//! Verified reads with failover, and the unverified telemetry calls.
+
+use jonquil_api::{
+    BlockDetail, EvidenceResult, GetAccountParameters, GetBlockParameters, GetBlockTimelinesParameters,
+    GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters, NodeStatus, StateResult,
+    TransactionResult, methods,
+};
+use jonquil_exchange::{
+    Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query,
+};
+use jonquil_types::{Address, BlockTimeline, Evidence, Height, TransactionId};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+
+use crate::verification::check_min_height;
+use crate::{Client, ClientError, TransactionLookup, VerificationError, Verified, VerifiedBlock};
+
+impl Client {
+    /// Asks one node after another until `verify` accepts an answer. `Ok(None)` from `verify` means
+    /// that the answer is valid, but that another node may have a better one.
+    async fn try_endpoints<R: DeserializeOwned, T>(
+        &self,
+        method: &str,
+        parameters: impl Serialize + Send + Sync,
+        mut verify: impl FnMut(R) -> Result<Option<T>, VerificationError>,
+    ) -> Result<T, ClientError> {
+        let (mut tried, mut attempt_count, mut failure) = (Vec::new(), 0, None);
+        while attempt_count < self.context.config.max_read_attempt_count.max(1)
+            && let Some(index) = self.select_endpoint(&tried)
+        {
+            tried.push(index);
+            let endpoint = &self.endpoints[index];
+            let answer = endpoint.call_method(method, &parameters).await;
+            attempt_count += usize::from(!matches!(answer, Err(ClientError::Unreachable { .. })));
+            match answer.and_then(|answer| verify(answer).map_err(|error| endpoint.reject_answer(error))) {
+                Ok(Some(value)) => return Ok(value),
+                Ok(None) => {}
+                // Failover must not hide a fork.
+                Err(
+                    error @ ClientError::Verification {
+                        error: VerificationError::ConflictingCertificates(_),
+                        ..
+                    },
+                ) => {
+                    return Err(error);
+                }
+                Err(error) => failure = Some(error.select_informative(failure)),
+            }
+        }
+        Err(failure.unwrap_or(ClientError::NoEndpoints))
+    }
+
+    /// `build_parameters` takes `minHeight` and `knownHeights`.
+    async fn read_state<Q: Query, P: Serialize + Send + Sync>(
+        &self,
+        method: &str,
+        query: Q,
+        build_parameters: impl FnOnce(Height, Vec<Height>) -> P,
+    ) -> Result<Verified<Q::Answer>, ClientError> {
+        let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
+        let verify =
+            |result: StateResult<IgnoredAny>| verifier.verify_state(&query, min_height, &result).map(Some);
+        let verified = self
+            .try_endpoints(method, build_parameters(min_height, verifier.get_known_heights()), verify)
+            .await?;
+        self.raise_highest_height(verified.get_height());
+        Ok(verified)
+    }
+
+    /// An account that does not exist has no balances, and that is proven too.
+    pub async fn get_account(&self, address: Address) -> Result<Verified<Account>, ClientError> {
+        let build_parameters = |min_height, known_heights| GetAccountParameters {
+            address,
+            proof_only: true,
+            min_height,
+            known_heights,
+        };
+        self.read_state(methods::GET_ACCOUNT, AccountQuery { address }, build_parameters).await
+    }
+
+    /// Returns the best `depth` price levels of each side.
+    pub async fn get_order_book(
+        &self,
+        market: MarketId,
+        depth: u32,
+    ) -> Result<Verified<OrderBook>, ClientError> {
+        let build_parameters = |min_height, known_heights| GetOrderBookParameters {
+            market,
+            depth,
+            proof_only: true,
+            min_height,
+            known_heights,
+        };
+        self.read_state(methods::GET_ORDER_BOOK, OrderBookQuery { market, depth }, build_parameters).await
+    }
+
+    /// Returns up to `limit` open orders with IDs above `after_order_id`, in ascending order.
+    pub async fn get_open_orders(
+        &self,
+        address: Address,
+        after_order_id: Option<OrderId>,
+        limit: u32,
+    ) -> Result<Verified<OpenOrders>, ClientError> {
+        let build_parameters = |min_height, known_heights| GetOpenOrdersParameters {
+            address,
+            after_order_id,
+            limit,
+            proof_only: true,
+            min_height,
+            known_heights,
+        };
+        self.read_state(
+            methods::GET_OPEN_ORDERS,
+            OpenOrdersQuery { address, after_order_id, limit },
+            build_parameters,
+        )
+        .await
+    }
+
+    /// Asks further nodes while none proves a confirmation, since nothing else can be proven.
+    pub async fn get_transaction(&self, id: TransactionId) -> Result<TransactionLookup, ClientError> {
+        let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
+        let parameters =
+            GetTransactionParameters { id, min_height, known_heights: verifier.get_known_heights() };
+        let mut claim = None;
+        let verify = |result: TransactionResult| match verifier.verify_transaction(id, &result)? {
+            TransactionLookup::Confirmed(confirmation) => Ok(Some(confirmation)),
+            lookup => {
+                check_min_height(result.height, min_height)?;
+                if matches!(claim, None | Some(TransactionLookup::Unknown)) {
+                    claim = Some(lookup);
+                }
+                Ok(None)
+            }
+        };
+        match self.try_endpoints(methods::GET_TRANSACTION, parameters, verify).await {
+            Ok(confirmation) => {
+                self.raise_highest_height(confirmation.get_height());
+                Ok(TransactionLookup::Confirmed(confirmation))
+            }
+            Err(error) => claim.ok_or(error),
+        }
+    }
+
+    /// Returns the block at `height`, or else the latest block.
+    pub async fn get_block(
+        &self,
+        height: Option<Height>,
+        detail: BlockDetail,
+    ) -> Result<VerifiedBlock, ClientError> {
+        // A block never changes, so a node that is behind may serve any that it has.
+        let min_height = height.unwrap_or_else(|| self.get_min_height());
+        let parameters = GetBlockParameters { height, detail, min_height, known_heights: Vec::new() };
+        let verify = |result| self.get_verifier().verify_block(height, min_height, detail, result).map(Some);
+        let block = self.try_endpoints(methods::GET_BLOCK, parameters, verify).await?;
+        self.raise_highest_height(block.header.get_height());
+        Ok(block)
+    }
+
+    /// Not verified: what the first node that answers says about itself.
+    pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
+        self.try_endpoints(methods::GET_STATUS, [(); 0], |status| Ok(Some(status))).await
+    }
+
+    /// Not verified: the timelines that the first node that answers still has, from `from_height` on.
+    pub async fn get_block_timelines(&self, from_height: Height) -> Result<Vec<BlockTimeline>, ClientError> {
+        let parameters = GetBlockTimelinesParameters { from_height };
+        self.try_endpoints(methods::GET_BLOCK_TIMELINES, parameters, |timelines| Ok(Some(timelines))).await
+    }
+
+    /// Returns the conflicting votes that one node has stored. Each pair is verified.
+    pub async fn get_evidence(&self) -> Result<Vec<Evidence>, ClientError> {
+        let verify = |results: Vec<EvidenceResult>| {
+            let verified = results.iter().map(|result| self.get_verifier().verify_evidence(result));
+            verified.collect::<Result<_, _>>().map(Some)
+        };
+        self.try_endpoints(methods::GET_EVIDENCE, [(); 0], verify).await
+    }
+}

@@ -1,0 +1,240 @@
+//! The life of one submission: send, resend the same bytes, and report a verified outcome.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use jonquil_types::{Timestamp, Transaction, TransactionId};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::endpoint::{Endpoint, Reply};
+use crate::{Client, ClientError, Confirmation, TransactionLookup};
+
+/// Sends that wait only `resend_timeout` for a confirmation; each later one waits twice as long.
+const PROMPT_SEND_COUNT: usize = 3;
+/// How long an outstanding reply is still awaited once its endpoint is suspended.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Verified. The receipt says whether the operation succeeded.
+    Confirmed(Confirmation),
+    /// No node that was asked accepted the transaction. This is no proof of non-inclusion, because a
+    /// faulty node can refuse it and still gossip it: [`Client::resolve_transaction`] gives one.
+    Refused(ClientError),
+    /// Verified: no block of the validity window includes the transaction, so it can never execute.
+    Expired,
+    /// The transaction may or may not have executed.
+    Unknown(ClientError),
+}
+
+/// The unresolved submissions, one entry for each transaction that a caller's future waits for.
+#[derive(Default)]
+pub(crate) struct Waiters(Mutex<HashMap<TransactionId, Arc<ConfirmationSlot>>>);
+
+#[derive(Default)]
+struct ConfirmationSlot {
+    confirmation: OnceLock<Confirmation>,
+    signal: Notify,
+}
+
+/// Unregisters on drop, so that a cancelled future leaves nothing behind.
+struct Registration {
+    client: Client,
+    id: TransactionId,
+    slot: Option<Arc<ConfirmationSlot>>,
+}
+
+/// One send to one node.
+struct Attempt {
+    endpoint: Arc<Endpoint>,
+    sent_at: Instant,
+    reply: oneshot::Receiver<Reply>,
+}
+
+enum AttemptResult {
+    Confirmed(Confirmation),
+    /// The node refused the transaction, or was never sent it.
+    NotAccepted(ClientError),
+    /// The node may have the transaction, and no confirmation has arrived.
+    Unconfirmed,
+}
+
+struct Submission {
+    client: Client,
+    transaction: Transaction,
+    /// Indexes of the endpoints of the current pass over the preference order.
+    tried: Vec<usize>,
+}
+
+impl Waiters {
+    pub fn deliver_confirmations(&self, confirmations: Vec<Confirmation>) {
+        for confirmation in confirmations {
+            let slot = self.0.lock().get(&confirmation.transaction_id).cloned();
+            if let Some(slot) = slot {
+                let _ = slot.confirmation.set(confirmation);
+                slot.signal.notify_waiters();
+            }
+        }
+    }
+}
+
+impl Registration {
+    fn new(client: Client, id: TransactionId) -> Self {
+        let slot = client.context.waiters.0.lock().entry(id).or_default().clone();
+        Self { client, id, slot: Some(slot) }
+    }
+
+    async fn wait_for_confirmation(&self) -> Confirmation {
+        let slot = self.slot.as_ref().expect("only drop takes the slot");
+        loop {
+            let signal = slot.signal.notified();
+            if let Some(confirmation) = slot.confirmation.get() {
+                return confirmation.clone();
+            }
+            signal.await;
+        }
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let mut waiters = self.client.context.waiters.0.lock();
+        // The slot is released under the lock, so exactly one of several waiters sees itself as the
+        // last. A slot that holds its confirmation is not needed for delivery any more.
+        if let Some(slot) = self.slot.take()
+            && (Arc::strong_count(&slot) == 2 || slot.confirmation.get().is_some())
+            && waiters.get(&self.id).is_some_and(|current| Arc::ptr_eq(current, &slot))
+        {
+            waiters.remove(&self.id);
+        }
+    }
+}
+
+impl Client {
+    /// Queues `transaction` at once, behind earlier submissions to the same node, and returns its
+    /// outcome. Resending happens only while the future is polled; dropping it recalls nothing.
+    pub fn submit_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
+        let registration = Registration::new(self.clone(), transaction.get_id());
+        let mut submission = Submission { client: self.clone(), transaction, tried: Vec::new() };
+        let first_attempt = submission.send_to_next_endpoint();
+        async move {
+            let confirmation = tokio::select! {
+                biased;
+                confirmation = registration.wait_for_confirmation() => confirmation,
+                outcome = submission.drive_attempts(first_attempt) => return outcome,
+            };
+            // Only a confirmation that needed no resend says something about its endpoint.
+            if let [index] = submission.tried[..] {
+                submission.client.endpoints[index].record_confirmation();
+            }
+            Outcome::Confirmed(confirmation)
+        }
+    }
+}
+
+impl Submission {
+    fn send_to_next_endpoint(&mut self) -> Attempt {
+        let index = self.client.select_endpoint(&self.tried).unwrap_or_else(|| {
+            self.tried.clear();
+            self.client.select_endpoint(&[]).unwrap_or_default()
+        });
+        self.tried.push(index);
+        let endpoint = self.client.endpoints[index].clone();
+        Attempt {
+            reply: endpoint.enqueue_transaction(self.transaction.clone()),
+            endpoint,
+            sent_at: Instant::now(),
+        }
+    }
+
+    async fn drive_attempts(&mut self, mut attempt: Attempt) -> Outcome {
+        let context = self.client.context.clone();
+        let config = &context.config;
+        let (mut send_count, mut refusal_count, mut refusal) = (0, 0, None);
+        let mut may_be_pending = false;
+        loop {
+            let doubling_count = (send_count + 1usize).saturating_sub(PROMPT_SEND_COUNT).min(8);
+            let deadline = attempt.sent_at + config.resend_timeout * (1 << doubling_count);
+            let result = attempt.wait_for_result(deadline).await;
+            let is_pass_complete = self.tried.len() == self.client.endpoints.len();
+            let mut was_sent = true;
+            match result {
+                AttemptResult::Confirmed(confirmation) => {
+                    context.raise_highest_height(confirmation.get_height());
+                    return Outcome::Confirmed(confirmation);
+                }
+                AttemptResult::Unconfirmed => may_be_pending = true,
+                AttemptResult::NotAccepted(error) => {
+                    was_sent = error.get_rpc_error().is_some();
+                    refusal_count += usize::from(was_sent);
+                    let error = error.select_informative(refusal.take());
+                    if !may_be_pending && (is_pass_complete || refusal_count >= config.max_refusal_count) {
+                        return Outcome::Refused(error);
+                    }
+                    refusal = Some(error);
+                }
+            }
+            // An endpoint that cannot be connected to costs no send, but each pass costs at least one.
+            send_count += usize::from(was_sent || is_pass_complete);
+            if is_pass_complete || refusal_count >= config.max_refusal_count {
+                sleep_until(deadline).await;
+            }
+            let remaining_validity =
+                self.transaction.get_window().expires_at - Timestamp::read_system_clock();
+            if send_count >= config.max_send_count || (may_be_pending && remaining_validity.is_zero()) {
+                return match refusal.filter(|_| !may_be_pending) {
+                    Some(error) => Outcome::Refused(error),
+                    // Boxed, because this rare path would otherwise set the size of every submission.
+                    None => Box::pin(self.client.resolve_transaction(&self.transaction)).await,
+                };
+            }
+            attempt = self.send_to_next_endpoint();
+        }
+    }
+}
+
+impl Attempt {
+    async fn wait_for_result(self, deadline: Instant) -> AttemptResult {
+        let Self { endpoint, sent_at, reply } = self;
+        let wait_for_reply = async {
+            let suspension = endpoint.suspension_signal.notified();
+            tokio::pin!(suspension, reply);
+            let reply = tokio::select! {
+                biased;
+                reply = &mut reply => reply,
+                // The error that caused the suspension is usually about to be delivered as the reply.
+                () = &mut suspension => tokio::select! {
+                    biased;
+                    reply = reply => match reply {
+                        Ok(Ok(TransactionLookup::Pending)) => return AttemptResult::Unconfirmed,
+                        reply => reply,
+                    },
+                    () = sleep(REPLY_GRACE_PERIOD) => return AttemptResult::Unconfirmed,
+                },
+            };
+            match reply {
+                Ok(Ok(TransactionLookup::Confirmed(confirmation))) => AttemptResult::Confirmed(confirmation),
+                Ok(Ok(TransactionLookup::Pending)) => {
+                    suspension.await;
+                    AttemptResult::Unconfirmed
+                }
+                Ok(Err(
+                    error @ (ClientError::Rpc { .. }
+                    | ClientError::Unreachable { .. }
+                    | ClientError::QueueFull { .. }),
+                )) => AttemptResult::NotAccepted(error),
+                _ => AttemptResult::Unconfirmed,
+            }
+        };
+        tokio::time::timeout_at(deadline, wait_for_reply).await.unwrap_or_else(|_| {
+            endpoint.record_overdue(sent_at);
+            AttemptResult::Unconfirmed
+        })
+    }
+}

@@ -1,0 +1,341 @@
+//! Checks the answers of untrusted nodes against the genesis file. No clock, socket or thread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use jonquil_api::{
+    BlockDetail, BlockResult, ConfirmationBatch, DecodeError, EvidenceResult, OptionalHeader, StateResult,
+    TransactionResult, TransactionStatus,
+};
+use jonquil_exchange::{Query, QueryError, Receipt};
+use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
+use jonquil_types::{
+    Block, BlockId, CertificateError, CertifiedHeader, ChainId, Committee, Evidence, ExecutionResult,
+    Genesis, Header, Height, Receipts, SignedVote, TransactionId, hash_fragment, hash_fragment_list,
+    hash_receipt, merkle,
+};
+use parking_lot::{Mutex, RwLock};
+
+/// The lowest height is evicted first.
+const MAX_CACHED_HEADERS: usize = 4096;
+/// Nodes are rarely further apart than this many heights.
+const KNOWN_HEIGHT_COUNT: usize = 4;
+const VERIFICATION_LOCK_COUNT: usize = 8;
+
+/// Verifies each certificate once, however many threads and connections present it.
+pub struct Verifier {
+    committee: Committee,
+    headers: RwLock<BTreeMap<Height, Arc<VerifiedHeader>>>,
+    /// Selected by height, so that the second caller waits for the result of the first.
+    verification_locks: [Mutex<()>; VERIFICATION_LOCK_COUNT],
+}
+
+/// A header and an execution result that a quorum has signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct VerifiedHeader {
+    pub header: Header,
+    pub block_id: BlockId,
+    pub result: ExecutionResult,
+}
+
+/// A value of the state at the height of `header`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T> {
+    pub header: Arc<VerifiedHeader>,
+    pub value: T,
+}
+
+/// A transaction at `index` in a committed block, with its receipt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Confirmation {
+    pub transaction_id: TransactionId,
+    pub header: Arc<VerifiedHeader>,
+    pub index: u32,
+    pub receipt_bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedBlock {
+    pub header: Arc<VerifiedHeader>,
+    /// Present for [`BlockDetail::TransactionIds`].
+    pub transaction_ids: Option<Vec<TransactionId>>,
+    /// Present for [`BlockDetail::Full`].
+    pub contents: Option<(Arc<Block>, Receipts)>,
+}
+
+/// Only `Confirmed` is verified; the others are the claim of one node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionLookup {
+    Confirmed(Confirmation),
+    Pending,
+    Expired,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerificationError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("{0}; the node is faulty or belongs to another chain than the genesis file")]
+    Certificate(#[from] CertificateError),
+    #[error("the answer lacks the member {0}")]
+    MissingMember(&'static str),
+    #[error("expected height {expected}, found height {found}")]
+    WrongHeight { expected: Height, found: Height },
+    #[error("the answer is at height {height}, below the minimum height {min_height}")]
+    StaleAnswer { height: Height, min_height: Height },
+    #[error("the receipts do not match the certified receipts root")]
+    InvalidReceiptProof,
+    #[error("the confirmation is for another transaction")]
+    WrongTransaction,
+    #[error("the transactions do not match the certified header")]
+    InvalidBlockContents,
+    #[error("invalid state proof: {0}")]
+    InvalidStateProof(#[from] QueryError),
+    #[error("the evidence is not a pair of conflicting signed votes")]
+    InvalidEvidence,
+    #[error("two different blocks are certified at height {0}: a third or more of the validators are faulty")]
+    ConflictingCertificates(Height),
+}
+
+impl VerifiedHeader {
+    pub fn get_height(&self) -> Height {
+        self.header.height
+    }
+}
+
+impl<T> Verified<T> {
+    pub fn get_height(&self) -> Height {
+        self.header.get_height()
+    }
+}
+
+impl Confirmation {
+    pub fn get_height(&self) -> Height {
+        self.header.get_height()
+    }
+
+    pub fn get_block_id(&self) -> BlockId {
+        self.header.block_id
+    }
+
+    /// Fails only if the chain runs a newer receipt format than this client.
+    pub fn decode_receipt(&self) -> Result<Receipt, jonquil_exchange::DecodeError> {
+        Receipt::from_bytes(&self.receipt_bytes)
+    }
+}
+
+impl Verifier {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            committee: genesis.to_committee(),
+            headers: RwLock::default(),
+            verification_locks: Default::default(),
+        }
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.committee.chain_id
+    }
+
+    pub fn get_cached_header(&self, height: Height) -> Option<Arc<VerifiedHeader>> {
+        self.headers.read().get(&height).cloned()
+    }
+
+    pub fn get_highest_header(&self) -> Option<Arc<VerifiedHeader>> {
+        self.headers.read().values().next_back().cloned()
+    }
+
+    /// Returns the `knownHeights` of a read of the latest state.
+    pub fn get_known_heights(&self) -> Vec<Height> {
+        self.headers.read().keys().rev().take(KNOWN_HEIGHT_COUNT).copied().collect()
+    }
+
+    /// Verifies the signatures of `certified` unless the same header and result are cached.
+    pub fn verify_header(
+        &self,
+        certified: CertifiedHeader,
+    ) -> Result<Arc<VerifiedHeader>, VerificationError> {
+        let height = certified.header.height;
+        let _guard = self.verification_locks[height.0 as usize % VERIFICATION_LOCK_COUNT].lock();
+        let cached = self.get_cached_header(height);
+        if let Some(cached) = &cached
+            && (&cached.header, cached.result) == (&certified.header, certified.result)
+        {
+            return Ok(cached.clone());
+        }
+        certified.verify_commit(&self.committee)?;
+        if cached.is_some() {
+            return Err(VerificationError::ConflictingCertificates(height));
+        }
+        let CertifiedHeader { header, result, .. } = certified;
+        let verified = Arc::new(VerifiedHeader { block_id: header.compute_id(), header, result });
+        let mut headers = self.headers.write();
+        headers.insert(height, verified.clone());
+        if headers.len() > MAX_CACHED_HEADERS {
+            headers.pop_first();
+        }
+        Ok(verified)
+    }
+
+    /// Returns the cached header of `height` without decoding `encoded`, if there is one.
+    fn resolve_header(
+        &self,
+        height: Height,
+        encoded: &OptionalHeader,
+    ) -> Result<Arc<VerifiedHeader>, VerificationError> {
+        self.get_cached_header(height).map_or_else(|| self.verify_encoded_header(height, encoded), Ok)
+    }
+
+    fn verify_encoded_header(
+        &self,
+        height: Height,
+        encoded: &OptionalHeader,
+    ) -> Result<Arc<VerifiedHeader>, VerificationError> {
+        let certified =
+            encoded.as_ref().ok_or(VerificationError::MissingMember("certifiedHeader"))?.decode_value()?;
+        if certified.header.height != height {
+            return Err(VerificationError::WrongHeight { expected: height, found: certified.header.height });
+        }
+        self.verify_header(certified)
+    }
+
+    pub fn verify_confirmations(
+        &self,
+        batch: &ConfirmationBatch,
+    ) -> Result<Vec<Confirmation>, VerificationError> {
+        let header = self.resolve_header(batch.height, &batch.certified_header)?;
+        let mut confirmations = Vec::with_capacity(batch.transactions.len());
+        let mut leaves = Vec::with_capacity(batch.transactions.len());
+        for item in &batch.transactions {
+            let receipt_bytes = item.receipt.decode_bytes()?;
+            leaves.push((item.index as usize, hash_receipt(item.id, &receipt_bytes)));
+            let header = header.clone();
+            confirmations.push(Confirmation {
+                transaction_id: item.id,
+                header,
+                index: item.index,
+                receipt_bytes,
+            });
+        }
+        let (root, leaf_count) = (header.result.receipts_root, header.header.transaction_count as usize);
+        if !merkle::verify_proof(root, leaf_count, leaves, &batch.proof.decode_value()?) {
+            return Err(VerificationError::InvalidReceiptProof);
+        }
+        Ok(confirmations)
+    }
+
+    /// Checks the answer to a request about transaction `id`.
+    pub fn verify_transaction(
+        &self,
+        id: TransactionId,
+        result: &TransactionResult,
+    ) -> Result<TransactionLookup, VerificationError> {
+        Ok(match result.status {
+            TransactionStatus::Unknown => TransactionLookup::Unknown,
+            TransactionStatus::Pending => TransactionLookup::Pending,
+            TransactionStatus::Expired => TransactionLookup::Expired,
+            TransactionStatus::Confirmed => {
+                let batch =
+                    result.confirmation.as_ref().ok_or(VerificationError::MissingMember("confirmation"))?;
+                let found =
+                    self.verify_confirmations(batch)?.into_iter().find(|item| item.transaction_id == id);
+                TransactionLookup::Confirmed(found.ok_or(VerificationError::WrongTransaction)?)
+            }
+        })
+    }
+
+    /// Checks the answer to `query`, the caller's own request. The value is decoded from the proofs.
+    pub fn verify_state<Q: Query, V>(
+        &self,
+        query: &Q,
+        min_height: Height,
+        result: &StateResult<V>,
+    ) -> Result<Verified<Q::Answer>, VerificationError> {
+        check_min_height(result.height, min_height)?;
+        let header = self.resolve_header(result.height, &result.certified_header)?;
+        let value = query.verify_answer(header.result.state_root, &result.proof.decode_value()?)?;
+        Ok(Verified { header, value })
+    }
+
+    /// Checks the answer to a request for the block at `height`, or else for the latest block.
+    pub fn verify_block(
+        &self,
+        height: Option<Height>,
+        min_height: Height,
+        detail: BlockDetail,
+        result: BlockResult,
+    ) -> Result<VerifiedBlock, VerificationError> {
+        match height {
+            Some(expected) if expected != result.height => {
+                return Err(VerificationError::WrongHeight { expected, found: result.height });
+            }
+            Some(_) => {}
+            None => check_min_height(result.height, min_height)?,
+        }
+        // A header that the node sent is compared with the cached one, so that a fork is reported.
+        let header = match result.certified_header {
+            Some(_) => self.verify_encoded_header(result.height, &result.certified_header)?,
+            None => self.resolve_header(result.height, &None)?,
+        };
+        let mut block = VerifiedBlock { header, transaction_ids: None, contents: None };
+        match detail {
+            BlockDetail::Header => {}
+            BlockDetail::TransactionIds => {
+                let ids = result.transaction_ids.ok_or(VerificationError::MissingMember("transactionIds"))?;
+                check_transaction_ids(&block.header.header, &ids)?;
+                block.transaction_ids = Some(ids);
+            }
+            BlockDetail::Full => {
+                let contents =
+                    result.contents.ok_or(VerificationError::MissingMember("contents"))?.decode_value()?;
+                check_contents(&block.header, &contents)?;
+                block.contents = Some(contents);
+            }
+        }
+        Ok(block)
+    }
+
+    pub fn verify_evidence(&self, result: &EvidenceResult) -> Result<Evidence, VerificationError> {
+        let evidence @ Evidence { first, second } = result.votes.decode_value()?;
+        let is_signed = |vote: SignedVote| {
+            vote.build_signature_check(&self.committee).is_some_and(|check| check.is_valid())
+        };
+        let is_conflict = first.signer == second.signer
+            && first.vote.get_position() == second.vote.get_position()
+            && first.vote != second.vote;
+        if is_conflict && is_signed(first) && is_signed(second) {
+            Ok(evidence)
+        } else {
+            Err(VerificationError::InvalidEvidence)
+        }
+    }
+}
+
+pub(crate) fn check_min_height(height: Height, min_height: Height) -> Result<(), VerificationError> {
+    if height < min_height { Err(VerificationError::StaleAnswer { height, min_height }) } else { Ok(()) }
+}
+
+fn check_transaction_ids(header: &Header, ids: &[TransactionId]) -> Result<(), VerificationError> {
+    let hashes: Vec<_> =
+        ids.chunks(FRAGMENT_TRANSACTIONS).map(|run| hash_fragment(run.iter().copied())).collect();
+    if hash_fragment_list(&hashes) != header.fragments_hash {
+        return Err(VerificationError::InvalidBlockContents);
+    }
+    Ok(())
+}
+
+fn check_contents(
+    header: &VerifiedHeader,
+    (block, receipts): &(Arc<Block>, Receipts),
+) -> Result<(), VerificationError> {
+    if block.get_id() != header.block_id {
+        return Err(VerificationError::InvalidBlockContents);
+    }
+    let has_extra_receipt = receipts.get_receipt(block.get_transactions().len()).is_some();
+    if has_extra_receipt || receipts.build_tree(block).get_root() != header.result.receipts_root {
+        return Err(VerificationError::InvalidReceiptProof);
+    }
+    Ok(())
+}

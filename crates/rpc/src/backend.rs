@@ -1,0 +1,91 @@
+//! What the RPC server needs from the node.
+
+use std::sync::Arc;
+
+use jonquil_state::State;
+use jonquil_types::merkle::MerkleTree;
+use jonquil_types::{
+    Block, Certificate, CertifiedHeader, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
+    Transaction,
+};
+use tokio::sync::oneshot;
+
+pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Only the methods that say so may block: the others run on the async runtime.
+pub trait Backend: Send + Sync + 'static {
+    /// Queues `transactions`, whose signatures are not yet verified, for verification and admission.
+    /// Successive calls are admitted in order. Dropping `reply` refuses them all with `RateLimited`,
+    /// which is the overflow policy of a full queue.
+    fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
+
+    /// Calls `visit` under the read lock of the committed state, with the certified header of the
+    /// same height. Does not call it while there is no such header (height 0).
+    fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader));
+
+    /// Called for every request.
+    fn get_phase(&self) -> NodePhase;
+
+    fn get_status(&self) -> EngineStatus;
+
+    /// Returns the lowest height from which the block log has every block up to its last.
+    fn get_earliest_height(&self) -> Height;
+
+    /// Returns `None` if the block log has no commit at `height`. May block.
+    fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError>;
+
+    /// Returns `None` if the block log has no commit with an output at `height`. May block.
+    fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError>;
+
+    /// May block.
+    fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError>;
+}
+
+/// The answer to [`Backend::submit_transactions`].
+#[derive(Clone, Debug)]
+pub struct Admission {
+    /// The committed height of the engine when it decided.
+    pub height: Height,
+    /// One for each transaction, in order. A transaction that was already pending is `Ok`.
+    pub results: Vec<Result<(), Refusal>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the signature is invalid for this signer and chain")]
+    InvalidSignature,
+    #[error("the validity window ended before the time of the latest block")]
+    Expired,
+    #[error("the validity window starts too far after the time of the latest block")]
+    NotYetValid,
+    #[error("a committed transaction of this account has the same nonce")]
+    NonceUsed,
+    #[error("a different pending transaction of this account has the same nonce")]
+    NonceConflict,
+    #[error("the mempool is full")]
+    MempoolFull,
+    #[error("the account has too many pending transactions")]
+    AccountLimit,
+    #[error("no quorum is reachable, or no block has committed recently")]
+    ChainStalled,
+    #[error("this node is catching up with the chain")]
+    NodeBehind,
+}
+
+/// A block that has been applied to the committed state.
+#[derive(Clone, Debug)]
+pub struct CommittedBlock {
+    pub block: Arc<Block>,
+    pub certificate: Certificate,
+    pub output: Arc<ExecutionOutput>,
+    pub receipt_tree: Arc<MerkleTree>,
+}
+
+/// A commit from the block log.
+#[derive(Clone, Debug)]
+pub struct StoredBlock {
+    pub block: Arc<Block>,
+    pub certificate: Certificate,
+    /// `None` for history that precedes a restored snapshot.
+    pub output: Option<Arc<ExecutionOutput>>,
+}

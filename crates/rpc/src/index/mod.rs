@@ -1,0 +1,249 @@
+//! The transaction index: from an ID to a position in the block log.
+//!
+//! New entries are in memory at once, and a low-priority thread writes them to the disk in large
+//! sorted runs. Whatever a crash, a lost directory or an overflow leaves out is read from the block
+//! log again. An entry is only a hint: the caller checks it against the block.
+
+mod store;
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use jonquil_types::{ChainId, Height, TransactionId};
+use parking_lot::RwLock;
+
+use self::store::Store;
+use crate::{Backend, BackendError};
+
+/// A run is written when it has this many entries, or covers this many blocks. Both bound the work
+/// of a restart.
+const RUN_ENTRY_COUNT: usize = 200_000;
+const RUN_BLOCK_COUNT: u64 = 2000;
+/// Past this, while the disk is slow, new blocks are left out and later read from the block log.
+const MAX_MEMORY_ENTRIES: usize = 4 * RUN_ENTRY_COUNT;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The first 128 bits of an ID. To hide another's transaction would take a second preimage.
+type Key = u128;
+type Run = HashMap<Key, Location>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub height: Height,
+    pub index: u32,
+}
+
+pub struct TransactionIndex {
+    memory: RwLock<Memory>,
+    /// `None` until the writer has opened it.
+    store: RwLock<Option<Arc<Store>>>,
+}
+
+struct Memory {
+    active: Run,
+    /// The run that is being written.
+    frozen: Option<Arc<Run>>,
+    /// Every block of the log up to this height is indexed.
+    indexed_height: Height,
+    /// The latest consecutive heights given to `insert_block`. Lower ones come from the block log.
+    live_heights: std::ops::Range<Height>,
+}
+
+/// Stops the writer thread. Entries that are only in memory are rebuilt at the next start.
+pub struct IndexWriter {
+    stop_signal: mpsc::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+struct Writer {
+    index: Arc<TransactionIndex>,
+    backend: Arc<dyn Backend>,
+    directory: PathBuf,
+    chain_id: ChainId,
+    start_height: Height,
+    stored_height: Height,
+}
+
+fn get_key(id: &TransactionId) -> Key {
+    Key::from_be_bytes(id.0.as_chunks().0[0])
+}
+
+impl Memory {
+    fn insert_ids(&mut self, height: Height, ids: impl Iterator<Item = TransactionId>) {
+        self.active.extend(ids.zip(0..).map(|(id, index)| (get_key(&id), Location { height, index })));
+    }
+
+    fn advance_height(&mut self, height: Height) {
+        self.indexed_height = self.indexed_height.max(height);
+        if self.live_heights.contains(&(self.indexed_height + 1)) {
+            self.indexed_height = self.live_heights.end - 1;
+        }
+    }
+}
+
+impl TransactionIndex {
+    /// Starts the writer thread, which opens `directory` and indexes the block log up to
+    /// `start_height`, the committed height of the node.
+    pub fn start_writer(
+        directory: &Path,
+        chain_id: ChainId,
+        start_height: Height,
+        backend: Arc<dyn Backend>,
+    ) -> std::io::Result<(Arc<Self>, IndexWriter)> {
+        std::fs::create_dir_all(directory)?;
+        let live_heights = start_height + 1..start_height + 1;
+        let memory = Memory { active: Run::new(), frozen: None, indexed_height: Height(0), live_heights };
+        let index = Arc::new(Self { memory: RwLock::new(memory), store: RwLock::new(None) });
+        let directory = directory.to_owned();
+        let writer = Writer {
+            index: index.clone(),
+            backend,
+            directory,
+            chain_id,
+            start_height,
+            stored_height: Height(0),
+        };
+        let (stop_signal, receiver) = mpsc::channel();
+        let thread =
+            std::thread::Builder::new().name("rpc-index".into()).spawn(move || writer.run_loop(&receiver))?;
+        Ok((index, IndexWriter { stop_signal, thread }))
+    }
+
+    /// Makes `ids`, the transactions of the block at `height`, findable. Never touches the disk.
+    pub fn insert_block(&self, height: Height, ids: &[TransactionId]) {
+        let mut memory = self.memory.write();
+        if memory.active.len() >= MAX_MEMORY_ENTRIES {
+            memory.live_heights = height + 1..height + 1;
+            return;
+        }
+        memory.insert_ids(height, ids.iter().copied());
+        let start = if memory.live_heights.end == height { memory.live_heights.start } else { height };
+        memory.live_heights = start..height + 1;
+        memory.advance_height(Height(0));
+    }
+
+    /// Returns the height up to which a failed lookup means that the block log lacks the transaction.
+    pub fn get_indexed_height(&self) -> Height {
+        self.memory.read().indexed_height
+    }
+
+    pub fn find_in_memory(&self, id: &TransactionId) -> Option<Location> {
+        let (memory, key) = (self.memory.read(), get_key(id));
+        memory.active.get(&key).or_else(|| memory.frozen.as_ref()?.get(&key)).copied()
+    }
+
+    /// May block. Memory is searched first, because a run leaves it only once it is on the disk.
+    pub fn find_location(&self, id: &TransactionId) -> Result<Option<Location>, BackendError> {
+        let location = self.find_in_memory(id);
+        let store = self.store.read().clone();
+        match store {
+            Some(store) if location.is_none() => Ok(store.read_location(get_key(id))?),
+            _ => Ok(location),
+        }
+    }
+}
+
+impl IndexWriter {
+    /// Blocks until the thread has ended and released the directory.
+    pub fn stop_thread(self) {
+        drop(self.stop_signal);
+        let _ = self.thread.join();
+    }
+}
+
+impl Writer {
+    fn run_loop(mut self, stop_signal: &mpsc::Receiver<()>) {
+        crate::process::lower_thread_priority();
+        let mut delay = Duration::ZERO;
+        while stop_signal.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+            delay = match self.run_step() {
+                Ok(true) => Duration::ZERO,
+                Ok(false) => POLL_INTERVAL,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot update the transaction index; retrying");
+                    ERROR_RETRY_INTERVAL
+                }
+            };
+        }
+        self.index.store.write().take();
+    }
+
+    /// Returns whether more work may be ready.
+    fn run_step(&mut self) -> Result<bool, BackendError> {
+        let store = self.index.store.read().clone();
+        let store = store.map_or_else(|| self.open_store(), Ok)?;
+        self.write_run(&store)?;
+        self.index_stored_block()
+    }
+
+    fn open_store(&mut self) -> Result<Arc<Store>, BackendError> {
+        let open = || {
+            let store = Store::open_directory(&self.directory, &self.chain_id.to_string())?;
+            store.read_progress().map(|progress| (Arc::new(store), progress))
+        };
+        let (store, progress) = match open() {
+            Err(error) if !matches!(error, fjall::Error::Locked) => {
+                tracing::warn!(%error, directory = ?self.directory, "the transaction index is damaged; rebuilding it");
+                std::fs::remove_dir_all(&self.directory)?;
+                open()?
+            }
+            result => result?,
+        };
+        // An index that is ahead of a rolled-back log is not trusted past that log.
+        self.stored_height = progress.min(self.start_height);
+        *self.index.store.write() = Some(store.clone());
+        self.index.memory.write().advance_height(self.stored_height);
+        Ok(store)
+    }
+
+    /// Writes the memory entries if there are enough, or if the last write failed.
+    fn write_run(&mut self, store: &Store) -> Result<(), BackendError> {
+        let (run, progress) = {
+            let memory = &mut *self.index.memory.write();
+            if let Some(run) = &memory.frozen {
+                (run.clone(), self.stored_height)
+            } else if memory.active.len() >= RUN_ENTRY_COUNT
+                || memory.indexed_height >= self.stored_height + RUN_BLOCK_COUNT
+            {
+                // Reserved now, so that the map is not rehashed on the confirmation path.
+                let next_run = Run::with_capacity(memory.active.len().min(RUN_ENTRY_COUNT));
+                let run = Arc::new(std::mem::replace(&mut memory.active, next_run));
+                (memory.frozen.insert(run).clone(), memory.indexed_height)
+            } else {
+                return Ok(());
+            }
+        };
+        let mut entries: Vec<_> = run.iter().map(|(key, location)| (*key, *location)).collect();
+        entries.sort_unstable_by_key(|(key, _)| *key);
+        store.write_entries(&entries, progress)?;
+        self.stored_height = progress;
+        self.index.memory.write().frozen = None;
+        Ok(())
+    }
+
+    /// Indexes the first block that is missing below the live heights, if the block log has it.
+    fn index_stored_block(&self) -> Result<bool, BackendError> {
+        let (height, live_start) = {
+            let memory = self.index.memory.read();
+            (memory.indexed_height + 1, memory.live_heights.start)
+        };
+        if height >= live_start {
+            return Ok(false);
+        }
+        let earliest_height = self.backend.get_earliest_height();
+        if height < earliest_height {
+            self.index.memory.write().advance_height(earliest_height.min(live_start) - 1);
+            return Ok(true);
+        }
+        let Some(stored) = self.backend.read_block(height)? else { return Ok(false) };
+        let mut memory = self.index.memory.write();
+        memory.insert_ids(height, stored.block.get_transactions().iter().map(|item| item.get_id()));
+        memory.advance_height(height);
+        Ok(true)
+    }
+}

@@ -1,0 +1,213 @@
+//! The methods that read committed state, history and telemetry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
+use jonquil_api::{
+    BlockDetail, BlockResult, Encoded, ErrorKind, EvidenceResult, GetAccountParameters, GetBlockParameters,
+    GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
+    NodeStatus, RpcError, StateResult, TransactionResult, TransactionStatus,
+};
+use jonquil_exchange::{
+    Account, AccountQuery, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Query,
+};
+use jonquil_types::{BlockTimeline, Evidence, Height, Timestamp};
+use tokio::time::Instant;
+
+use crate::limits::HEIGHT_WAIT_TIMEOUT;
+use crate::receipts::{BlockReceipts, build_summary};
+use crate::service::{Service, report_disk_error};
+use crate::submission::build_confirmed_result;
+
+/// A commit reaches the block log a few milliseconds after it reaches the state.
+const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Service {
+    /// Checks the parameters that every read has, and returns the height that the node has reached.
+    async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
+        if known_heights.len() > MAX_KNOWN_HEIGHTS {
+            let message = format!("knownHeights has more than {MAX_KNOWN_HEIGHTS} elements");
+            return Err(ErrorKind::InvalidParams.with_message(message));
+        }
+        self.wait_for_height(min_height).await
+    }
+
+    /// Holds the state lock only to copy the proofs; they are encoded outside it.
+    async fn answer_query<Q: Query>(
+        &self,
+        query: Q,
+        min_height: Height,
+        known_heights: &[Height],
+        proof_only: bool,
+    ) -> Result<StateResult<Q::Answer>, RpcError> {
+        self.begin_read(min_height, known_heights).await?;
+        let mut answer = None;
+        self.backend.visit_state(&mut |state, certified| {
+            let height = certified.header.height;
+            let certified = (!known_heights.contains(&height)).then(|| certified.clone());
+            answer = Some((
+                height,
+                certified,
+                query.prove_answer(state),
+                (!proof_only).then(|| query.read_state(state)),
+            ));
+        });
+        let (height, certified, proofs, value) =
+            answer.ok_or_else(|| ErrorKind::NodeBehind.with_message("this node has no certified state"))?;
+        Ok(StateResult {
+            height,
+            value: value.transpose().map_err(|error| ErrorKind::InternalError.with_message(error))?,
+            certified_header: certified.as_ref().map(Encoded::from_value),
+            proof: Encoded::from_value(&proofs),
+        })
+    }
+
+    pub async fn get_account(
+        self: Arc<Self>,
+        parameters: GetAccountParameters,
+    ) -> Result<StateResult<Account>, RpcError> {
+        let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(AccountQuery { address }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_order_book(
+        self: Arc<Self>,
+        parameters: GetOrderBookParameters,
+    ) -> Result<StateResult<OrderBook>, RpcError> {
+        let GetOrderBookParameters { market, depth, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(OrderBookQuery { market, depth }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_open_orders(
+        self: Arc<Self>,
+        parameters: GetOpenOrdersParameters,
+    ) -> Result<StateResult<OpenOrders>, RpcError> {
+        let GetOpenOrdersParameters { address, after_order_id, limit, proof_only, min_height, known_heights } =
+            parameters;
+        let query = OpenOrdersQuery { address, after_order_id, limit };
+        self.answer_query(query, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_transaction(
+        self: Arc<Self>,
+        GetTransactionParameters { id, min_height, known_heights }: GetTransactionParameters,
+    ) -> Result<TransactionResult, RpcError> {
+        let height = self.begin_read(min_height, &known_heights).await?;
+        // The tracker is read first, because a commit enters the index before it leaves the tracker.
+        let status = self.tracker.get_status(&id);
+        match self.find_inclusions(vec![id], height).await.remove(0) {
+            Ok(Some(inclusion)) => Ok(build_confirmed_result(
+                &inclusion,
+                height,
+                !known_heights.contains(&inclusion.0.summary.height),
+            )),
+            Err(error) if status != TransactionStatus::Pending => Err(error),
+            _ => Ok(TransactionResult { id, status, height, confirmation: None }),
+        }
+    }
+
+    pub async fn get_block(
+        self: Arc<Self>,
+        GetBlockParameters { height, detail, min_height, known_heights }: GetBlockParameters,
+    ) -> Result<BlockResult, RpcError> {
+        if height == Some(Height(0)) {
+            return Err(
+                ErrorKind::InvalidParams.with_message("height 0 is the genesis state, which has no block")
+            );
+        }
+        let latest_height =
+            self.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
+        let height = height.unwrap_or(latest_height);
+        let deadline = Instant::now() + HEIGHT_WAIT_TIMEOUT;
+        let mut result = loop {
+            match self.read_block_result(height, detail).await {
+                Err(error) if error.kind == ErrorKind::NodeBehind && Instant::now() < deadline => {
+                    tokio::time::sleep(BLOCK_LOG_POLL_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
+        result.certified_header.take_if(|_| known_heights.contains(&height));
+        Ok(result)
+    }
+
+    async fn read_block_result(
+        self: &Arc<Self>,
+        height: Height,
+        detail: BlockDetail,
+    ) -> Result<BlockResult, RpcError> {
+        let list_ids = |block: Arc<BlockReceipts>| BlockResult {
+            transaction_ids: Some(block.ids.clone()),
+            ..block.summary.clone()
+        };
+        match (detail, self.get_cached_block(height)) {
+            (BlockDetail::Header, Some(block)) => Ok(block.summary.clone()),
+            (BlockDetail::Header, None) => self.read_disk(move |service| service.read_summary(height)).await,
+            (BlockDetail::TransactionIds, Some(block)) => Ok(list_ids(block)),
+            (BlockDetail::TransactionIds, None) => {
+                self.read_disk(move |service| service.load_block(height).map(list_ids)).await
+            }
+            (BlockDetail::Full, _) => {
+                let read = move |service: &Self| {
+                    let committed = service.read_committed_block(height)?;
+                    let contents =
+                        Encoded::from_value(&(committed.block.clone(), committed.output.receipts.clone()));
+                    Ok(BlockResult { contents: Some(contents), ..BlockReceipts::new(committed).summary })
+                };
+                self.read_disk(read).await
+            }
+        }
+    }
+
+    fn read_summary(&self, height: Height) -> Result<BlockResult, RpcError> {
+        let mut certified = self.backend.read_certified_header(height).map_err(report_disk_error)?;
+        if certified.is_none() {
+            // The block log has no output for the height of a restored snapshot.
+            self.backend.visit_state(&mut |_, latest| {
+                certified = (latest.header.height == height).then(|| latest.clone());
+            });
+        }
+        match certified {
+            Some(certified) => Ok(build_summary(&certified)),
+            None => self.load_block(height).map(|block| block.summary.clone()),
+        }
+    }
+
+    /// Answers in every phase.
+    pub fn get_status(&self) -> NodeStatus {
+        let (cpu_seconds, peak_rss_bytes) = crate::process::read_resource_usage();
+        NodeStatus {
+            engine: self.backend.get_status(),
+            chain_id: self.config.chain_id,
+            validator_index: self.config.validator_index,
+            region: self.config.region.clone(),
+            earliest_height: self.backend.get_earliest_height(),
+            time: Timestamp::read_system_clock(),
+            started_at: self.started_at,
+            cpu_seconds,
+            peak_rss_bytes,
+        }
+    }
+
+    pub fn get_block_timelines(&self, parameters: &GetBlockTimelinesParameters) -> Vec<BlockTimeline> {
+        self.timelines
+            .lock()
+            .iter()
+            .filter(|timeline| timeline.height >= parameters.from_height)
+            .cloned()
+            .collect()
+    }
+
+    pub async fn get_evidence(self: Arc<Self>) -> Result<Vec<EvidenceResult>, RpcError> {
+        let evidence =
+            self.read_disk(|service| service.backend.list_evidence().map_err(report_disk_error)).await?;
+        let build_result = |evidence: &Evidence| EvidenceResult {
+            validator: evidence.first.signer,
+            height: evidence.first.vote.height,
+            round: evidence.first.vote.round,
+            votes: Encoded::from_value(evidence),
+        };
+        Ok(evidence.iter().map(build_result).collect())
+    }
+}

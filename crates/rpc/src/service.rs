@@ -1,0 +1,220 @@
+//! The state behind all methods, and the waits and lookups that several of them share.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use jonquil_api::{ErrorKind, RpcError};
+use jonquil_types::{BlockTimeline, Height, NodePhase, Timestamp, TransactionId};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::connection::Connection;
+use crate::index::{Location, TransactionIndex};
+use crate::limits::{
+    HEIGHT_WAIT_TIMEOUT, MAX_BLOCK_LOADS_PER_CALL, MAX_HEIGHT_WAITERS, MAX_QUEUED_DISK_READS,
+    MAX_RUNNING_DISK_READS,
+};
+use crate::receipts::{BlockReceipts, ReceiptCache};
+use crate::tracker::Tracker;
+use crate::{Backend, BackendError, CommittedBlock, RpcConfig};
+
+pub struct Service {
+    pub config: RpcConfig,
+    pub backend: Arc<dyn Backend>,
+    pub started_at: Timestamp,
+    pub index: Arc<TransactionIndex>,
+    pub tracker: Tracker,
+    /// Filled by the feed. Reads of old blocks use a cache of their own, so they evict nothing here.
+    pub recent_blocks: ReceiptCache,
+    loaded_blocks: ReceiptCache,
+    pub timelines: Mutex<VecDeque<BlockTimeline>>,
+    /// The highest height whose confirmations have been sent. The state may be ahead of it.
+    pub dispatched_height: watch::Sender<Height>,
+    connections: Mutex<Vec<Weak<Connection>>>,
+    height_waiters: Semaphore,
+    queued_disk_reads: Semaphore,
+    running_disk_reads: Arc<Semaphore>,
+}
+
+/// A committed transaction: its block and its index in it.
+pub type Inclusion = (Arc<BlockReceipts>, usize);
+
+pub fn report_disk_error(error: BackendError) -> RpcError {
+    tracing::warn!(%error, "a read for an RPC call failed");
+    ErrorKind::InternalError.with_message("the node cannot read its storage")
+}
+
+/// Returns the height of the committed state, or 0 if it has no certified header.
+pub fn read_state_height(backend: &dyn Backend) -> Height {
+    let mut height = Height(0);
+    backend.visit_state(&mut |_, certified| height = certified.header.height);
+    height
+}
+
+fn match_location(block: Arc<BlockReceipts>, location: Location, id: &TransactionId) -> Option<Inclusion> {
+    let index = location.index as usize;
+    (block.ids.get(index) == Some(id)).then_some((block, index))
+}
+
+impl Service {
+    pub fn new(
+        config: RpcConfig,
+        backend: Arc<dyn Backend>,
+        index: Arc<TransactionIndex>,
+        height: Height,
+    ) -> Self {
+        Self {
+            config,
+            backend,
+            started_at: Timestamp::read_system_clock(),
+            index,
+            tracker: Tracker::default(),
+            recent_blocks: ReceiptCache::default(),
+            loaded_blocks: ReceiptCache::default(),
+            timelines: Mutex::default(),
+            dispatched_height: watch::Sender::new(height),
+            connections: Mutex::default(),
+            height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
+            queued_disk_reads: Semaphore::new(MAX_QUEUED_DISK_READS),
+            running_disk_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
+        }
+    }
+
+    pub fn add_connection(&self, connection: &Arc<Connection>) {
+        let mut connections = self.connections.lock();
+        connections.retain(|connection| connection.strong_count() > 0);
+        connections.push(Arc::downgrade(connection));
+    }
+
+    pub fn list_connections(&self) -> Vec<Arc<Connection>> {
+        self.connections.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Waits briefly until the node may answer for `min_height`, and returns the height that it has.
+    pub async fn wait_for_height(&self, min_height: Height) -> Result<Height, RpcError> {
+        if self.backend.get_phase() == NodePhase::Recovering {
+            return Err(ErrorKind::NodeBehind.with_message("this node is recovering after a start"));
+        }
+        let min_height = min_height.max(Height(1));
+        let is_behind = *self.dispatched_height.borrow() < min_height;
+        if is_behind && let Ok(_permit) = self.height_waiters.try_acquire() {
+            let mut receiver = self.dispatched_height.subscribe();
+            let _ =
+                tokio::time::timeout(HEIGHT_WAIT_TIMEOUT, receiver.wait_for(|height| *height >= min_height))
+                    .await;
+        }
+        let mut height = *self.dispatched_height.borrow();
+        if height < min_height {
+            // A restored snapshot or a full dispatch queue moves the state without the feed.
+            height = read_state_height(&*self.backend);
+        }
+        if height < min_height {
+            let message = format!("this node is at height {height}, and height {min_height} is required");
+            return Err(ErrorKind::NodeBehind.with_message(message));
+        }
+        Ok(height)
+    }
+
+    /// Runs `read`, which may block, off the runtime and within the limits on disk reads.
+    pub async fn read_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let _queued = (self.queued_disk_reads.try_acquire())
+            .map_err(|_| ErrorKind::RateLimited.with_message("too many history reads are in progress"))?;
+        let running = self.running_disk_reads.clone().acquire_owned().await;
+        let service = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _running = running;
+            read(&service)
+        });
+        task.await.map_err(|error| report_disk_error(error.into()))?
+    }
+
+    /// Returns the error for a committed height that the block log cannot answer for.
+    pub fn explain_missing_block(&self, height: Height) -> RpcError {
+        let earliest_height = self.backend.get_earliest_height();
+        if height < earliest_height {
+            let message = format!("height {height} is below the earliest stored height {earliest_height}");
+            ErrorKind::HistoryPruned.with_message(message)
+        } else {
+            ErrorKind::NodeBehind.with_message(format!("this node has not stored height {height} yet"))
+        }
+    }
+
+    /// Reads the block at `height` from the block log. Blocks the thread.
+    pub fn read_committed_block(&self, height: Height) -> Result<CommittedBlock, RpcError> {
+        let stored = self.backend.read_block(height).map_err(report_disk_error)?;
+        let stored = stored.ok_or_else(|| self.explain_missing_block(height))?;
+        let output = stored.output.ok_or_else(|| {
+            let message =
+                format!("height {height} precedes the snapshot of this node, which lacks its receipts");
+            ErrorKind::HistoryPruned.with_message(message)
+        })?;
+        let receipt_tree = Arc::new(output.receipts.build_tree(&stored.block));
+        Ok(CommittedBlock { block: stored.block, certificate: stored.certificate, output, receipt_tree })
+    }
+
+    pub fn get_cached_block(&self, height: Height) -> Option<Arc<BlockReceipts>> {
+        self.recent_blocks.get_block(height).or_else(|| self.loaded_blocks.get_block(height))
+    }
+
+    /// Reads the block at `height` into the cache. Blocks the thread.
+    pub fn load_block(&self, height: Height) -> Result<Arc<BlockReceipts>, RpcError> {
+        let block = Arc::new(BlockReceipts::new(self.read_committed_block(height)?));
+        self.loaded_blocks.insert_block(block.clone());
+        Ok(block)
+    }
+
+    /// Looks for each of `ids` in the stored blocks. `None` means that none up to `height` has it.
+    pub async fn find_inclusions(
+        self: &Arc<Self>,
+        ids: Vec<TransactionId>,
+        height: Height,
+    ) -> Vec<Result<Option<Inclusion>, RpcError>> {
+        let find_in_memory = |id| {
+            let location = self.index.find_in_memory(id)?;
+            Some(Ok(Some(match_location(self.get_cached_block(location.height)?, location, id)?)))
+        };
+        if let Some(inclusions) = ids.iter().map(find_in_memory).collect() {
+            return inclusions;
+        }
+        let id_count = ids.len();
+        let read = move |service: &Self| {
+            let mut load_count = 0;
+            Ok(ids.iter().map(|id| service.find_inclusion(id, height, &mut load_count)).collect())
+        };
+        self.read_disk(read).await.unwrap_or_else(|error| vec![Err(error); id_count])
+    }
+
+    fn find_inclusion(
+        &self,
+        id: &TransactionId,
+        height: Height,
+        load_count: &mut usize,
+    ) -> Result<Option<Inclusion>, RpcError> {
+        // Read first: the index may advance during the lookup.
+        let indexed_height = self.index.get_indexed_height();
+        let Some(location) = self.index.find_location(id).map_err(report_disk_error)? else {
+            let message =
+                format!("the transaction index is being rebuilt, and is at height {indexed_height}");
+            return if indexed_height < height {
+                Err(ErrorKind::NodeBehind.with_message(message))
+            } else {
+                Ok(None)
+            };
+        };
+        let block = match self.get_cached_block(location.height) {
+            Some(block) => block,
+            None if *load_count >= MAX_BLOCK_LOADS_PER_CALL => {
+                let message = format!("the call refers to more than {MAX_BLOCK_LOADS_PER_CALL} old blocks");
+                return Err(ErrorKind::RateLimited.with_message(message));
+            }
+            None => {
+                *load_count += 1;
+                self.load_block(location.height)?
+            }
+        };
+        Ok(match_location(block, location, id))
+    }
+}

@@ -1,0 +1,215 @@
+//! `sendTransaction` and `sendTransactions`.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use jonquil_api::limits::MAX_SUBMISSION_COUNT;
+use jonquil_api::{
+    Base64, ErrorKind, RpcError, SendTransactionParameters, SendTransactionsParameters, SubmissionResult,
+    TransactionResult, TransactionStatus,
+};
+use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
+use tokio::sync::oneshot;
+
+use crate::connection::{Connection, Topic};
+use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
+use crate::service::{Inclusion, Service};
+use crate::tracker::Registration;
+use crate::{Admission, Refusal};
+
+type ItemResult = Result<TransactionResult, RpcError>;
+
+/// A well-formed transaction of a call.
+struct Candidate<'a> {
+    /// In the call.
+    index: usize,
+    id: TransactionId,
+    registration: Registration<'a>,
+}
+
+impl Refusal {
+    fn to_error(self) -> RpcError {
+        let kind = match self {
+            Self::InvalidSignature
+            | Self::Expired
+            | Self::NonceUsed
+            | Self::NonceConflict
+            | Self::NotYetValid => ErrorKind::InvalidTransaction,
+            Self::MempoolFull => ErrorKind::MempoolFull,
+            Self::AccountLimit => ErrorKind::RateLimited,
+            Self::ChainStalled => ErrorKind::ChainStalled,
+            Self::NodeBehind => ErrorKind::NodeBehind,
+        };
+        kind.with_message(self)
+    }
+
+    /// Whether a transaction that is already committed can get this refusal.
+    fn may_hide_commit(self) -> bool {
+        matches!(self, Self::NonceUsed | Self::Expired | Self::ChainStalled | Self::NodeBehind)
+    }
+}
+
+fn decode_transaction(encoded: &Base64) -> Result<Transaction, RpcError> {
+    let decode = || -> Result<_, Box<dyn std::error::Error>> {
+        let transaction = Transaction::from_bytes(&encoded.decode_bytes()?)?;
+        jonquil_exchange::check_payload(transaction.get_payload())?;
+        Ok(transaction)
+    };
+    decode().map_err(|error| ErrorKind::InvalidTransaction.with_message(error))
+}
+
+/// Returns the `confirmed` result for `inclusion`, with the certified header if `needs_header`.
+pub fn build_confirmed_result(
+    (block, index): &Inclusion,
+    height: Height,
+    needs_header: bool,
+) -> TransactionResult {
+    let mut confirmation = block.build_confirmations(&[*index]);
+    confirmation.certified_header.take_if(|_| !needs_header);
+    TransactionResult {
+        id: block.ids[*index],
+        status: TransactionStatus::Confirmed,
+        height: height.max(confirmation.height),
+        confirmation: Some(confirmation),
+    }
+}
+
+impl Service {
+    pub async fn send_transaction(
+        self: Arc<Self>,
+        parameters: SendTransactionParameters,
+        connection: Arc<Connection>,
+    ) -> ItemResult {
+        self.admit_transactions(&[parameters.transaction], None, &connection).await.remove(0)
+    }
+
+    pub async fn send_transactions(
+        self: Arc<Self>,
+        SendTransactionsParameters { transactions, sequence }: SendTransactionsParameters,
+        connection: Arc<Connection>,
+    ) -> Result<Vec<SubmissionResult>, RpcError> {
+        if transactions.len() > MAX_SUBMISSION_COUNT {
+            let message =
+                format!("{} transactions exceed the limit of {MAX_SUBMISSION_COUNT}", transactions.len());
+            return Err(ErrorKind::InvalidParams.with_message(message));
+        }
+        let results = self.admit_transactions(&transactions, sequence, &connection).await.into_iter();
+        Ok(results
+            .map(|result| result.map_or_else(SubmissionResult::Error, SubmissionResult::Result))
+            .collect())
+    }
+
+    /// Returns one result for each of `encoded`.
+    async fn admit_transactions(
+        self: &Arc<Self>,
+        encoded: &[Base64],
+        sequence: Option<u64>,
+        connection: &Arc<Connection>,
+    ) -> Vec<ItemResult> {
+        drop(connection.subscription_lock.read().await);
+        let subscriber = connection.is_subscribed(Topic::Confirmations).then(|| Arc::downgrade(connection));
+        let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
+        let (mut transactions, mut candidates) = (Vec::new(), Vec::new());
+        for (index, item) in encoded.iter().enumerate() {
+            let registered = decode_transaction(item).and_then(|transaction| {
+                let registration = self.tracker.register_transaction(&transaction, subscriber.as_ref());
+                Ok((registration.ok_or_else(|| Refusal::MempoolFull.to_error())?, transaction))
+            });
+            match registered {
+                Ok((registration, transaction)) => {
+                    candidates.push(Candidate { index, id: transaction.get_id(), registration });
+                    transactions.push(transaction);
+                }
+                Err(error) => results[index] = Some(Err(error)),
+            }
+        }
+        if let Some(admission) = self.request_admission(transactions, sequence, connection).await {
+            self.record_admission(admission, candidates, &mut results).await;
+        }
+        let build_overflow_error = || Err(ErrorKind::RateLimited.with_message("the admission queue is full"));
+        results.into_iter().map(|result| result.unwrap_or_else(build_overflow_error)).collect()
+    }
+
+    /// Returns `None` if the backend dropped the request.
+    async fn request_admission(
+        &self,
+        transactions: Vec<Transaction>,
+        sequence: Option<u64>,
+        connection: &Connection,
+    ) -> Option<Admission> {
+        if let Some(sequence) = sequence {
+            connection.wait_for_sequence(sequence).await;
+        }
+        let (reply, receiver) = oneshot::channel();
+        if self.backend.get_phase() == NodePhase::Active && !transactions.is_empty() {
+            self.backend.submit_transactions(transactions, reply);
+        } else {
+            let results = vec![Err(Refusal::ChainStalled); transactions.len()];
+            let _ = reply.send(Admission { height: *self.dispatched_height.borrow(), results });
+        }
+        if let Some(sequence) = sequence {
+            connection.complete_sequence(sequence);
+        }
+        receiver.await.ok()
+    }
+
+    async fn record_admission(
+        self: &Arc<Self>,
+        Admission { height, results: decisions }: Admission,
+        candidates: Vec<Candidate<'_>>,
+        results: &mut [Option<ItemResult>],
+    ) {
+        let mut possible_resends = Vec::new();
+        for (Candidate { index, id, registration }, decision) in candidates.into_iter().zip(decisions) {
+            registration.record_decision(decision.is_ok());
+            let pending =
+                TransactionResult { id, status: TransactionStatus::Pending, height, confirmation: None };
+            results[index] = Some(decision.map(|()| pending).map_err(Refusal::to_error));
+            if let Err(refusal) = decision
+                && refusal.may_hide_commit()
+            {
+                possible_resends.push((index, id, refusal));
+            }
+        }
+        if !possible_resends.is_empty() {
+            self.resolve_resends(height, possible_resends, results).await;
+        }
+    }
+
+    /// Replaces the refusal of each transaction that is already committed with its confirmation.
+    async fn resolve_resends(
+        self: &Arc<Self>,
+        height: Height,
+        resends: Vec<(usize, TransactionId, Refusal)>,
+        results: &mut [Option<ItemResult>],
+    ) {
+        if height == Height(0) {
+            return;
+        }
+        let inclusions = match self.wait_for_height(height).await {
+            Ok(_) => self.find_inclusions(resends.iter().map(|(_, id, _)| *id).collect(), height).await,
+            Err(error) => vec![Err(error); resends.len()],
+        };
+        let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
+        for ((index, _, refusal), inclusion) in resends.into_iter().zip(inclusions) {
+            results[index] = Some(match inclusion {
+                Ok(Some(_)) if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL => {
+                    let message =
+                        format!("the receipts of this call exceed {MAX_RECEIPT_BYTES_PER_CALL} bytes");
+                    Err(ErrorKind::RateLimited.with_message(message))
+                }
+                Ok(Some(inclusion)) => {
+                    receipt_bytes += inclusion.0.get_receipt(inclusion.1).len();
+                    Ok(build_confirmed_result(
+                        &inclusion,
+                        height,
+                        sent_heights.insert(inclusion.0.summary.height),
+                    ))
+                }
+                // A final refusal is given only when the lookup has ruled out a commit.
+                Err(error) if matches!(refusal, Refusal::NonceUsed | Refusal::Expired) => Err(error),
+                _ => continue,
+            });
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The transactions submitted through this node that are not yet confirmed, and who waits for them.
+//!
+//! A transaction is registered before the engine sees it, so no commit can pass unnoticed.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Weak;
+
+use jonquil_api::TransactionStatus;
+use jonquil_types::{Timestamp, Transaction, TransactionId};
+use parking_lot::Mutex;
+
+use crate::connection::Connection;
+use crate::limits::{MAX_EXPIRED_TRANSACTIONS, MAX_SUBSCRIBERS_PER_TRANSACTION, MAX_TRACKED_TRANSACTIONS};
+
+/// Shards keep each resize and each expiry sweep short.
+const SHARD_COUNT: usize = 32;
+
+#[derive(Default)]
+pub struct Tracker {
+    shards: [Mutex<Shard>; SHARD_COUNT],
+}
+
+#[derive(Default)]
+struct Shard {
+    pending: HashMap<TransactionId, Tracked>,
+    expired: HashSet<TransactionId>,
+    expiry_order: VecDeque<TransactionId>,
+}
+
+struct Tracked {
+    expires_at: Timestamp,
+    is_accepted: bool,
+    /// Calls that wait for the decision of the engine.
+    open_call_count: u32,
+    subscribers: Vec<Weak<Connection>>,
+}
+
+/// One open call for one transaction. Dropping it forgets a transaction that was never accepted.
+pub struct Registration<'a> {
+    tracker: &'a Tracker,
+    id: TransactionId,
+    is_accepted: bool,
+}
+
+impl Tracker {
+    fn get_shard(&self, id: &TransactionId) -> &Mutex<Shard> {
+        &self.shards[usize::from(id.0[0]) % SHARD_COUNT]
+    }
+
+    /// Returns `None` if the tracker is full.
+    pub fn register_transaction(
+        &self,
+        transaction: &Transaction,
+        subscriber: Option<&Weak<Connection>>,
+    ) -> Option<Registration<'_>> {
+        let id = transaction.get_id();
+        let mut shard = self.get_shard(&id).lock();
+        if shard.pending.len() >= MAX_TRACKED_TRANSACTIONS / SHARD_COUNT && !shard.pending.contains_key(&id) {
+            return None;
+        }
+        let tracked = shard.pending.entry(id).or_insert_with(|| Tracked {
+            expires_at: transaction.get_window().expires_at,
+            is_accepted: false,
+            open_call_count: 0,
+            subscribers: Vec::new(),
+        });
+        tracked.open_call_count += 1;
+        if let Some(subscriber) = subscriber
+            && !tracked.subscribers.iter().any(|other| other.ptr_eq(subscriber))
+        {
+            if tracked.subscribers.len() == MAX_SUBSCRIBERS_PER_TRANSACTION {
+                tracked.subscribers.remove(0);
+            }
+            tracked.subscribers.push(subscriber.clone());
+        }
+        Some(Registration { tracker: self, id, is_accepted: false })
+    }
+
+    /// Returns the status of a transaction that is in no committed block.
+    pub fn get_status(&self, id: &TransactionId) -> TransactionStatus {
+        let shard = self.get_shard(id).lock();
+        if shard.pending.get(id).is_some_and(|tracked| tracked.is_accepted) {
+            TransactionStatus::Pending
+        } else if shard.expired.contains(id) {
+            TransactionStatus::Expired
+        } else {
+            TransactionStatus::Unknown
+        }
+    }
+
+    /// Forgets the committed `ids`, and returns each subscriber with the indexes of its own.
+    pub fn remove_committed(&self, ids: &[TransactionId]) -> Vec<(Weak<Connection>, Vec<usize>)> {
+        let mut groups: HashMap<*const Connection, (Weak<Connection>, Vec<usize>)> = HashMap::new();
+        for (index, id) in ids.iter().enumerate() {
+            let tracked = self.get_shard(id).lock().pending.remove(id);
+            for subscriber in tracked.into_iter().flat_map(|tracked| tracked.subscribers) {
+                groups.entry(subscriber.as_ptr()).or_insert_with(|| (subscriber, Vec::new())).1.push(index);
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// Marks as expired what no block at `block_time` or later can include.
+    pub fn expire_transactions(&self, block_time: Timestamp) {
+        for shard in &self.shards {
+            let Shard { pending, expired, expiry_order } = &mut *shard.lock();
+            let is_expired =
+                |_: &_, item: &mut Tracked| item.open_call_count == 0 && item.expires_at <= block_time;
+            for (id, _) in pending.extract_if(is_expired) {
+                if expired.insert(id) {
+                    expiry_order.push_back(id);
+                }
+                if expiry_order.len() > MAX_EXPIRED_TRANSACTIONS / SHARD_COUNT
+                    && let Some(oldest) = expiry_order.pop_front()
+                {
+                    expired.remove(&oldest);
+                }
+            }
+        }
+    }
+}
+
+impl Registration<'_> {
+    pub fn record_decision(mut self, is_accepted: bool) {
+        self.is_accepted = is_accepted;
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut entry) = self.tracker.get_shard(&self.id).lock().pending.entry(self.id) {
+            let tracked = entry.get_mut();
+            tracked.is_accepted |= self.is_accepted;
+            tracked.open_call_count = tracked.open_call_count.saturating_sub(1);
+            if !tracked.is_accepted && tracked.open_call_count == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
