@@ -193,15 +193,8 @@ impl Endpoint {
         parameters: impl Serialize + Send,
     ) -> Result<R, ClientError> {
         let result = connection.call_method(method, parameters).await;
-        match &result {
-            Err(ClientError::NoResponse { .. }) => self.close_connection(&Arc::downgrade(connection)),
-            Err(ClientError::Rpc { error, .. })
-                if error.kind == ErrorKind::ChainStalled
-                    || (error.kind == ErrorKind::NodeBehind && method == methods::SEND_TRANSACTIONS) =>
-            {
-                self.suspend_use();
-            }
-            _ => {}
+        if let Err(ClientError::NoResponse { .. }) = result {
+            self.close_connection(&Arc::downgrade(connection));
         }
         result
     }
@@ -238,6 +231,9 @@ impl Endpoint {
         for (item, result) in batch.into_iter().zip(results) {
             let _ = item.reply.send(match result {
                 SubmissionResult::Error(error) => {
+                    if matches!(error.kind, ErrorKind::ChainStalled | ErrorKind::NodeBehind) {
+                        self.suspend_use();
+                    }
                     Err(ClientError::Rpc { endpoint: self.name.clone(), error })
                 }
                 SubmissionResult::Result(result) => {

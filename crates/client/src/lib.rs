@@ -17,7 +17,7 @@ pub mod verification;
 pub use client::Client;
 pub use config::ClientConfig;
 pub use error::ClientError;
-pub use jonquil_api::{BlockDetail, ErrorKind, NodeStatus, RetryHint, RpcError};
+pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
 pub use signing::{SigningError, TransactionSigner, build_default_window};
 pub use submission::Outcome;
 pub use verification::{

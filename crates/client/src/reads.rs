@@ -157,6 +157,21 @@ impl Client {
         Ok(block)
     }
 
+    /// Not verified: the answer as the node gave it, for a caller that audits the node's own certificate.
+    pub async fn fetch_unverified_block(
+        &self,
+        height: Height,
+        detail: BlockDetail,
+    ) -> Result<jonquil_api::BlockResult, ClientError> {
+        let parameters = GetBlockParameters {
+            height: Some(height),
+            detail,
+            min_height: height,
+            known_heights: Vec::new(),
+        };
+        self.try_endpoints(methods::GET_BLOCK, parameters, |result| Ok(Some(result))).await
+    }
+
     /// Not verified: what the first node that answers says about itself.
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
         self.try_endpoints(methods::GET_STATUS, [(); 0], |status| Ok(Some(status))).await

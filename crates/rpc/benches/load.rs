@@ -1,0 +1,156 @@
+//! Costs under sustained load, which a per-iteration benchmark cannot show. Linux only.
+//!
+//!     cargo bench -p jonquil-rpc --bench load -- index [TRANSACTION_COUNT]
+//!     cargo bench -p jonquil-rpc --bench load -- confirm [TRANSACTIONS_PER_S] [READS_PER_S]
+
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../tests/end_to_end/mock_chain.rs"]
+mod mock_chain;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use jonquil_client::{Client, ClientConfig};
+use jonquil_rpc::index::TransactionIndex;
+use jonquil_types::{Height, TransactionId, hash_value};
+use mock_chain::*;
+use tokio::runtime::{Builder, Runtime};
+
+const BLOCK_TRANSACTIONS: u64 = 4000;
+const LOAD_SECONDS: u64 = 10;
+
+fn read_proc_field(file: &str, name: &str) -> u64 {
+    let text = std::fs::read_to_string(format!("/proc/self/{file}")).unwrap_or_default();
+    let value =
+        text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok());
+    value.unwrap_or(0)
+}
+
+/// Returns the CPU seconds of the live threads, summed by thread name.
+fn read_thread_times() -> BTreeMap<String, f64> {
+    let mut times = BTreeMap::new();
+    for task in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
+        let stat = std::fs::read_to_string(task.path().join("stat")).unwrap_or_default();
+        let Some((name, fields)) = stat.split_once('(').and_then(|(_, rest)| rest.rsplit_once(')')) else {
+            continue;
+        };
+        let ticks: f64 =
+            fields.split_whitespace().skip(11).take(2).map(|field| field.parse::<f64>().unwrap()).sum();
+        *times.entry(name.to_owned()).or_default() += ticks / 100.0;
+    }
+    times
+}
+
+fn print_percentiles(name: &str, mut samples: Vec<Duration>) {
+    samples.sort();
+    if let Some(max) = samples.last() {
+        let (p50, p99) = (samples[samples.len() / 2], samples[samples.len() * 99 / 100]);
+        println!("{name}: {} samples, p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}", samples.len());
+    }
+}
+
+fn build_runtime(name: &str) -> Runtime {
+    Builder::new_multi_thread().worker_threads(2).thread_name(name).enable_all().build().unwrap()
+}
+
+/// Inserts blocks at 25 times the rate of a chain that commits 20,000 transactions a second.
+fn measure_index(transaction_count: u64) {
+    let chain = Chain::new(1);
+    let runtime = build_runtime("server");
+    let node = runtime.block_on(chain.start_node());
+    let (directory, chain_id) = (node.directory.path().join("measured"), chain.genesis.compute_chain_id());
+    let (index, writer) =
+        TransactionIndex::start_writer(&directory, chain_id, Height(0), node.backend.clone()).unwrap();
+    let build_id = |number: u64| TransactionId(hash_value("id", &number).0);
+    let mut insert_times = Vec::new();
+    for height in 1..=transaction_count / BLOCK_TRANSACTIONS {
+        let ids: Vec<_> =
+            ((height - 1) * BLOCK_TRANSACTIONS..height * BLOCK_TRANSACTIONS).map(build_id).collect();
+        let start = Instant::now();
+        index.insert_block(Height(height), &ids);
+        insert_times.push(start.elapsed());
+        assert_eq!(index.get_indexed_height(), Height(height), "the writer fell behind");
+        std::thread::sleep(Duration::from_millis(8));
+    }
+    println!("CPU seconds for {transaction_count} transactions: {:.2?}", read_thread_times());
+    let written_bytes = read_proc_field("io", "wchar:") / transaction_count;
+    println!(
+        "peak RSS {} MB, {written_bytes} bytes written per transaction",
+        read_proc_field("status", "VmHWM:") / 1024
+    );
+    print_percentiles("insert a block", insert_times);
+    let time_lookup = |number| {
+        let start = Instant::now();
+        assert_eq!(index.find_location(&build_id(number)).unwrap().is_some(), number < transaction_count);
+        start.elapsed()
+    };
+    print_percentiles(
+        "hit",
+        (0..2000).map(|sample| time_lookup(sample * (transaction_count / 2000))).collect(),
+    );
+    print_percentiles("miss", (0..2000).map(|sample| time_lookup(transaction_count + sample)).collect());
+    writer.stop_thread();
+}
+
+/// Starts `rate` tasks a second for `LOAD_SECONDS`, and returns their results.
+async fn run_open_loop<F: Future<Output: Send> + Send + 'static>(
+    rate: u64,
+    mut start: impl FnMut() -> F,
+) -> Vec<F::Output> {
+    let (begin, mut tasks) = (Instant::now(), tokio::task::JoinSet::new());
+    while (tasks.len() as u64) < rate * LOAD_SECONDS {
+        let due_count = (begin.elapsed().as_micros() as u64 * rate / 1_000_000).min(rate * LOAD_SECONDS);
+        (tasks.len() as u64..due_count).for_each(|_| _ = tasks.spawn(start()));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    tasks.join_all().await
+}
+
+/// One node of 100 validators, without signature checks, and one client, on two threads each.
+fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
+    let chain = Chain::new(100);
+    let (server_runtime, client_runtime) = (build_runtime("server"), build_runtime("client"));
+    let node = server_runtime.block_on(chain.start_node());
+    node.backend.behavior.lock().skips_signatures = true;
+    let (signer, transfer, now) =
+        (chain.build_signer(0), build_transfer(1), jonquil_types::Timestamp::read_system_clock());
+    let window =
+        jonquil_types::ValidityWindow { valid_from: now, expires_at: now + Duration::from_secs(120) };
+    let payload = jonquil_exchange::Payload { operation: transfer, memo: vec![0; 82] };
+    let mut transactions: Vec<_> = (0..transaction_rate * LOAD_SECONDS)
+        .map(|nonce| signer.sign_payload(&payload, nonce, window).unwrap())
+        .collect();
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], ClientConfig::default()).unwrap();
+    let (reader, address) = (client.clone(), get_address(1));
+    chain.commit_block(Vec::new());
+    let submissions = client_runtime.spawn(run_open_loop(transaction_rate, move || {
+        let outcome = client.submit_transaction(transactions.pop().unwrap());
+        async move { (expect_confirmed(outcome.await).get_height(), Instant::now()) }
+    }));
+    let reads = client_runtime.spawn(run_open_loop(read_rate, move || {
+        let (reader, start) = (reader.clone(), Instant::now());
+        async move { reader.get_account(address).await.map(|_| start.elapsed()).unwrap() }
+    }));
+    let mut commit_times = BTreeMap::new();
+    while !submissions.is_finished() || !reads.is_finished() {
+        std::thread::sleep(Duration::from_millis(200));
+        commit_times.insert(chain.commit_block(Vec::new()), Instant::now());
+    }
+    println!("CPU seconds in {LOAD_SECONDS} s: {:.2?}", read_thread_times());
+    let confirmations = client_runtime.block_on(submissions).unwrap().into_iter();
+    print_percentiles(
+        "commit to verified",
+        confirmations.map(|(height, time)| time - commit_times[&height]).collect(),
+    );
+    print_percentiles("verified read", client_runtime.block_on(reads).unwrap());
+}
+
+fn main() {
+    let arguments: Vec<_> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
+    let get_number =
+        |index: usize, default| arguments.get(index).map_or(default, |text| text.parse().unwrap());
+    match arguments.first().map(String::as_str) {
+        Some("index") => measure_index(get_number(1, 12_000_000)),
+        _ => measure_confirmations(get_number(1, 6000), get_number(2, 5000)),
+    }
+}

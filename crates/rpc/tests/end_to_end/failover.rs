@@ -1,0 +1,98 @@
+//! Nodes that are down, silent, stalled or behind.
+
+use std::time::Duration;
+
+use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, Outcome};
+use jonquil_types::{Height, NodePhase};
+use serde_json::Value;
+
+use crate::mock_chain::*;
+use crate::proxy::start_proxy;
+
+#[tokio::test]
+async fn a_stopped_node_is_replaced_and_used_again_after_its_restart() {
+    let chain = Chain::new(4);
+    let (first, second) = (chain.start_node().await, chain.start_node().await);
+    first.backend.behavior.lock().drops_submissions = true;
+    chain.start_producing(Duration::from_millis(20));
+    // With this timeout, only the closed connection can cause the resend.
+    let config = ClientConfig { resend_timeout: Duration::from_secs(3600), ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[first.get_endpoint(), second.get_endpoint()], config).unwrap();
+    let outcome = tokio::spawn(client.submit_transaction(chain.sign_transfer(1)));
+    wait_until(async || !first.backend.submitted_ids.lock().is_empty()).await;
+    let port = first.server.get_local_address().port();
+    let directory = first.stop_server().await;
+    expect_confirmed(tokio::time::timeout(Duration::from_secs(20), outcome).await.unwrap().unwrap());
+    client.get_account(get_address(1)).await.unwrap();
+
+    let first = chain.restart_node(directory, port, Height(u64::MAX)).await;
+    wait_until(async || {
+        expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
+        !first.backend.submitted_ids.lock().is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn silent_and_stalled_nodes_are_skipped() {
+    let chain = Chain::new(4);
+    let (hidden, stalled, healthy) =
+        (chain.start_node().await, chain.start_node().await, chain.start_node().await);
+    hidden.backend.behavior.lock().drops_submissions = true;
+    stalled.backend.behavior.lock().phase = NodePhase::Stalled;
+    chain.start_producing(Duration::from_millis(20));
+    let drop_all_but_subscription = |result: &mut Value| {
+        if !result.is_number() {
+            result.take();
+        }
+    };
+    let silent = start_proxy(hidden.get_endpoint(), |_| (), drop_all_but_subscription).await;
+    let client = chain.build_client(&[silent, stalled.get_endpoint(), healthy.get_endpoint()]);
+    for _ in 0..5 {
+        expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
+    }
+    assert_eq!(client.get_status().await.unwrap().engine.phase, NodePhase::Active);
+    assert!(stalled.backend.submitted_ids.lock().is_empty());
+    let Outcome::Refused(error) =
+        client.with_endpoint_order(&[1]).submit_transaction(chain.sign_transfer(1)).await
+    else {
+        panic!("a stalled node must refuse")
+    };
+    assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::ChainStalled);
+}
+
+#[tokio::test]
+async fn reads_never_go_back_in_height_across_failover() {
+    let chain = Chain::new(4);
+    let (behind, current) = (chain.start_node().await, chain.start_node().await);
+    chain.commit_block(Vec::new());
+    behind.backend.behavior.lock().is_partitioned = true;
+    chain.commit_block(vec![chain.sign_transfer(5)]);
+    let client = chain.build_client(&[behind.get_endpoint(), current.get_endpoint()]);
+    let read_height =
+        async |client: Client| client.get_account(get_address(1)).await.map(|account| account.get_height());
+
+    assert_eq!(read_height(client.clone()).await, Ok(Height(1)));
+    assert_eq!(read_height(client.with_endpoint_order(&[1])).await, Ok(Height(2)));
+    assert_eq!(read_height(client.clone()).await, Ok(Height(2)));
+    let error = read_height(client.with_endpoint_order(&[0])).await.unwrap_err();
+    assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
+    assert_eq!(read_height(client.with_min_height(Height(1))).await, Ok(Height(1)));
+
+    let waiting_read = read_height(client.with_endpoint_order(&[1]).with_min_height(Height(3)));
+    let commit_later = async {
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        chain.commit_block(Vec::new())
+    };
+    assert_eq!(tokio::join!(waiting_read, commit_later), (Ok(Height(3)), Height(3)));
+}
+
+#[test]
+fn invalid_endpoints_are_named() {
+    let genesis = &Chain::new(4).genesis;
+    let build = |endpoints: &[String]| Client::new(genesis, endpoints, ClientConfig::default()).err();
+    assert_eq!(build(&[]), Some(ClientError::NoEndpoints));
+    for text in ["", "https://127.0.0.1:1", "127.0.0.1:port"] {
+        assert!(matches!(build(&[text.into()]), Some(ClientError::InvalidEndpoint { .. })), "{text}");
+    }
+}

@@ -1,0 +1,90 @@
+//! Stored blocks and the transaction index across restarts.
+
+use std::sync::atomic::Ordering;
+
+use jonquil_client::{BlockDetail, Client, ErrorKind, TransactionLookup};
+use jonquil_types::{Height, Transaction};
+
+use crate::mock_chain::*;
+
+/// Returns the first answer that is not an error; `NodeBehind` is the only error allowed before it.
+async fn look_up_height(client: &Client, transaction: &Transaction) -> Option<Height> {
+    let mut lookup = None;
+    wait_until(async || {
+        let result = client.get_transaction(transaction.get_id()).await;
+        lookup = result
+            .inspect_err(|error| assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::NodeBehind))
+            .ok();
+        lookup.is_some()
+    })
+    .await;
+    match lookup {
+        Some(TransactionLookup::Confirmed(confirmation)) => Some(confirmation.get_height()),
+        _ => None,
+    }
+}
+
+#[tokio::test]
+async fn the_index_survives_a_restart_a_rollback_damage_and_loss() {
+    /// More than the blocks of one index run.
+    const BLOCK_COUNT: u64 = 2100;
+    let chain = Chain::new(1);
+    let transactions: Vec<_> = (0..BLOCK_COUNT).map(|_| chain.sign_transfer(1)).collect();
+    transactions.iter().for_each(|item| _ = chain.commit_block(vec![item.clone()]));
+    let (absent, tip) = (chain.sign_transfer(1), Height(BLOCK_COUNT));
+    let check_node = async |node: Node| {
+        let client = chain.build_client(&[node.get_endpoint()]);
+        assert_eq!(look_up_height(&client, &absent).await, None);
+        for height in [1, 1999, 2000, 2001, BLOCK_COUNT] {
+            assert_eq!(
+                look_up_height(&client, &transactions[height as usize - 1]).await,
+                Some(Height(height))
+            );
+        }
+        let read_count = node.backend.block_read_count.load(Ordering::Relaxed) as u64;
+        (node.stop_server().await, read_count)
+    };
+
+    let (directory, read_count) = check_node(chain.start_node().await).await;
+    assert!(read_count >= BLOCK_COUNT, "a lost index reads the whole log, not {read_count} blocks");
+    let (directory, read_count) = check_node(chain.restart_node(directory, 0, tip).await).await;
+    assert!(read_count < 200, "a stored index reads only the tail of the log, not {read_count} blocks");
+
+    let node = chain.restart_node(directory, 0, Height(10)).await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    assert_eq!(look_up_height(&client, &transactions[9]).await, Some(Height(10)));
+    let error = client.get_transaction(transactions[10].get_id()).await.unwrap_err();
+    assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
+    let directory = node.stop_server().await;
+
+    std::fs::write(directory.path().join("index/version"), b"damaged").unwrap();
+    check_node(chain.restart_node(directory, 0, tip).await).await;
+}
+
+#[tokio::test]
+async fn blocks_are_served_in_each_detail_until_they_are_pruned() {
+    let chain = Chain::new(4);
+    let transactions: Vec<_> = (0..130).map(|_| chain.sign_transfer(1)).collect();
+    chain.commit_block(Vec::new());
+    chain.commit_block(transactions.clone());
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+
+    assert_eq!(
+        client.get_block(None, BlockDetail::Header).await.unwrap().header.header.transaction_count,
+        130
+    );
+    let ids = client.get_block(Some(Height(2)), BlockDetail::TransactionIds).await.unwrap().transaction_ids;
+    assert_eq!(ids, Some(transactions.iter().map(Transaction::get_id).collect()));
+    let (block, receipts) =
+        client.get_block(Some(Height(2)), BlockDetail::Full).await.unwrap().contents.unwrap();
+    assert_eq!((block.get_transactions(), receipts.iter_receipts().count()), (&transactions[..], 130));
+
+    node.backend.block_log.lock().remove(&Height(1));
+    for (height, expected) in
+        [(0, ErrorKind::InvalidParams), (1, ErrorKind::HistoryPruned), (3, ErrorKind::NodeBehind)]
+    {
+        let error = client.get_block(Some(Height(height)), BlockDetail::Header).await.unwrap_err();
+        assert_eq!(error.get_rpc_error().unwrap().kind, expected);
+    }
+}

@@ -1,0 +1,333 @@
+//! A chain with real execution and certificates but no consensus, and nodes that serve it.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use jonquil_client::{Client, ClientConfig, Confirmation, Outcome, TransactionSigner};
+use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesis_state};
+use jonquil_rpc::{
+    Admission, Backend, BackendError, CommittedBlock, Feed, Refusal, RpcConfig, RpcServer, StoredBlock,
+};
+use jonquil_state::{State, execute_block};
+use jonquil_types::testing::{build_genesis, derive_account_key, sign_certificate};
+use jonquil_types::*;
+use parking_lot::{Mutex, RwLock};
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+
+pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+pub const ACCOUNT_COUNT: u64 = 8;
+
+pub struct Chain {
+    pub genesis: Genesis,
+    seed: u64,
+    genesis_state: State,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    state: Option<State>,
+    blocks: Vec<CommittedBlock>,
+    pending: Vec<Transaction>,
+    pending_nonces: HashSet<NonceKey>,
+    used_nonces: HashSet<NonceKey>,
+    followers: Vec<(Weak<MockBackend>, Feed)>,
+}
+
+pub struct MockBackend {
+    chain: Arc<Chain>,
+    state: RwLock<(State, Option<CertifiedHeader>)>,
+    pub block_log: Mutex<BTreeMap<Height, StoredBlock>>,
+    pub behavior: Mutex<Behavior>,
+    pub submitted_ids: Mutex<Vec<TransactionId>>,
+    pub block_read_count: AtomicUsize,
+}
+
+#[derive(Default)]
+pub struct Behavior {
+    pub phase: NodePhase,
+    /// Applies no further block.
+    pub is_partitioned: bool,
+    /// Acknowledges submissions and discards them.
+    pub drops_submissions: bool,
+    /// Answers every submission with this, whatever it does with the transaction.
+    pub refusal: Option<Refusal>,
+    pub skips_signatures: bool,
+    pub evidence: Vec<Evidence>,
+}
+
+pub struct Node {
+    pub backend: Arc<MockBackend>,
+    pub server: RpcServer,
+    pub directory: TempDir,
+}
+
+fn apply_block(state: &mut State, block: &Block, certificate: &Certificate) {
+    let (overlay, _) = execute_block::<Exchange>(state, block).unwrap();
+    state.apply(overlay, certificate).unwrap();
+}
+
+fn build_header(block: &Block, certificate: &Certificate, output: &ExecutionOutput) -> CertifiedHeader {
+    CertifiedHeader {
+        header: block.get_header().clone(),
+        result: output.result,
+        certificate: certificate.clone(),
+    }
+}
+
+pub fn get_address(account: u64) -> Address {
+    derive_account_key(0, account).get_public_key()
+}
+
+pub fn build_transfer(amount: u64) -> Operation {
+    Operation::Transfer { to: get_address(1), asset: 0, amount }
+}
+
+/// Short timeouts, for tests in which they must elapse.
+pub fn build_fast_config() -> ClientConfig {
+    ClientConfig { resend_timeout: Duration::from_millis(150), ..ClientConfig::default() }
+}
+
+pub fn expect_confirmed(outcome: Outcome) -> Confirmation {
+    match outcome {
+        Outcome::Confirmed(confirmation) => confirmation,
+        other => panic!("expected a confirmation, found {other:?}"),
+    }
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), poll).await.expect("the condition is true within 30 s");
+}
+
+impl Chain {
+    /// Each chain has its own ID, because the clients of one chain share a certificate cache.
+    pub fn new(validator_count: usize) -> Arc<Self> {
+        static NEXT_SEED: AtomicU64 = AtomicU64::new(0);
+        let seed = NEXT_SEED.fetch_add(1, Ordering::Relaxed);
+        let parameters = Parameters { asset_count: 2, market_count: 1, fee: 0, fee_account: get_address(0) };
+        let allocate = |account| {
+            [0, 1].map(|asset| Allocation { address: get_address(account), asset, amount: INITIAL_BALANCE })
+        };
+        let genesis_state =
+            build_genesis_state(parameters, (0..ACCOUNT_COUNT).flat_map(allocate).collect()).unwrap();
+        let genesis =
+            build_genesis(seed, validator_count, Duration::from_millis(200), genesis_state.get_root());
+        Arc::new(Self { genesis, seed, genesis_state, ledger: Mutex::default() })
+    }
+
+    pub fn build_signer(&self, account: u64) -> TransactionSigner {
+        TransactionSigner::new(derive_account_key(0, account), self.genesis.compute_chain_id())
+    }
+
+    pub fn sign_transfer(&self, amount: u64) -> Transaction {
+        self.build_signer(0).sign_operation(build_transfer(amount), &[]).unwrap()
+    }
+
+    /// Signs a transfer whose window ends at `expires_at`.
+    pub fn sign_expiring_transfer(&self, nonce: u64, expires_at: Timestamp) -> Transaction {
+        let window = ValidityWindow { valid_from: expires_at - Duration::from_secs(5), expires_at };
+        self.build_signer(0).sign_payload(&build_transfer(1).into(), nonce, window).unwrap()
+    }
+
+    pub fn sign_vote(&self, vote: Vote) -> Certificate {
+        sign_certificate(
+            self.seed,
+            self.genesis.compute_chain_id(),
+            vote,
+            self.genesis.validators.iter_indexes(),
+        )
+    }
+
+    pub fn build_client(&self, endpoints: &[String]) -> Client {
+        Client::new(&self.genesis, endpoints, build_fast_config()).unwrap()
+    }
+
+    /// Commits the pending transactions and `extra` on every node that is not partitioned.
+    pub fn commit_block(&self, extra: Vec<Transaction>) -> Height {
+        let ledger = &mut *self.ledger.lock();
+        let parent = ledger.blocks.last().map(|parent| &parent.block);
+        let position = BlockPosition {
+            height: Height(ledger.blocks.len() as u64 + 1),
+            parent_id: parent
+                .map_or(self.genesis.compute_chain_id().to_genesis_block_id(), |parent| parent.get_id()),
+            time: Timestamp::read_system_clock(),
+            ..BlockPosition::default()
+        };
+        ledger.pending_nonces.clear();
+        let mut transactions: Vec<_> = ledger.pending.drain(..).chain(extra).collect();
+        transactions.retain(|item| item.get_window().contains_time(position.time));
+        ledger.used_nonces.extend(transactions.iter().map(Transaction::get_nonce_key));
+        let block = Arc::new(Block::new(position, BlockMetadata::default(), transactions));
+        let state = ledger.state.get_or_insert_with(|| self.genesis_state.clone());
+        let (overlay, _) = execute_block::<Exchange>(state, &block).unwrap();
+        let ballot = Ballot::Precommit(Some(overlay.get_decision()));
+        let certificate = self.sign_vote(Vote { height: position.height, round: Round(0), ballot });
+        let applied = state.apply(overlay, &certificate).unwrap();
+        let committed =
+            CommittedBlock { block, certificate, output: applied.output, receipt_tree: applied.receipt_tree };
+        for (backend, feed) in &ledger.followers {
+            if let Some(backend) = backend.upgrade().filter(|backend| !backend.behavior.lock().is_partitioned)
+            {
+                backend.store_block(&committed);
+                feed.publish_block(committed.clone());
+            }
+        }
+        ledger.blocks.push(committed);
+        position.height
+    }
+
+    /// Commits a block every `interval` until the runtime ends.
+    pub fn start_producing(self: &Arc<Self>, interval: Duration) {
+        let chain = self.clone();
+        tokio::spawn(async move {
+            let mut ticks = tokio::time::interval(interval);
+            loop {
+                ticks.tick().await;
+                chain.commit_block(Vec::new());
+            }
+        });
+    }
+
+    pub fn count_inclusions(&self, transaction: &Transaction) -> usize {
+        let ledger = self.ledger.lock();
+        ledger
+            .blocks
+            .iter()
+            .flat_map(|item| item.block.get_transactions())
+            .filter(|item| *item == transaction)
+            .count()
+    }
+
+    pub async fn start_node(self: &Arc<Self>) -> Node {
+        self.restart_node(TempDir::new().unwrap(), 0, Height(u64::MAX)).await
+    }
+
+    /// Starts a node whose block log ends at `last_height`. It follows the chain if that is its tip.
+    pub async fn restart_node(self: &Arc<Self>, directory: TempDir, port: u16, last_height: Height) -> Node {
+        let backend = Arc::new(MockBackend {
+            chain: self.clone(),
+            state: RwLock::new((self.genesis_state.clone(), None)),
+            block_log: Mutex::default(),
+            behavior: Mutex::new(Behavior { phase: NodePhase::Active, ..Behavior::default() }),
+            submitted_ids: Mutex::default(),
+            block_read_count: AtomicUsize::new(0),
+        });
+        self.ledger
+            .lock()
+            .blocks
+            .iter()
+            .take(last_height.0 as usize)
+            .for_each(|block| backend.store_block(block));
+        let config = RpcConfig {
+            listen_address: ([127, 0, 0, 1], port).into(),
+            index_directory: directory.path().join("index"),
+            chain_id: self.genesis.compute_chain_id(),
+            validator_index: Some(ValidatorIndex(2)),
+            region: "europe".into(),
+        };
+        let server = RpcServer::start(config, backend.clone()).await.unwrap();
+        let mut ledger = self.ledger.lock();
+        if last_height.0 >= ledger.blocks.len() as u64 {
+            ledger
+                .blocks
+                .iter()
+                .skip(backend.get_status().height.0 as usize)
+                .for_each(|block| backend.store_block(block));
+            ledger.followers.push((Arc::downgrade(&backend), server.get_feed()));
+        }
+        Node { backend, server, directory }
+    }
+}
+
+impl Node {
+    pub fn get_endpoint(&self) -> String {
+        self.server.get_local_address().to_string()
+    }
+
+    pub async fn stop_server(self) -> TempDir {
+        self.server.stop().await;
+        self.directory
+    }
+}
+
+impl MockBackend {
+    fn store_block(&self, CommittedBlock { block, certificate, output, .. }: &CommittedBlock) {
+        let stored = StoredBlock {
+            block: block.clone(),
+            certificate: certificate.clone(),
+            output: Some(output.clone()),
+        };
+        self.block_log.lock().insert(block.get_height(), stored);
+        let (state, header) = &mut *self.state.write();
+        apply_block(state, block, certificate);
+        *header = Some(build_header(block, certificate, output));
+    }
+}
+
+impl Backend for MockBackend {
+    fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
+        self.submitted_ids.lock().extend(transactions.iter().map(Transaction::get_id));
+        let ledger = &mut *self.chain.ledger.lock();
+        let behavior = self.behavior.lock();
+        let block_time = ledger.blocks.last().map_or(Timestamp(0), |last| last.block.get_header().time);
+        let is_forged = |item: &Transaction| {
+            verify_transactions(self.chain.genesis.compute_chain_id(), vec![item.clone()])[0].is_err()
+        };
+        let admit_transaction = |item: Transaction| {
+            if !behavior.skips_signatures && is_forged(&item) {
+                return Err(Refusal::InvalidSignature);
+            } else if item.get_window().expires_at <= block_time {
+                return Err(Refusal::Expired);
+            } else if ledger.used_nonces.contains(&item.get_nonce_key()) {
+                return Err(Refusal::NonceUsed);
+            } else if !behavior.drops_submissions && ledger.pending_nonces.insert(item.get_nonce_key()) {
+                ledger.pending.push(item);
+            }
+            behavior.refusal.map_or(Ok(()), Err)
+        };
+        let results = transactions.into_iter().map(admit_transaction).collect();
+        let _ = reply.send(Admission { height: Height(ledger.blocks.len() as u64), results });
+    }
+
+    fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader)) {
+        if let (state, Some(header)) = &*self.state.read() {
+            visit(state, header);
+        }
+    }
+
+    fn get_phase(&self) -> NodePhase {
+        self.behavior.lock().phase
+    }
+
+    fn get_status(&self) -> EngineStatus {
+        let height = self.state.read().0.get_height();
+        EngineStatus { phase: self.get_phase(), height, ..EngineStatus::default() }
+    }
+
+    fn get_earliest_height(&self) -> Height {
+        self.block_log.lock().keys().next().copied().unwrap_or(Height(1))
+    }
+
+    fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
+        self.block_read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(self.block_log.lock().get(&height).cloned())
+    }
+
+    fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
+        let stored = self.block_log.lock().get(&height).cloned();
+        Ok(stored
+            .and_then(|item| Some(build_header(&item.block, &item.certificate, item.output.as_deref()?))))
+    }
+
+    fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError> {
+        Ok(self.behavior.lock().evidence.clone())
+    }
+}

@@ -1,0 +1,75 @@
+//! A WebSocket proxy that rewrites what a node sends, and a raw JSON-RPC connection.
+
+use std::sync::Arc;
+
+use futures_util::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, accept_async, connect_async};
+
+pub struct RawConnection(pub WebSocketStream<MaybeTlsStream<TcpStream>>);
+
+impl RawConnection {
+    pub async fn connect_to(endpoint: &str) -> Self {
+        Self(connect_async(format!("ws://{endpoint}")).await.unwrap().0)
+    }
+
+    pub async fn send_json(&mut self, message: Value) {
+        self.0.send(Message::text(message.to_string())).await.unwrap();
+    }
+
+    pub async fn receive_json(&mut self) -> Value {
+        serde_json::from_str(self.0.next().await.unwrap().unwrap().to_text().unwrap()).unwrap()
+    }
+
+    /// Returns the whole response object.
+    pub async fn call_method(&mut self, method: &str, parameters: Value) -> Value {
+        self.send_json(json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})).await;
+        self.receive_json().await
+    }
+}
+
+/// Returns the endpoint of a proxy for `target`. `rewrite_request` gets each request, and
+/// `rewrite_result` each result and notification; it sets the value to null to drop the message.
+pub async fn start_proxy(
+    target: String,
+    rewrite_request: fn(&mut Value),
+    rewrite_result: impl Fn(&mut Value) + Send + Sync + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string();
+    let rewrite_result = Arc::new(rewrite_result);
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let mut client = accept_async(stream).await.unwrap();
+            let mut node = RawConnection::connect_to(&target).await;
+            let rewrite_result = rewrite_result.clone();
+            tokio::spawn(async move {
+                loop {
+                    tokio::select! {
+                        request = client.next() => {
+                            let Some(Ok(Message::Text(text))) = request else { return };
+                            let mut request: Value = serde_json::from_str(&text).unwrap();
+                            rewrite_request(&mut request);
+                            node.send_json(request).await;
+                        }
+                        response = node.0.next() => {
+                            let Some(Ok(Message::Text(text))) = response else { return };
+                            let mut message: Value = serde_json::from_str(&text).unwrap();
+                            let pointer = if message.get("params").is_some() { "/params/result" } else { "/result" };
+                            if let Some(result) = message.pointer_mut(pointer) {
+                                rewrite_result(result);
+                                if result.is_null() {
+                                    continue;
+                                }
+                            }
+                            let _ = client.send(Message::text(message.to_string())).await;
+                        }
+                    }
+                }
+            });
+        }
+    });
+    endpoint
+}
