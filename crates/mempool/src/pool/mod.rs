@@ -168,9 +168,9 @@ impl Mempool {
         self.nonce_index.find_slots(key).find(|slot| self.get_slot_transaction(*slot).get_nonce_key() == key)
     }
 
-    fn find_expired_slot(&self) -> Option<Slot> {
-        let (expires_at, slot) = self.expiry_index.first()?;
-        (*expires_at <= self.replay_set.get_committed_time()).then_some(*slot)
+    fn iter_expired_slots(&self) -> impl Iterator<Item = Slot> {
+        let committed_time = self.replay_set.get_committed_time();
+        self.expiry_index.iter().take_while(move |item| item.0 <= committed_time).map(|item| item.1)
     }
 
     pub fn get_transaction(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
@@ -233,21 +233,29 @@ impl Mempool {
         Ok(Inserted::New)
     }
 
-    fn remove_slot(&mut self, slot: Slot) {
-        let weight = self.quota.get_weight(self.get_slot_transaction(slot).get_size());
-        let entry = self.queues.remove_entry(slot, weight);
-        self.quota.used_weight -= weight;
-        self.origins.get_origin_mut(entry.origin).weight -= weight;
-        self.prefix_index.remove_slot(self.get_prefix(&entry.transaction.get_id()), slot);
-        self.nonce_index.remove_slot(entry.transaction.get_nonce_key(), slot);
-        self.expiry_index.remove(&(entry.transaction.get_window().expires_at, slot));
+    /// Removes the entries at `slots`, which are distinct. One pass per index overlaps the cache misses.
+    fn remove_slots(&mut self, slots: &[Slot]) {
+        let read_keys = |slot: &Slot| {
+            let item = self.get_slot_transaction(*slot);
+            (*slot, self.get_prefix(&item.get_id()), item.get_nonce_key(), item.get_window().expires_at)
+        };
+        let keys: Vec<_> = slots.iter().map(read_keys).collect();
+        keys.iter().for_each(|&(slot, prefix, ..)| self.prefix_index.remove_slot(prefix, slot));
+        keys.iter().for_each(|&(slot, _, nonce_key, _)| self.nonce_index.remove_slot(nonce_key, slot));
+        for &(slot, .., expires_at) in &keys {
+            self.expiry_index.remove(&(expires_at, slot));
+        }
+        for &slot in slots {
+            let weight = self.quota.get_weight(self.get_slot_transaction(slot).get_size());
+            let entry = self.queues.remove_entry(slot, weight);
+            self.quota.used_weight -= weight;
+            self.origins.get_origin_mut(entry.origin).weight -= weight;
+        }
     }
 
     fn remove_expired(&mut self, max_count: usize) {
-        for _ in 0..max_count {
-            let Some(slot) = self.find_expired_slot() else { return };
-            self.remove_slot(slot);
-        }
+        let slots: Vec<_> = self.iter_expired_slots().take(max_count).collect();
+        self.remove_slots(&slots);
     }
 
     /// Calls `visit(position, candidate)` for each pending transaction whose ID agrees with
@@ -296,11 +304,17 @@ impl Mempool {
             self.replay_set.insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
         }
         self.queues.activate_accounts(time, MAX_MAINTENANCE_COUNT);
-        for transaction in transactions {
-            if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {
-                self.remove_slot(slot);
-            }
+        let mut candidates = Vec::with_capacity(transactions.len());
+        for key in transactions.iter().map(Transaction::get_nonce_key) {
+            candidates.extend(self.nonce_index.find_slots(key).map(|slot| (key, slot)));
         }
+        candidates.retain(|(key, slot)| self.get_slot_transaction(*slot).get_nonce_key() == *key);
+        // Only an invalid block repeats a nonce, but more than `f` faulty validators can certify one.
+        let mut seen_slots =
+            HashSet::with_capacity_and_hasher(candidates.len(), FixedState::with_seed(self.seed));
+        let slots: Vec<_> =
+            candidates.iter().map(|item| item.1).filter(|slot| seen_slots.insert(*slot)).collect();
+        self.remove_slots(&slots);
         self.remove_expired(MAX_MAINTENANCE_COUNT);
     }
 

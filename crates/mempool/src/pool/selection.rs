@@ -79,7 +79,7 @@ impl Mempool {
     /// Returns the first entry of each active account, in the order in which the accounts are served.
     fn iter_scheduled_entries(&self) -> impl Iterator<Item = Slot> {
         // After a mass expiry the front of each lane is garbage until enough commits have removed it.
-        let is_reversed = self.find_expired_slot().is_some();
+        let is_reversed = self.iter_expired_slots().next().is_some();
         let mut lanes = [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane));
         let mut turn = 0;
         iter::from_fn(move || {
