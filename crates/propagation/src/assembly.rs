@@ -15,6 +15,10 @@ use jonquil_types::{
 use crate::message::{build_slot_mask, iter_slots};
 use crate::{AnnouncedIds, Announcement, FragmentReply, FragmentRequest, ShortId, ShortIdScheme};
 
+/// Enough lookups to overlap their cache misses, and few enough that the transactions are still in the
+/// cache and the TLB when they are matched and hashed.
+const SEARCH_BATCH_FRAGMENTS: usize = 4;
+
 pub(crate) struct Assembly {
     header: Header,
     metadata: BlockMetadata,
@@ -149,6 +153,10 @@ impl Assembly {
 
     /// Fills the missing slots of the fragments at `indexes` from `mempool`.
     pub fn search_mempool(&mut self, indexes: &[usize], mempool: &Mempool) {
+        indexes.chunks(SEARCH_BATCH_FRAGMENTS).for_each(|batch| self.search_batch(batch, mempool));
+    }
+
+    fn search_batch(&mut self, indexes: &[usize], mempool: &Mempool) {
         let (mut positions, mut searched) = (Vec::new(), Vec::new());
         for &index in indexes {
             let FragmentState::Partial(partial) = &mut self.fragments[index] else { continue };
