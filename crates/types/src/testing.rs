@@ -9,6 +9,8 @@ use crate::{
 
 pub const REGION_NAMES: [&str; 4] = ["us-east", "us-west", "europe", "asia"];
 
+const CHAIN_NAME_PREFIX: &str = "insecure-testnet-";
+
 /// Round trips between `REGION_NAMES`, rounded from public AWS measurements.
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[3, 64, 92, 148], [64, 3, 142, 98], [92, 142, 3, 226], [148, 98, 226, 3]];
@@ -41,7 +43,12 @@ pub fn build_genesis(
     };
     let validators: Vec<_> = (0..validator_count).map(build_validator).collect();
     let validators = ValidatorSet::try_from(validators).expect("validator_count is within the limits");
-    Genesis { chain_name: format!("insecure-testnet-{seed}"), block_interval, state_root, validators }
+    Genesis { chain_name: format!("{CHAIN_NAME_PREFIX}{seed}"), block_interval, state_root, validators }
+}
+
+/// Returns the key seed of a test network, whose name is `insecure-testnet-SEED[-SUFFIX]`.
+pub fn parse_network_seed(chain_name: &str) -> Option<u64> {
+    chain_name.strip_prefix(CHAIN_NAME_PREFIX)?.split('-').next()?.parse().ok()
 }
 
 /// Signs `vote` with the derived keys of `signers`.
