@@ -1,0 +1,161 @@
+//! Large sweeps, maximum amounts, bad payloads and the pinned encodings.
+
+mod support;
+
+use jonquil_exchange::*;
+use jonquil_types::{Priority, PublicKey};
+use serde_json::json;
+use support::{Chain, build_order, build_parameters, build_transaction, get_address};
+
+#[test]
+fn one_order_sweeps_50000_orders_in_price_time_order() {
+    let mut chain = Chain::new(0, (1..=100).map(|maker| (maker, 1, 500)).chain([(0, 0, u64::MAX)]));
+    let totals = compute_asset_totals(&chain.state).unwrap();
+    let get_price = |order_id| 1000 - order_id % 250;
+    chain.commit_operations(
+        (0..50_000).map(|id| (1 + id % 100, build_order(id, Side::Sell, get_price(id), 1))),
+    );
+    let receipts = chain.commit_operations([(0, build_order(0, Side::Buy, 1000, 50_007))]);
+    let mut expected_ids: Vec<u64> = (0..50_000).collect();
+    expected_ids.sort_by_key(|&id| get_price(id));
+    assert!(receipts[0].get_fills().iter().map(|fill| fill.maker_order_id).eq(expected_ids));
+    let book = chain.run_query(OrderBookQuery { market: 0, depth: 10 });
+    assert_eq!(
+        (book.bids, book.asks),
+        (vec![PriceLevel { price: 1000, quantity: 7, order_count: 1 }], vec![])
+    );
+    assert_eq!(compute_asset_totals(&chain.state).unwrap(), totals);
+    // Parameters, two balances per account, and the order, queue entry and level of the remainder.
+    assert_eq!(chain.state.get_entry_count(), 1 + 2 * 101 + 3);
+}
+
+#[test]
+fn balances_exceed_64_bits_and_an_overflowing_order_changes_nothing() {
+    let mut chain = Chain::new(0, [(1, 0, u64::MAX), (2, 0, u64::MAX), (2, 1, 1)]);
+    let receipts = chain.commit_operations([
+        (2, build_order(1, Side::Sell, u64::MAX, 1)),
+        (1, build_order(1, Side::Buy, u64::MAX, 1)),
+    ]);
+    assert_eq!(receipts[1].get_fills()[0].price, u64::MAX);
+    let account = chain.run_query(AccountQuery { address: get_address(2) });
+    assert_eq!(json!(account.balances[0]), json!({"asset": 0, "free": "36893488147419103230", "held": "0"}));
+    let root = chain.state.get_root();
+    let receipts = chain.commit_operations([(2, build_order(1, Side::Buy, u64::MAX, 2))]);
+    assert_eq!(
+        (receipts[0].get_failure_reason(), chain.state.get_root()),
+        (Some(FailureReason::Overflow), root)
+    );
+}
+
+#[test]
+fn a_rejected_payload_fails_and_pays_the_fee() {
+    let build_transfer = |to, memo_length| {
+        Payload { operation: Operation::Transfer { to, asset: 0, amount: 1 }, memo: vec![7; memo_length] }
+            .to_bytes()
+    };
+    let valid = build_transfer(get_address(2), 3);
+    assert_eq!(check_payload(&build_transfer(get_address(2), MAX_MEMO_BYTES)), Ok(()));
+    let mut payloads: Vec<_> = (0..valid.len()).map(|length| valid[..length].to_vec()).collect();
+    payloads.extend([
+        [&valid[..], &[0]].concat(),
+        vec![255; 60],
+        build_transfer(get_address(2), MAX_MEMO_BYTES + 1),
+    ]);
+    payloads.push(build_transfer(PublicKey([0; 32]), 0));
+    assert!(payloads.iter().all(|payload| check_payload(payload).is_err()));
+    let mut chain = Chain::new(2, [(1, 0, 1000)]);
+    let block = chain.build_raw_block(payloads.iter().map(|payload| build_transaction(1, payload)).collect());
+    let mut receipts = chain.commit_block(&block);
+    assert_eq!(receipts.pop(), Some(Receipt::Failure { reason: FailureReason::SmallOrderRecipient }));
+    assert_eq!(
+        receipts,
+        vec![Receipt::Failure { reason: FailureReason::MalformedPayload }; payloads.len() - 1]
+    );
+    let get_account = |account| chain.run_query(AccountQuery { address: get_address(account) });
+    assert_eq!(get_account(0).get_balance(0).free, 2 * payloads.len() as u128);
+    assert_eq!(get_account(2).balances, []);
+}
+
+#[test]
+fn queries_are_paged_and_reject_the_proof_of_another_query() {
+    let mut chain = Chain::new(0, [(1, 0, 1000)]);
+    chain.commit_operations(
+        [(0, 1), (1, 2), (u64::MAX, 3)].map(|(id, price)| (1, build_order(id, Side::Buy, price, 1))),
+    );
+    let get_page = |after_order_id| {
+        let page = chain.run_query(OpenOrdersQuery { address: get_address(1), after_order_id, limit: 2 });
+        (page.orders.iter().map(|order| order.order_id).collect::<Vec<_>>(), page.has_more)
+    };
+    assert_eq!(get_page(None), (vec![0, 1], true));
+    assert_eq!(get_page(Some(1)), (vec![u64::MAX], false));
+    assert_eq!(get_page(Some(u64::MAX)), (vec![], false));
+    let query = OrderBookQuery { market: 0, depth: 2 };
+    let book = chain.run_query(query);
+    assert_eq!(
+        (book.bids[0].price, book.bids.len(), book.has_more_bids, book.has_more_asks),
+        (3, 2, true, false)
+    );
+    let proofs = query.prove_answer(&chain.state);
+    assert!(query.verify_answer(chain.state.get_root(), &proofs[..1]).is_err());
+    assert!(query.verify_answer(Default::default(), &proofs).is_err());
+    assert_eq!(chain.run_query(ParametersQuery), build_parameters(0));
+}
+
+#[test]
+fn only_operations_that_cannot_take_liquidity_have_high_priority() {
+    let get_priority = |operation| classify_payload(&Payload::from(operation).to_bytes());
+    let place = |time_in_force| Operation::Place {
+        market: 0,
+        order_id: 1,
+        side: Side::Buy,
+        price: 1,
+        quantity: 1,
+        time_in_force,
+    };
+    let replace = |post_only| Operation::Replace {
+        market: 0,
+        order_id: 1,
+        new_order_id: 2,
+        price: 1,
+        quantity: 1,
+        post_only,
+    };
+    let high = [Operation::Cancel { market: 0, order_id: 1 }, place(TimeInForce::PostOnly), replace(true)];
+    assert_eq!(high.map(get_priority), [Priority::High; 3]);
+    assert_eq!(
+        [place(TimeInForce::Gtc), place(TimeInForce::Ioc), replace(false)].map(get_priority),
+        [Priority::Normal; 3]
+    );
+    assert_eq!(classify_payload(&[3]), Priority::Normal);
+}
+
+#[test]
+fn genesis_rejects_invalid_parameters_and_allocations() {
+    let parameters = build_parameters(0);
+    let allocation = Allocation { address: get_address(1), asset: 0, amount: 1 };
+    let get_error = |parameters, allocations: &[_]| {
+        build_genesis_state(parameters, allocations.to_vec()).unwrap_err().to_string()
+    };
+    assert!(get_error(Parameters { market_count: 3, ..parameters }, &[]).contains("market_count 3"));
+    assert!(get_error(parameters, &[allocation, allocation]).contains("two allocations"));
+    assert!(get_error(parameters, &[Allocation { asset: 3, ..allocation }]).contains("asset 3"));
+    assert!(
+        get_error(parameters, &[Allocation { address: PublicKey([0; 32]), ..allocation }])
+            .contains("small-order")
+    );
+}
+
+#[test]
+fn encodings_are_pinned() {
+    let payload = Payload { operation: build_order(91, Side::Sell, 258, 7), memo: vec![0xab] };
+    let expected_bytes = "01 0000 5b00000000000000 01 0201000000000000 0700000000000000 00 01000000 ab";
+    assert_eq!(hex::encode(payload.to_bytes()), expected_bytes.replace(' ', ""));
+    let operation = json!({"op": "place", "market": 0, "orderId": "91", "side": "sell", "price": "258",
+        "quantity": "7", "timeInForce": "gtc"});
+    assert_eq!(json!(payload), json!({"operation": operation, "memo": "ab"}));
+    assert_eq!(serde_json::from_value::<Payload>(json!(payload)).unwrap(), payload);
+    let failure = Receipt::from_bytes(&[1, 10]).unwrap();
+    assert_eq!(json!(failure), json!({"result": "failure", "reason": "post_only_crosses"}));
+    assert_eq!(Receipt::from_bytes(&[0; 17]), Ok(Receipt::EMPTY_SUCCESS));
+    assert_eq!("POST_ONLY".parse::<TimeInForce>().unwrap().to_string(), "post_only");
+}

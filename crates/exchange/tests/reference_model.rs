@@ -1,0 +1,264 @@
+//! Compares the exchange with a naive model: one list of orders in time order, signed balances,
+//! held amounts derived from the orders, and a rollback by cloning.
+
+mod support;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jonquil_exchange::FailureReason::*;
+use jonquil_exchange::*;
+use jonquil_types::Address;
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed, TestRunner};
+use support::{Chain, get_address};
+
+const ACCOUNT_COUNT: u64 = 5;
+
+#[derive(Clone, Default)]
+struct Model {
+    /// Free plus held.
+    totals: BTreeMap<(Address, AssetId), i128>,
+    orders: Vec<(Address, OpenOrder)>,
+}
+
+fn get_hold(order: &OpenOrder) -> (AssetId, i128) {
+    match order.side {
+        Side::Buy => (0, i128::from(order.price) * i128::from(order.quantity)),
+        Side::Sell => (order.market + 1, order.quantity.into()),
+    }
+}
+
+impl Model {
+    fn get_balance(&self, address: Address, asset: AssetId) -> (i128, i128) {
+        let holds =
+            self.orders.iter().filter(|(owner, _)| *owner == address).map(|(_, order)| get_hold(order));
+        let held: i128 = holds.filter(|hold| hold.0 == asset).map(|hold| hold.1).sum();
+        (self.totals.get(&(address, asset)).unwrap_or(&0) - held, held)
+    }
+
+    fn move_amount(&mut self, from: Address, to: Address, asset: AssetId, amount: i128) {
+        *self.totals.entry((from, asset)).or_default() -= amount;
+        *self.totals.entry((to, asset)).or_default() += amount;
+    }
+
+    fn execute_transaction(&mut self, signer: Address, fee: u64, operation: Operation) -> Receipt {
+        if self.get_balance(signer, 0).0 < fee.into() {
+            return Receipt::Failure { reason: InsufficientFee };
+        }
+        self.move_amount(signer, get_address(0), 0, fee.into());
+        let checkpoint = self.clone();
+        self.execute_operation(signer, operation).unwrap_or_else(|reason| {
+            *self = checkpoint;
+            Receipt::Failure { reason }
+        })
+    }
+
+    fn execute_operation(&mut self, signer: Address, operation: Operation) -> Result<Receipt, FailureReason> {
+        match operation {
+            Operation::Transfer { asset: 3.., .. } => Err(UnknownAsset),
+            Operation::Transfer { amount: 0, .. } => Err(ZeroAmount),
+            Operation::Transfer { asset, amount, .. }
+                if self.get_balance(signer, asset).0 < amount.into() =>
+            {
+                Err(InsufficientBalance)
+            }
+            Operation::Transfer { to, asset, amount } => {
+                self.move_amount(signer, to, asset, amount.into());
+                Ok(Receipt::EMPTY_SUCCESS)
+            }
+            _ if operation.get_market() >= Some(2) => Err(UnknownMarket),
+            Operation::Place { market, order_id, side, price, quantity, time_in_force } => self.place_order(
+                signer,
+                OpenOrder { order_id, market, side, price, quantity, time_in_force },
+                false,
+            ),
+            Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
+                let old = self.remove_order(signer, market, order_id)?;
+                self.place_order(
+                    signer,
+                    OpenOrder { order_id: new_order_id, price, quantity, ..old },
+                    post_only,
+                )
+            }
+            Operation::Cancel { market, order_id } => {
+                self.remove_order(signer, market, order_id).map(|_| Receipt::EMPTY_SUCCESS)
+            }
+        }
+    }
+
+    fn remove_order(
+        &mut self,
+        signer: Address,
+        market: MarketId,
+        id: u64,
+    ) -> Result<OpenOrder, FailureReason> {
+        let mut orders = self.orders.iter();
+        let index =
+            orders.position(|(owner, order)| (*owner, order.market, order.order_id) == (signer, market, id));
+        Ok(self.orders.remove(index.ok_or(OrderNotFound)?).1)
+    }
+
+    fn find_best_match(&self, taker: &OpenOrder) -> Option<usize> {
+        let sign = if taker.side == Side::Buy { 1 } else { -1 };
+        let get_cost = |order: &OpenOrder| sign * i128::from(order.price);
+        let candidates = self.orders.iter().enumerate().filter(|(_, (_, order))| {
+            order.market == taker.market && order.side != taker.side && get_cost(order) <= get_cost(taker)
+        });
+        candidates.min_by_key(|(index, (_, order))| (get_cost(order), *index)).map(|(index, _)| index)
+    }
+
+    fn check_order(&self, signer: Address, order: &OpenOrder) -> Result<(), FailureReason> {
+        if order.price == 0 || order.quantity == 0 {
+            Err(ZeroAmount)
+        } else if u128::from(order.price) * u128::from(order.quantity) > u64::MAX.into() {
+            Err(Overflow)
+        } else if self.orders.iter().any(|(owner, open)| (*owner, open.order_id) == (signer, order.order_id))
+        {
+            Err(DuplicateOrderId)
+        } else if self.get_balance(signer, get_hold(order).0).0 < get_hold(order).1 {
+            Err(InsufficientBalance)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn place_order(
+        &mut self,
+        signer: Address,
+        mut order: OpenOrder,
+        post_only: bool,
+    ) -> Result<Receipt, FailureReason> {
+        self.check_order(signer, &order)?;
+        let (mut fills, mut self_trade_order_ids) = (Vec::new(), Vec::new());
+        while let Some(index) = self.find_best_match(&order).filter(|_| order.quantity > 0) {
+            if post_only || order.time_in_force == TimeInForce::PostOnly {
+                return Err(PostOnlyCrosses);
+            }
+            let (maker, resting) = self.orders[index];
+            if maker == signer {
+                self_trade_order_ids.push(self.orders.remove(index).1.order_id);
+                continue;
+            }
+            let (price, quantity) = (resting.price, resting.quantity.min(order.quantity));
+            let (buyer, seller) = if order.side == Side::Buy { (signer, maker) } else { (maker, signer) };
+            self.move_amount(buyer, seller, 0, i128::from(price) * i128::from(quantity));
+            self.move_amount(seller, buyer, order.market + 1, quantity.into());
+            fills.push(Fill {
+                maker,
+                maker_order_id: resting.order_id,
+                maker_side: resting.side,
+                price,
+                quantity,
+            });
+            order.quantity -= quantity;
+            self.orders[index].1.quantity -= quantity;
+            self.orders.retain(|(_, open)| open.quantity > 0);
+        }
+        let resting_quantity = if order.time_in_force == TimeInForce::Ioc { 0 } else { order.quantity };
+        self.orders.extend((resting_quantity > 0).then_some((signer, order)));
+        Ok(Receipt::Success { fills, self_trade_order_ids, resting_quantity })
+    }
+
+    fn list_levels(&self, market: MarketId, side: Side) -> Vec<PriceLevel> {
+        let mut levels = BTreeMap::new();
+        for (_, order) in self.orders.iter().filter(|(_, order)| (order.market, order.side) == (market, side))
+        {
+            let price = order.price;
+            let level = levels.entry(price).or_insert(PriceLevel { price, quantity: 0, order_count: 0 });
+            level.quantity += u128::from(order.quantity);
+            level.order_count += 1;
+        }
+        if side == Side::Buy { levels.into_values().rev().collect() } else { levels.into_values().collect() }
+    }
+
+    fn assert_equal_state(&self, chain: &Chain) {
+        for address in (0..=ACCOUNT_COUNT).map(get_address) {
+            let account = chain.run_query(AccountQuery { address });
+            for asset in 0..3 {
+                let AssetBalance { free, held, .. } = account.get_balance(asset);
+                assert_eq!((free as i128, held as i128), self.get_balance(address, asset));
+            }
+            let mut expected: Vec<_> =
+                self.orders.iter().filter(|item| item.0 == address).map(|item| item.1).collect();
+            expected.sort_by_key(|order| order.order_id);
+            assert_eq!(
+                chain.run_query(OpenOrdersQuery { address, after_order_id: None, limit: 100 }).orders,
+                expected
+            );
+        }
+        for market in 0..2 {
+            let book = chain.run_query(OrderBookQuery { market, depth: 100 });
+            assert_eq!(book.bids, self.list_levels(market, Side::Buy));
+            assert_eq!(book.asks, self.list_levels(market, Side::Sell));
+        }
+    }
+}
+
+fn generate_amount(typical: std::ops::Range<u64>) -> impl Strategy<Value = u64> + Clone {
+    let extremes = prop::sample::select(vec![0, 1, 1, 200, 1 << 32, u64::MAX / 2, u64::MAX]);
+    prop_oneof![6 => typical, 1 => extremes]
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let market = prop::sample::select(vec![0, 0, 0, 0, 0, 0, 0, 1, 1, 2, MarketId::MAX]);
+    let order_id = prop_oneof![9 => 0..8u64, 1 => Just(u64::MAX)];
+    let side = prop::sample::select(vec![Side::Buy, Side::Sell]);
+    let time_in_force = prop::sample::select(vec![
+        TimeInForce::Gtc,
+        TimeInForce::Gtc,
+        TimeInForce::Ioc,
+        TimeInForce::PostOnly,
+    ]);
+    let order = (market, order_id.clone(), generate_amount(8..13), generate_amount(1..12));
+    prop_oneof![
+        1 => (0..=ACCOUNT_COUNT, 0..4u16, generate_amount(1..300))
+            .prop_map(|(to, asset, amount)| Operation::Transfer { to: get_address(to), asset, amount }),
+        5 => (order.clone(), side, time_in_force).prop_map(|((market, order_id, price, quantity), side, time_in_force)| {
+            Operation::Place { market, order_id, side, price, quantity, time_in_force }
+        }),
+        3 => (order.clone(), order_id, any::<bool>()).prop_map(|((market, order_id, price, quantity), new_order_id, post_only)| {
+            Operation::Replace { market, order_id, new_order_id, price, quantity, post_only }
+        }),
+        1 => order.prop_map(|(market, order_id, ..)| Operation::Cancel { market, order_id }),
+    ]
+}
+
+#[test]
+fn receipts_and_state_match_the_reference_model() {
+    let amounts = prop::collection::vec(
+        prop::sample::select(vec![20, 500, 5000, u64::MAX]),
+        3 * ACCOUNT_COUNT as usize,
+    );
+    let blocks =
+        prop::collection::vec(prop::collection::vec((0..=ACCOUNT_COUNT, generate_operation()), 0..40), 1..12);
+    let config =
+        Config { cases: 500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
+    let covered_cases = std::cell::RefCell::new(BTreeSet::new());
+    let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks), |(fee, amounts, blocks)| {
+        let allocations = (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
+        let mut chain = Chain::new(fee, allocations.clone());
+        let totals =
+            allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
+        let mut model = Model { totals: totals.collect(), orders: Vec::new() };
+        let asset_totals = compute_asset_totals(&chain.state).unwrap();
+        for operations in blocks {
+            for (receipt, (account, operation)) in
+                chain.commit_operations(operations.clone()).iter().zip(operations)
+            {
+                assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, operation));
+                covered_cases.borrow_mut().insert(match receipt {
+                    Receipt::Failure { reason } => Err(*reason),
+                    Receipt::Success { fills, self_trade_order_ids, .. } => {
+                        Ok((fills.len() > 3, !self_trade_order_ids.is_empty()))
+                    }
+                });
+            }
+            model.assert_equal_state(&chain);
+            assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
+        }
+        Ok(())
+    });
+    result.unwrap();
+    // The nine failure reasons of well-formed payloads; successes with and without a sweep and a self-trade.
+    assert_eq!(covered_cases.borrow().len(), 9 + 4, "{covered_cases:?}");
+}

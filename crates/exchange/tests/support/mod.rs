@@ -1,0 +1,79 @@
+//! A chain of blocks without consensus, shared by the tests and the benchmark.
+#![allow(dead_code, reason = "each test binary uses a subset")]
+
+use jonquil_exchange::*;
+use jonquil_state::{State, execute_block};
+use jonquil_types::*;
+
+pub struct Chain {
+    pub state: State,
+    block_id: BlockId,
+}
+
+pub fn get_address(account: u64) -> Address {
+    PublicKey(hash_value("address", &account).0)
+}
+
+/// The signature is all zeros, because execution does not verify it.
+pub fn build_transaction(account: u64, payload: &[u8]) -> Transaction {
+    let envelope = encode_value(&(1u8, get_address(account), 0u64, Timestamp(0), Timestamp(1)));
+    Transaction::from_bytes(&[&envelope, payload, &[0; 64]].concat()).unwrap()
+}
+
+pub fn build_order(order_id: u64, side: Side, price: u64, quantity: u64) -> Operation {
+    Operation::Place { market: 0, order_id, side, price, quantity, time_in_force: TimeInForce::Gtc }
+}
+
+/// Three assets and two markets; account 0 receives the fees.
+pub fn build_parameters(fee: u64) -> Parameters {
+    Parameters { asset_count: 3, market_count: 2, fee, fee_account: get_address(0) }
+}
+
+impl Chain {
+    /// Each of `allocations` is `(account, asset, amount)`.
+    pub fn new(fee: u64, allocations: impl IntoIterator<Item = (u64, AssetId, u64)>) -> Self {
+        let allocations = allocations.into_iter().map(|(account, asset, amount)| Allocation {
+            address: get_address(account),
+            asset,
+            amount,
+        });
+        let state = build_genesis_state(build_parameters(fee), allocations.collect()).unwrap();
+        Self { state, block_id: BlockId::default() }
+    }
+
+    pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, Operation)>) -> Block {
+        let transactions = operations
+            .into_iter()
+            .map(|(account, operation)| build_transaction(account, &Payload::from(operation).to_bytes()));
+        self.build_raw_block(transactions.collect())
+    }
+
+    pub fn build_raw_block(&self, transactions: Vec<Transaction>) -> Block {
+        let height = self.state.get_height() + 1;
+        let position = BlockPosition { height, parent_id: self.block_id, ..Default::default() };
+        Block::new(position, BlockMetadata::default(), transactions)
+    }
+
+    pub fn commit_block(&mut self, block: &Block) -> Vec<Receipt> {
+        let (overlay, output) = execute_block::<Exchange>(&self.state, block).unwrap();
+        let ballot = Ballot::Precommit(Some(overlay.get_decision()));
+        let vote = Vote { height: block.get_height(), round: Round(0), ballot };
+        self.state.apply(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
+        self.block_id = block.get_id();
+        output.receipts.iter_receipts().map(|bytes| Receipt::from_bytes(bytes).unwrap()).collect()
+    }
+
+    pub fn commit_operations(
+        &mut self,
+        operations: impl IntoIterator<Item = (u64, Operation)>,
+    ) -> Vec<Receipt> {
+        self.commit_block(&self.build_block(operations))
+    }
+
+    /// Answers through a proof, and checks that the direct read agrees.
+    pub fn run_query<Q: Query<Answer: PartialEq + std::fmt::Debug>>(&self, query: Q) -> Q::Answer {
+        let answer = query.verify_answer(self.state.get_root(), &query.prove_answer(&self.state)).unwrap();
+        assert_eq!(answer, query.read_state(&self.state).unwrap());
+        answer
+    }
+}
