@@ -1,0 +1,63 @@
+//! The files that operators edit.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use jonquil_node::{KEY_FILE_NAME, NodeConfig, create_home, load_config, read_key_file};
+use jonquil_types::SigningKey;
+use tempfile::TempDir;
+
+fn format_config(config: &NodeConfig) -> String {
+    toml::to_string(config).unwrap()
+}
+
+#[test]
+fn home_round_trips_and_never_overwrites_a_key() {
+    let (directory, key, mut config) =
+        (TempDir::new().unwrap(), SigningKey::generate_random(), NodeConfig::default());
+    config.network.peers.insert(key.get_public_key(), "[::1]:26600".into());
+    create_home(directory.path(), &config, &key).unwrap();
+    assert!(create_home(directory.path(), &NodeConfig::default(), &SigningKey::generate_random()).is_err());
+
+    let key_path = directory.path().join(KEY_FILE_NAME);
+    assert_eq!(fs::metadata(&key_path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(read_key_file(&key_path).unwrap().to_bytes(), key.to_bytes());
+    assert_eq!(format_config(&load_config(directory.path()).unwrap()), format_config(&config));
+
+    fs::write(&key_path, format!("\u{feff}{}\r\n\r\n", hex::encode_upper(key.to_bytes()))).unwrap();
+    assert_eq!(read_key_file(&key_path).unwrap().to_bytes(), key.to_bytes());
+}
+
+#[test]
+fn config_accepts_a_byte_order_mark_and_crlf() {
+    let config = NodeConfig::from_toml("\u{feff}[threads]\r\n\r\nrpc = 3\r\n").unwrap();
+    assert_eq!(config.threads.rpc.get(), 3);
+    assert!(config.rpc.listen_address.ip().is_loopback());
+}
+
+#[test]
+fn config_error_names_the_key() {
+    let peer_without_port =
+        format!("network.peers.{} = 'host'", SigningKey::from_bytes([1; 32]).get_public_key());
+    let cases = [
+        ("unknown_key = 1", "unknown_key"),
+        ("[engine.mempool]\nunknown_key = 1", "unknown_key"),
+        ("threads.verification = 0", "threads.verification"),
+        ("network.transport.peer_timeout = '10ms'", "network.transport.peer_timeout"),
+        ("network.transport.bulk_send_queue_bytes = 0", "network.transport.bulk_send_queue_bytes"),
+        (&peer_without_port, "expected host:port"),
+    ];
+    for (text, expected) in cases {
+        let error = NodeConfig::from_toml(text).unwrap_err().to_string();
+        assert!(error.contains(expected), "{text:?}: {error}");
+    }
+}
+
+#[test]
+fn documentation_names_every_key() {
+    let manual = include_str!("../../../docs/configuration.md");
+    let defaults = format_config(&NodeConfig::default());
+    let keys = defaults.lines().filter_map(|line| Some(line.split_once(" = ")?.0));
+    let missing: Vec<_> = keys.filter(|key| !manual.contains(&format!("`{key}`"))).collect();
+    assert!(missing.is_empty(), "docs/configuration.md lacks {missing:?}\n{defaults}");
+}
