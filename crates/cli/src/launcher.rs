@@ -1,0 +1,295 @@
+//! A cluster of validator processes on loopback. No process outlives its [`Localnet`].
+//!
+//! A method that takes a validator `index` panics if it is not below the number of validators.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ExitStatus};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use jonquil_client::{Client, ClientConfig};
+use jonquil_node::{GENESIS_FILE_NAME, load_config, write_config};
+use jonquil_types::testing::build_genesis;
+use jonquil_types::{Genesis, Hash, NodePhase, Timestamp};
+use jonquil_workload::LoadOptions;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::process::{NodeCommand, format_log_tail};
+use crate::testnet::{DEFAULT_BLOCK_INTERVAL, NetworkLayout, get_home_directory, write_network};
+
+/// Below the ephemeral port ranges, also with 1,024 validators.
+const DEFAULT_BASE_PORT: u16 = 14000;
+pub(crate) const DEFAULT_ENDPOINT: &str = "127.0.0.1:14001";
+const DEFAULT_VALIDATOR_COUNT: u16 = 4;
+const DEFAULT_ACCOUNT_COUNT: &str = "10000";
+/// Holds the `--accounts` of the first run, which a load on the resumed chain needs.
+const ACCOUNT_COUNT_FILE_NAME: &str = "account_count";
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Args)]
+#[command(mut_arg("accounts", |argument| argument.default_value(DEFAULT_ACCOUNT_COUNT)))]
+pub struct LocalnetOptions {
+    /// Number of validators [default: 4]
+    #[arg(long, value_name = "COUNT")]
+    pub validators: Option<u16>,
+    /// Target time between blocks [default: 200ms]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub block_interval: Option<Duration>,
+    /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// Validator I listens for peers on PORT + 2 I, and for RPC on the next port
+    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
+    pub base_port: u16,
+    /// Do not emulate the latency between the four regions
+    #[arg(long)]
+    pub no_latency: bool,
+    /// How long to wait until every validator is active
+    #[arg(long, value_name = "DURATION", default_value = "3m", value_parser = humantime::parse_duration)]
+    pub start_timeout: Duration,
+    #[command(flatten)]
+    pub load: LoadOptions,
+}
+
+struct ValidatorProcess {
+    command: NodeCommand,
+    child: Option<Child>,
+}
+
+pub struct Localnet {
+    directory: PathBuf,
+    genesis: Genesis,
+    endpoints: Vec<String>,
+    load_options: LoadOptions,
+    validators: Vec<ValidatorProcess>,
+    _temporary_directory: Option<TempDir>,
+}
+
+/// Checks `options` against the chain in `directory`, and returns its number of accounts.
+fn check_resumed_options(options: &LocalnetOptions, directory: &Path, genesis: &Genesis) -> Result<u32> {
+    let path = directory.join(ACCOUNT_COUNT_FILE_NAME);
+    let read_count = || anyhow::Ok(fs::read_to_string(&path)?.trim().parse()?);
+    let account_count: u32 = read_count().with_context(|| format!("cannot read {}", path.display()))?;
+    let (validator_count, interval) = (genesis.validators.get_count(), genesis.block_interval);
+    ensure!(
+        options.validators.is_none_or(|count| usize::from(count) == validator_count)
+            && options.block_interval.is_none_or(|requested| requested == interval)
+            && [account_count, DEFAULT_ACCOUNT_COUNT.parse()?].contains(&options.load.accounts),
+        "the chain in {} has --validators {validator_count} --accounts {account_count} --block-interval {}; \
+         omit these options or choose another --data-dir",
+        directory.display(),
+        humantime::format_duration(interval)
+    );
+    Ok(account_count)
+}
+
+/// Writes a new chain, and returns it with its number of accounts.
+fn create_chain(
+    options: &LocalnetOptions,
+    directory: &Path,
+    layout: &NetworkLayout,
+    count: usize,
+) -> Result<(Genesis, u32)> {
+    let seed = options.load.network_seed.unwrap_or(0);
+    let block_interval = options.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
+    let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
+    // Clients store their highest height by chain ID, so a chain that starts again from 0 needs a new one.
+    genesis.chain_name += &format!("-{}", Timestamp::read_system_clock().0);
+    let allocations = options.load.build_allocations()?;
+    write_network(directory, &mut genesis, layout, &allocations, seed, &Vec::from_iter(0..count))?;
+    fs::write(directory.join(ACCOUNT_COUNT_FILE_NAME), format!("{}\n", allocations.header.account_count))?;
+    Ok((genesis, allocations.header.account_count))
+}
+
+impl Localnet {
+    /// Writes the homes, or reuses those in `options.data_dir`. Starts no process.
+    pub fn create_homes(options: &LocalnetOptions, command: NodeCommand) -> Result<Self> {
+        let (directory, temporary_directory) = match &options.data_dir {
+            Some(directory) => (std::path::absolute(directory)?, None),
+            None => TempDir::with_prefix("jonquil-localnet-")
+                .map(|guard| (guard.path().to_owned(), Some(guard)))?,
+        };
+        let genesis_path = directory.join(GENESIS_FILE_NAME);
+        let resumed = genesis_path.exists().then(|| Genesis::read_file(&genesis_path)).transpose()?;
+        let requested_count = options.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT).into();
+        let count = resumed.as_ref().map_or(requested_count, |genesis| genesis.validators.get_count());
+        let hosts = vec![Ipv4Addr::LOCALHOST.to_string(); count];
+        let layout =
+            NetworkLayout::new(hosts, options.base_port, Ipv4Addr::LOCALHOST.into(), !options.no_latency)?;
+        // Without this check, the readiness probe and the load could reach another program.
+        for port in (options.base_port..=u16::MAX).take(2 * count) {
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+                .with_context(|| format!("port {port} is not available; choose another --base-port"))?;
+        }
+        let (genesis, accounts) = match resumed {
+            Some(genesis) => {
+                check_resumed_options(options, &directory, &genesis).map(|count| (genesis, count))?
+            }
+            None => create_chain(options, &directory, &layout, count)?,
+        };
+        for index in 0..count {
+            let home = get_home_directory(&directory, index);
+            let mut config = load_config(&home)?;
+            layout.update_config(&mut config, &genesis, index);
+            write_config(&home, &config)?;
+        }
+        Ok(Self {
+            directory,
+            genesis,
+            endpoints: (0..count).map(|index| layout.get_endpoint(index)).collect(),
+            load_options: LoadOptions { accounts, ..options.load.clone() },
+            validators: (0..count)
+                .map(|_| ValidatorProcess { command: command.clone(), child: None })
+                .collect(),
+            _temporary_directory: temporary_directory,
+        })
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.directory.join(GENESIS_FILE_NAME)
+    }
+
+    /// Returns the RPC endpoints, indexed by validator.
+    pub fn get_endpoints(&self) -> &[String] {
+        &self.endpoints
+    }
+
+    pub fn get_home(&self, index: usize) -> PathBuf {
+        get_home_directory(&self.directory, index)
+    }
+
+    /// Returns the load options, with the number of accounts that the chain has.
+    pub fn get_load_options(&self) -> &LoadOptions {
+        &self.load_options
+    }
+
+    pub fn get_process_id(&self, index: usize) -> Option<u32> {
+        self.validators[index].child.as_ref().map(Child::id)
+    }
+
+    /// Takes effect at the next start of the validator.
+    pub fn set_command(&mut self, index: usize, command: NodeCommand) {
+        self.validators[index].command = command;
+    }
+
+    pub fn start_validator(&mut self, index: usize) -> Result<()> {
+        let home = self.get_home(index);
+        let validator = &mut self.validators[index];
+        ensure!(validator.child.is_none(), "validator {index} is already running");
+        validator.child = Some(validator.command.spawn_child(&home)?);
+        Ok(())
+    }
+
+    pub fn start_all(&mut self) -> Result<()> {
+        (0..self.validators.len()).try_for_each(|index| self.start_validator(index))
+    }
+
+    fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+        let child = self.validators[index].child.as_ref();
+        let child = child.with_context(|| format!("validator {index} is not running"))?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    pub fn pause_validator(&self, index: usize) -> Result<()> {
+        self.send_signal(index, Signal::STOP)
+    }
+
+    pub fn resume_validator(&self, index: usize) -> Result<()> {
+        self.send_signal(index, Signal::CONT)
+    }
+
+    /// Sends SIGKILL if the validator is running, and waits for its exit.
+    pub fn kill_validator(&mut self, index: usize) -> Result<()> {
+        if let Some(mut child) = self.validators[index].child.take() {
+            child.kill()?;
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL to every validator before it waits for any.
+    pub fn kill_all(&mut self) -> Result<()> {
+        self.validators.iter_mut().flat_map(|validator| &mut validator.child).try_for_each(Child::kill)?;
+        (0..self.validators.len()).try_for_each(|index| self.kill_validator(index))
+    }
+
+    pub fn restart_validator(&mut self, index: usize) -> Result<()> {
+        self.kill_validator(index)?;
+        self.start_validator(index)
+    }
+
+    /// Sends SIGTERM to every validator, and SIGKILL to those that still run after `STOP_TIMEOUT`.
+    pub async fn stop_all(&mut self) -> Result<()> {
+        for index in self.list_running() {
+            self.send_signal(index, Signal::TERM)?;
+            self.resume_validator(index)?;
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while !self.list_running().is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            while self.poll_exit()?.is_some() {}
+        }
+        self.kill_all()
+    }
+
+    /// Returns the validators that were started and are not known to have exited.
+    pub fn list_running(&self) -> Vec<usize> {
+        (0..self.validators.len()).filter(|&index| self.validators[index].child.is_some()).collect()
+    }
+
+    /// Returns the status of a validator that this launcher did not kill, and a message with the end of
+    /// its log. Each exit is returned once.
+    pub fn poll_exit(&mut self) -> Result<Option<(ExitStatus, String)>> {
+        for (index, validator) in self.validators.iter_mut().enumerate() {
+            if let Some(status) = validator.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
+                validator.child = None;
+                let log_tail = format_log_tail(&get_home_directory(&self.directory, index));
+                return Ok(Some((status, format!("validator {index} exited ({status}); {log_tail}"))));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits until each running validator has reported the phase `Active`. An exit is an error.
+    pub async fn wait_until_active(&mut self, timeout: Duration) -> Result<()> {
+        let start_time = Instant::now();
+        let client = Client::new(&self.genesis, &self.endpoints, ClientConfig::default())?;
+        for index in self.list_running() {
+            let client = client.with_endpoint_order(&[index]);
+            loop {
+                let description = match client.get_status().await {
+                    Ok(status) if status.engine.phase == NodePhase::Active => break,
+                    Ok(status) => format!("its phase is {:?}", status.engine.phase),
+                    Err(error) => error.to_string(),
+                };
+                if let Some((_, message)) = self.poll_exit()? {
+                    bail!(message);
+                }
+                ensure!(
+                    start_time.elapsed() < timeout,
+                    "validator {index} is not active after {timeout:?}: {description}; {}",
+                    format_log_tail(&self.get_home(index))
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Localnet {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill_all() {
+            eprintln!("warning: cannot stop the validators: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The commands of the `jonquil` binary, and the launcher of local clusters. See `docs/cli.md`.
+
+mod height_store;
+mod keys;
+mod launcher;
+mod localnet;
+mod output;
+mod process;
+mod query;
+mod session;
+mod status;
+mod testnet;
+mod transaction;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use jonquil_workload::{CheckArguments, LoadArguments, Report, run_check, run_load_command};
+
+pub use launcher::{Localnet, LocalnetOptions};
+pub use process::{NodeCommand, prepare_process};
+
+/// A BFT consensus core with a payments and order-book exchange
+#[derive(Debug, Parser)]
+#[command(name = "jonquil", version, after_help = "Example:\n  jonquil localnet --duration 10s")]
+pub enum Command {
+    /// Run a cluster of validator processes on loopback, optionally under load
+    #[command(after_help = "Examples:\n  jonquil localnet --data-dir net\n  \
+        jonquil localnet --validators 16 --accounts 2000000 --rate 20000 --duration 60s --report report.json")]
+    Localnet(LocalnetOptions),
+    /// Write the genesis, keys and configs of a test network. Anyone can derive its keys from the seed
+    #[command(after_help = "Example:\n  \
+        jonquil testnet --hosts node0,node1,node2,node3 --output-dir net --rpc-listen 0.0.0.0 --only 2")]
+    Testnet(testnet::TestnetArguments),
+    /// Run one validator until SIGTERM or SIGINT
+    #[command(after_help = "Example:\n  jonquil node --home net/validator-0")]
+    Node {
+        /// Directory with config.toml, genesis.json and the validator key
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+    },
+    /// Sign and submit a transaction, and wait for its verified confirmation
+    #[command(subcommand, after_help = transaction::TRANSFER_EXAMPLE)]
+    Tx(transaction::TransactionCommand),
+    /// Read the chain, and verify the proof of the answer
+    #[command(subcommand, after_help = query::ACCOUNT_EXAMPLE)]
+    Query(query::QueryCommand),
+    /// Show the phase and the verified height of each endpoint
+    #[command(after_help = "Example:\n  \
+        jonquil status --genesis net/genesis.json --endpoints 127.0.0.1:14001,127.0.0.1:14003")]
+    Status(session::SessionOptions),
+    /// Create and inspect key files
+    #[command(subcommand, after_help = keys::GENERATE_EXAMPLE)]
+    Keys(keys::KeysCommand),
+    /// Send an open-loop load to a test network, and report throughput and latency
+    #[command(after_help = "Example:\n  \
+        jonquil load --genesis net/genesis.json --endpoints 127.0.0.1:14001 --accounts 10000 --duration 10s")]
+    Load(LoadArguments),
+    /// Check client histories and the chains of the nodes against the promises
+    #[command(after_help = "Example:\n  \
+        jonquil check --history history.jsonl --home net/validator-0 net/validator-1")]
+    Check(CheckArguments),
+}
+
+impl Command {
+    pub fn run_command(self) -> Result<()> {
+        prepare_process()?;
+        match self {
+            Self::Localnet(options) => run_async(localnet::run_localnet(options)),
+            Self::Testnet(arguments) => testnet::run_testnet(arguments),
+            Self::Node { home } => {
+                jonquil_node::initialize_logging();
+                jonquil_node::run_node(jonquil_node::load_home(&home)?)
+            }
+            Self::Tx(command) => run_async(transaction::run_transaction(command)),
+            Self::Query(command) => run_async(query::run_query(command)),
+            Self::Status(options) => run_async(status::run_status(options)),
+            Self::Keys(command) => keys::run_keys(command),
+            Self::Load(arguments) => {
+                print_report(&run_async(run_load_command(&arguments))?, arguments.options.json)
+            }
+            Self::Check(arguments) => {
+                let report = run_async(run_check(&arguments))?;
+                output::print_output(arguments.json, &report, &report)?;
+                check_violation_count(report.violations.len())
+            }
+        }
+    }
+}
+
+fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(future);
+    // An interrupted load must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Prints the report of a load run, and fails if it has a violation.
+pub fn print_report(report: &Report, is_json: bool) -> Result<()> {
+    output::print_output(is_json, report, report)?;
+    check_violation_count(report.violations.len())
+}
+
+fn check_violation_count(violation_count: usize) -> Result<()> {
+    ensure!(violation_count == 0, "the report has {violation_count} violations");
+    Ok(())
+}

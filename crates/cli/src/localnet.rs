@@ -1,0 +1,95 @@
+//! The `localnet` command.
+
+use std::os::unix::process::ExitStatusExt;
+
+use anyhow::{Result, bail, ensure};
+use jonquil_workload::{Report, run_load};
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::launcher::{Localnet, LocalnetOptions, POLL_INTERVAL};
+use crate::output::{build_row, format_table, print_output};
+use crate::process::NodeCommand;
+
+pub async fn run_localnet(options: LocalnetOptions) -> Result<()> {
+    let load = &options.load;
+    ensure!(
+        load.is_load_requested() || (load.report.is_none() && load.history.is_none()),
+        "--report and --history need --duration or --trace"
+    );
+    eprintln!("Preparing the homes");
+    let mut localnet = Localnet::create_homes(&options, NodeCommand::new(std::env::current_exe()?))?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut crash_count = 0;
+    let result = tokio::select! {
+        result = supervise_cluster(&mut localnet, &options, &mut crash_count) => result.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+    };
+    localnet.stop_all().await?;
+    match result? {
+        Some(report) => crate::print_report(&report, load.json)?,
+        None => ensure!(!load.is_load_requested(), "interrupted before the load finished"),
+    }
+    ensure!(crash_count == 0, "{crash_count} validators crashed");
+    Ok(())
+}
+
+/// Starts the validators and runs the load. Without a load, it returns only on an error.
+async fn supervise_cluster(
+    localnet: &mut Localnet,
+    options: &LocalnetOptions,
+    crash_count: &mut usize,
+) -> Result<Report> {
+    eprintln!("Starting {} validators", localnet.get_endpoints().len());
+    localnet.start_all()?;
+    localnet.wait_until_active(options.start_timeout).await?;
+    print_cluster(localnet)?;
+    let (genesis, endpoints) = (localnet.get_genesis().clone(), localnet.get_endpoints().to_vec());
+    let load_options = localnet.get_load_options().clone();
+    let mut load = std::pin::pin!(run_load(&load_options, &genesis, &endpoints));
+    loop {
+        tokio::select! {
+            report = &mut load, if load_options.is_load_requested() => return report,
+            () = tokio::time::sleep(POLL_INTERVAL) => {}
+        }
+        // The others carry on, so that a user can kill a validator and restart it with `jonquil node`.
+        while let Some((status, message)) = localnet.poll_exit()? {
+            eprintln!("{message}");
+            *crash_count += usize::from(!status.success() && status.signal() != Some(Signal::KILL.as_raw()));
+        }
+        if localnet.list_running().is_empty() {
+            bail!("all validators have exited");
+        }
+    }
+}
+
+fn print_cluster(localnet: &Localnet) -> Result<()> {
+    let (genesis, endpoints, options) =
+        (localnet.get_genesis(), localnet.get_endpoints(), localnet.get_load_options());
+    let genesis_path = localnet.get_genesis_path().display().to_string();
+    let homes: Vec<_> =
+        (0..endpoints.len()).map(|index| localnet.get_home(index).display().to_string()).collect();
+    let process_ids: Vec<_> =
+        (0..endpoints.len()).map(|index| localnet.get_process_id(index).unwrap_or(0)).collect();
+    let rows = genesis.validators.as_slice().iter().enumerate().map(|(index, validator)| {
+        build_row![index, validator.region, endpoints[index], process_ids[index], homes[index]]
+    });
+    let table = format_table(["validator", "region", "endpoint", "pid", "home"], rows);
+    if options.is_load_requested() {
+        // Standard output is reserved for the report.
+        eprint!("{table}");
+        return Ok(());
+    }
+    let text = format!(
+        "{table}\nAll validators are active, with {} funded accounts. Ctrl-C stops them. In another shell:\n  \
+         export JONQUIL_GENESIS='{}' JONQUIL_ENDPOINTS={}\n  jonquil tx transfer --account 0 --to 1 --amount 100",
+        options.accounts,
+        genesis_path.replace('\'', r"'\''"),
+        endpoints[..endpoints.len().min(4)].join(","),
+    );
+    let value = json!({"chainId": genesis.compute_chain_id(), "genesis": genesis_path, "endpoints": endpoints,
+        "homes": homes, "processIds": process_ids, "accountCount": options.accounts});
+    print_output(options.json, &value, text)
+}

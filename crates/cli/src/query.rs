@@ -1,0 +1,166 @@
+//! The `query` commands.
+
+use anyhow::Result;
+use clap::Subcommand;
+use jonquil_client::{BlockDetail, TransactionLookup, Verified};
+use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, PriceLevel};
+use jonquil_types::{Height, TransactionId};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::output::{build_row, format_table};
+use crate::session::{AccountName, Session, SessionOptions};
+use crate::transaction::print_confirmation;
+
+pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil query account 1 --genesis net/genesis.json";
+
+#[derive(Debug, Subcommand)]
+pub enum QueryCommand {
+    /// Show the free and held balances of an account
+    #[command(after_help = ACCOUNT_EXAMPLE)]
+    Account {
+        /// Address, or index of a test account
+        account: AccountName,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Show the best price levels of a market
+    #[command(after_help = "Example:\n  jonquil query book 3 --depth 5")]
+    Book {
+        /// Market M trades asset M + 1 against asset 0
+        market: MarketId,
+        /// Levels per side
+        #[arg(long, default_value_t = 10, value_parser = build_limit_parser())]
+        depth: u32,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Show the open orders of an account
+    #[command(after_help = "Example:\n  jonquil query orders 0 --limit 20")]
+    Orders {
+        /// Address, or index of a test account
+        account: AccountName,
+        /// Show the orders with a greater ID
+        #[arg(long, value_name = "ID")]
+        after: Option<OrderId>,
+        /// Orders per page
+        #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
+        limit: u32,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Show the status and the receipt of a transaction
+    #[command(after_help = "Example:\n  jonquil query transaction \"$TRANSACTION_ID\" --json")]
+    Transaction {
+        /// 64 hexadecimal digits
+        id: TransactionId,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Show a block header
+    #[command(after_help = "Example:\n  jonquil query block 12 --transactions")]
+    Block {
+        /// Height of the block [default: the latest]
+        height: Option<u64>,
+        /// Also list the transaction IDs
+        #[arg(long)]
+        transactions: bool,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+}
+
+fn build_limit_parser() -> clap::builder::RangedI64ValueParser<u32> {
+    clap::value_parser!(u32).range(1..=i64::from(MAX_QUERY_LIMIT))
+}
+
+pub async fn run_query(command: QueryCommand) -> Result<()> {
+    use QueryCommand::*;
+    let (Account { session, .. }
+    | Book { session, .. }
+    | Orders { session, .. }
+    | Transaction { session, .. }
+    | Block { session, .. }) = &command;
+    let session = &Session::new(session)?;
+    let result = match command {
+        Account { account, .. } => show_account(session, account).await,
+        Book { market, depth, .. } => show_book(session, market, depth).await,
+        Orders { account, after, limit, .. } => show_orders(session, account, after, limit).await,
+        Transaction { id, .. } => show_transaction(session, id).await,
+        Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,
+    };
+    result.map_err(|error| session.explain_error(error))
+}
+
+fn print_verified(session: &Session, answer: &Verified<impl Serialize>, text: String) -> Result<()> {
+    let mut value = serde_json::to_value(&answer.value)?;
+    value["height"] = json!(answer.get_height());
+    session.print_result(&value, format!("verified at height {}\n{text}", answer.get_height()))
+}
+
+async fn show_account(session: &Session, name: AccountName) -> Result<()> {
+    let answer = session.client.get_account(session.resolve_address(name)?).await?;
+    let balances = &answer.value.balances;
+    let rows = balances.iter().map(|balance| build_row![balance.asset, balance.free, balance.held]);
+    let table = if balances.is_empty() {
+        "no balances".to_owned()
+    } else {
+        format_table(["asset", "free", "held"], rows)
+    };
+    print_verified(session, &answer, format!("account {}\n{table}", answer.value.address))
+}
+
+async fn show_book(session: &Session, market: MarketId, depth: u32) -> Result<()> {
+    let answer = session.client.get_order_book(market, depth).await?;
+    let format_level =
+        |side: &str, level: &PriceLevel| build_row![side, level.price, level.quantity, level.order_count];
+    let asks = answer.value.asks.iter().rev().map(|level| format_level("ask", level));
+    let bids = answer.value.bids.iter().map(|level| format_level("bid", level));
+    print_verified(session, &answer, format_table(["side", "price", "quantity", "orders"], asks.chain(bids)))
+}
+
+async fn show_orders(session: &Session, name: AccountName, after: Option<OrderId>, limit: u32) -> Result<()> {
+    let answer = session.client.get_open_orders(session.resolve_address(name)?, after, limit).await?;
+    let rows = answer.value.orders.iter().map(|order| {
+        build_row![order.order_id, order.market, order.side, order.price, order.quantity, order.time_in_force]
+    });
+    let mut text = format_table(["order", "market", "side", "price", "quantity", "time in force"], rows);
+    if let Some(last) = answer.value.orders.last().filter(|_| answer.value.has_more) {
+        text += &format!("next page: --after {}", last.order_id);
+    }
+    print_verified(session, &answer, text)
+}
+
+async fn show_transaction(session: &Session, id: TransactionId) -> Result<()> {
+    let status = match session.client.get_transaction(id).await? {
+        TransactionLookup::Confirmed(confirmation) => {
+            return print_confirmation(session, &confirmation).map(drop);
+        }
+        TransactionLookup::Pending => "pending",
+        TransactionLookup::Expired => "expired",
+        TransactionLookup::Unknown => "unknown",
+    };
+    let value = json!({"id": id, "status": status, "verified": false});
+    session.print_result(&value, format!("{status} {id} (the claim of one node, not verified)"))
+}
+
+async fn show_block(session: &Session, height: Option<Height>, lists_transactions: bool) -> Result<()> {
+    let detail = if lists_transactions { BlockDetail::TransactionIds } else { BlockDetail::Header };
+    let block = session.client.get_block(height, detail).await?;
+    let (header, result) = (&block.header.header, block.header.result);
+    session.client.raise_highest_height(header.height);
+    let mut value = json!({"height": header.height, "blockId": block.header.block_id, "parentId": header.parent_id,
+        "round": header.round, "proposer": header.proposer, "time": header.time,
+        "transactionCount": header.transaction_count, "bodyBytes": header.body_bytes,
+        "stateRoot": result.state_root, "receiptsRoot": result.receipts_root});
+    let fields = value.as_object().into_iter().flatten();
+    let mut text = format_table(
+        ["field", "value"],
+        fields.map(|(name, value)| build_row![name, value.to_string().trim_matches('"')]),
+    );
+    if let Some(ids) = block.transaction_ids {
+        text.extend(ids.iter().map(|id| format!("{id}\n")));
+        value["transactionIds"] = json!(ids);
+    }
+    session.print_result(&value, text)
+}

@@ -1,0 +1,102 @@
+//! What `tx`, `query` and `status` share: the client, the stored height and the naming of accounts.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind};
+use jonquil_types::testing::{derive_account_key, parse_network_seed};
+use jonquil_types::{Address, Genesis, Height, SigningKey};
+use serde_json::Value;
+
+use crate::height_store::raise_stored_height;
+use crate::launcher::DEFAULT_ENDPOINT;
+use crate::output::print_output;
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Client")]
+pub struct SessionOptions {
+    /// Genesis file, against which every answer is verified
+    #[arg(long, value_name = "FILE", env = "JONQUIL_GENESIS")]
+    genesis: PathBuf,
+    /// RPC endpoints in order of preference, separated by commas
+    #[arg(long, alias = "endpoint", value_name = "URL", env = "JONQUIL_ENDPOINTS")]
+    #[arg(value_delimiter = ',', default_value = DEFAULT_ENDPOINT)]
+    pub endpoints: Vec<String>,
+    /// Directory of the highest verified height of each chain [default: ~/.local/state/jonquil]
+    #[arg(long, value_name = "DIR", env = "JONQUIL_STATE_DIR")]
+    state_dir: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// An address, or the index of an account of a test network.
+#[derive(Clone, Copy, Debug)]
+pub enum AccountName {
+    Address(Address),
+    Index(u64),
+}
+
+impl FromStr for AccountName {
+    type Err = jonquil_types::AddressError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self::Index).or_else(|_| text.parse().map(Self::Address))
+    }
+}
+
+pub struct Session {
+    pub client: Client,
+    genesis: Genesis,
+    height_path: PathBuf,
+    is_json: bool,
+}
+
+impl Session {
+    pub fn new(options: &SessionOptions) -> Result<Self> {
+        let genesis = Genesis::read_file(&options.genesis)?;
+        let client = Client::new(&genesis, &options.endpoints, ClientConfig::default())?;
+        let get_default_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("jonquil"));
+        let directory = options.state_dir.clone().or_else(get_default_directory);
+        let directory = directory.context("the user has no home directory; pass --state-dir")?;
+        let height_path = directory.join(format!("{}.height", client.get_chain_id()));
+        client.raise_highest_height(raise_stored_height(&height_path, Height(0))?);
+        Ok(Self { client, genesis, height_path, is_json: options.json })
+    }
+
+    pub fn derive_key(&self, account_index: u64) -> Result<SigningKey> {
+        let seed = parse_network_seed(&self.genesis.chain_name)
+            .context("an account index needs a test network; pass an address or a key file")?;
+        Ok(derive_account_key(seed, account_index))
+    }
+
+    pub fn resolve_address(&self, name: AccountName) -> Result<Address> {
+        match name {
+            AccountName::Address(address) => Ok(address),
+            AccountName::Index(index) => Ok(self.derive_key(index)?.get_public_key()),
+        }
+    }
+
+    /// Stores the highest verified height before it prints, so that no later call shows an older state.
+    pub fn print_result(&self, value: &Value, text: impl Display) -> Result<()> {
+        let stored = raise_stored_height(&self.height_path, self.client.get_highest_height());
+        // A confirmation is printed even if the file cannot be written: the payment has happened.
+        print_output(self.is_json, value, text)?;
+        stored.map(drop)
+    }
+
+    /// Names the height file if the stored height may be the cause of `error`.
+    pub fn explain_error(&self, error: anyhow::Error) -> anyhow::Error {
+        match error.downcast_ref().and_then(ClientError::get_rpc_error) {
+            Some(rpc_error) if rpc_error.kind == ErrorKind::NodeBehind => anyhow::anyhow!(
+                "{error}. The highest verified height is {}; if the chain was recreated, delete {}",
+                self.client.get_highest_height(),
+                self.height_path.display()
+            ),
+            _ => error,
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Four validator processes, used through the command line as a user would.
+
+mod support;
+
+use std::process::Stdio;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::Parser;
+use jonquil::{Command, Localnet, NodeCommand};
+use jonquil_types::{Timestamp, testing};
+use serde_json::{Value, json};
+use support::{PROGRAM, TIMEOUT, Workspace, find_base_port, parse_output, wait_until};
+
+/// Fields drop in order, so the processes end before their directory is removed.
+struct Cluster {
+    localnet: Localnet,
+    workspace: Workspace,
+}
+
+fn wait_until_active(localnet: &mut Localnet) {
+    tokio::runtime::Runtime::new().unwrap().block_on(localnet.wait_until_active(TIMEOUT)).unwrap();
+}
+
+fn start_cluster() -> Cluster {
+    let mut workspace = Workspace::new();
+    let arguments = format!(
+        "jonquil localnet --accounts 1000 --no-latency --block-interval 50ms --base-port {}",
+        find_base_port()
+    );
+    let Command::Localnet(mut options) = Command::parse_from(arguments.split(' ')) else { unreachable!() };
+    options.data_dir = Some(workspace.get_path("net"));
+    let mut localnet = Localnet::create_homes(&options, NodeCommand::new(PROGRAM)).unwrap();
+    localnet.start_all().unwrap();
+    wait_until_active(&mut localnet);
+    workspace.endpoints = localnet.get_endpoints().join(",");
+    Cluster { localnet, workspace }
+}
+
+fn get_balance(workspace: &Workspace, account: &str) -> Value {
+    workspace.run_json(&format!("query account {account}"))["balances"][0].clone()
+}
+
+#[test]
+fn payments_orders_and_queries_are_verified() {
+    let Cluster { workspace, localnet } = &start_cluster();
+    let address = workspace.run_json("keys generate alice.key")["address"].as_str().unwrap().to_owned();
+    assert_eq!(get_balance(workspace, &address), Value::Null);
+    let payment =
+        workspace.run_json(&format!("tx transfer --account 500 --to {address} --amount 1000 --memo rent"));
+    let id = payment["id"].as_str().unwrap();
+    assert_eq!(
+        workspace.run_json(&format!("query transaction {id} --endpoints {}", localnet.get_endpoints()[3])),
+        payment
+    );
+    let block = workspace.run_json(&format!("query block {} --transactions", payment["height"]));
+    assert_eq!((&block["blockId"], &block["transactionIds"]), (&payment["blockId"], &json!([id])));
+
+    let market = workspace.run_json("query account 0")["balances"][1]["asset"].as_u64().unwrap() - 1;
+    let order = format!("--market {market} --order-id 1");
+    workspace.run_json(&format!("tx place --account 0 {order} --side sell --price 12 --quantity 5"));
+    workspace.run_json(&format!("tx replace --account 0 {order} --new-order-id 2 --price 10 --quantity 4"));
+    let buy = format!("tx place --key alice.key {order} --side buy --price 11 --quantity 7");
+    workspace.assert_failure(&format!("{buy} --time-in-force post_only"), "crosses the book");
+    let fill = workspace.run_json(&buy)["receipt"]["fills"][0].clone();
+    assert_eq!([&fill["makerOrderId"], &fill["price"], &fill["quantity"]], ["2", "10", "4"]);
+    assert_eq!(get_balance(workspace, &address), json!({"asset": 0, "free": "927", "held": "33"}));
+    let book = workspace.run_json(&format!("query book {market}"));
+    assert_eq!(
+        [&book["bids"], &book["asks"]],
+        [&json!([{"price": "11", "quantity": "3", "orderCount": 1}]), &json!([])]
+    );
+    assert_eq!(workspace.run_json(&format!("query orders {address}"))["orders"][0]["quantity"], "3");
+    workspace.run_json(&format!("tx cancel --key alice.key {order}"));
+    assert_eq!(get_balance(workspace, &address), json!({"asset": 0, "free": "960", "held": "0"}));
+
+    let height_path =
+        workspace.get_path(&format!("state/{}.height", localnet.get_genesis().compute_chain_id()));
+    let stored_height: u64 = std::fs::read_to_string(&height_path).unwrap().trim().parse().unwrap();
+    assert!(stored_height > payment["height"].as_u64().unwrap());
+    std::fs::write(&height_path, "1000000000").unwrap();
+    workspace.assert_failure("query account 0", "NodeBehind");
+}
+
+#[test]
+fn bad_input_is_refused_and_changes_nothing() {
+    let Cluster { workspace, localnet } = &start_cluster();
+    let transfer = "tx transfer --account 500 --to 501 --amount 7";
+    let signed =
+        workspace.run_json(&format!("{transfer} --sign-only"))["transaction"].as_str().unwrap().to_owned();
+    let confirmation = workspace.run_json(&format!("tx submit {signed}"));
+    assert_eq!(workspace.run_json(&format!("tx submit {signed}")), confirmation);
+
+    let assert_refused = |bytes: &[u8], expected_message| {
+        workspace.assert_failure(&format!("tx submit {}", BASE64_STANDARD.encode(bytes)), expected_message);
+    };
+    let original = jonquil_types::Transaction::from_bytes(&BASE64_STANDARD.decode(&signed).unwrap()).unwrap();
+    let (chain_id, now) = (localnet.get_genesis().compute_chain_id(), Timestamp::read_system_clock());
+    let sign_payload =
+        |chain_id, nonce, time, payload| testing::sign_transaction(chain_id, 500, nonce, time, payload);
+    let payload = original.get_payload();
+    assert_refused(sign_payload(Default::default(), 1, now, payload).as_bytes(), "signature");
+    assert_refused(sign_payload(chain_id, original.get_nonce(), now, payload).as_bytes(), "nonce");
+    assert_refused(sign_payload(chain_id, 2, now - 5 * TIMEOUT, payload).as_bytes(), "validity window ended");
+    assert_refused(sign_payload(chain_id, 3, now, b"\xff").as_bytes(), "malformed");
+    assert_refused(&[1; 9000], "exceeds the limit");
+    workspace.assert_failure(&format!("{transfer} --memo {}", "x".repeat(4097)), "memo of 4097 bytes");
+    workspace.assert_failure(&format!("{transfer}000000000000000"), "free balance");
+    workspace.assert_failure("tx transfer --account 500 --to jq1typo --amount 1", "invalid address");
+    assert_eq!(get_balance(workspace, "500")["free"], "999999999993");
+    assert_eq!(get_balance(workspace, "501")["free"], "1000000000007");
+}
+
+#[test]
+fn validators_recover_from_kills_under_load() {
+    let Cluster { workspace, localnet } = &mut start_cluster();
+    let endpoints = localnet.get_endpoints().to_vec();
+    let get_status_field = |index: usize, field: &str| {
+        workspace.run_json(&format!("status --endpoints {}", endpoints[index]))[0]["status"][field]
+            .as_u64()
+            .unwrap()
+    };
+    let wait_for_blocks = |block_count| {
+        let height = get_status_field(0, "height") + block_count;
+        wait_until("blocks are committed", || get_status_field(0, "height") >= height);
+        height
+    };
+    let load_arguments = format!(
+        "load --genesis net/genesis.json --endpoints {} --accounts 1000 --rate 300 --duration 8s --history history.jsonl --json",
+        workspace.endpoints
+    );
+    let load = workspace
+        .build_command(&load_arguments)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    wait_until("the load starts", || get_status_field(0, "pendingTransactionCount") > 0);
+    wait_for_blocks(10);
+    localnet.kill_validator(3).unwrap();
+    let missed_height = wait_for_blocks(20);
+    localnet.start_validator(3).unwrap();
+    wait_until_active(localnet);
+    wait_until("validator 3 votes", || get_status_field(3, "lastVoteHeight") > missed_height);
+    // With validator 2 paused, every quorum needs the votes of validator 3.
+    localnet.pause_validator(2).unwrap();
+    wait_for_blocks(5);
+    localnet.resume_validator(2).unwrap();
+    let report = parse_output(load.wait_with_output().unwrap());
+    assert!(report["offered"].as_u64() > Some(0) && report["confirmed"] == report["offered"], "{report}");
+
+    let address = workspace.run_json("keys generate alice.key")["address"].as_str().unwrap().to_owned();
+    let payment = workspace.run_json(&format!("tx transfer --account 900 --to {address} --amount 5"));
+    localnet.kill_all().unwrap();
+    localnet.start_all().unwrap();
+    wait_until_active(localnet);
+    for endpoint in &endpoints {
+        let query = format!("query transaction {} --endpoints {endpoint}", payment["id"].as_str().unwrap());
+        assert_eq!(workspace.run_json(&query), payment);
+    }
+    workspace.run_json(&format!("tx transfer --account 900 --to {address} --amount 6"));
+    assert_eq!(get_balance(workspace, &address)["free"], "11");
+
+    localnet.kill_all().unwrap();
+    let homes = "net/validator-0 net/validator-1 net/validator-2 net/validator-3";
+    assert_eq!(
+        workspace.run_json(&format!("check --history history.jsonl --home {homes}"))["violations"],
+        json!([])
+    );
+}

@@ -1,0 +1,74 @@
+//! Runs the `jonquil` binary in a temporary directory.
+#![allow(dead_code, reason = "each test binary uses a subset")]
+
+use std::path::PathBuf;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_jonquil");
+/// Only bounds a failing test; no test asserts a speed.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Workspace {
+    directory: TempDir,
+    pub endpoints: String,
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self { directory: tempfile::tempdir().unwrap(), endpoints: String::new() }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// `arguments` are separated by spaces. The genesis file is `net/genesis.json`.
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split_whitespace()).current_dir(self.directory.path());
+        command.env("JONQUIL_GENESIS", "net/genesis.json").env("JONQUIL_STATE_DIR", "state");
+        command.env("JONQUIL_ENDPOINTS", &self.endpoints);
+        command
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Output {
+        self.build_command(arguments).output().unwrap()
+    }
+
+    /// Expects success, and returns the output of `--json`.
+    pub fn run_json(&self, arguments: &str) -> Value {
+        parse_output(self.run_command(&format!("{arguments} --json")))
+    }
+
+    pub fn assert_failure(&self, arguments: &str, expected_message: &str) {
+        let output = self.run_command(arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected_message), "{arguments}: {message}");
+    }
+}
+
+pub fn parse_output(output: Output) -> Value {
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    serde_json::from_str(&stdout).unwrap()
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < TIMEOUT, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Returns the first of 8 free ports, below the ephemeral range. The search starts at a random port, so that
+/// concurrent tests do not select the same ones.
+pub fn find_base_port() -> u16 {
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let candidates = std::iter::repeat_with(|| rand::random_range(1250..1625) * 8);
+    candidates.take(100).find(|&base| (base..base + 8).all(is_free)).expect("a range of 8 ports is free")
+}
