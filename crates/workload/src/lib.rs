@@ -1,1 +1,21 @@
+//! Workloads, the open-loop load driver with its report, and the checker of recorded runs.
 
+mod allocations;
+mod arguments;
+pub mod check;
+mod driver;
+mod generator;
+mod history;
+mod population;
+pub mod report;
+pub mod trace;
+mod violation;
+
+pub use allocations::Allocations;
+pub use arguments::{CheckArguments, LoadArguments, LoadOptions, Shard};
+pub use check::{CheckReport, check_records, run_check};
+pub use driver::{run_load, run_load_command};
+pub use generator::{Generator, GeneratorConfig};
+pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};
+pub use report::Report;
+pub use violation::{Violation, ViolationKind};

@@ -1,0 +1,180 @@
+//! Command-line arguments of `load` and `check`.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, FromArgMatches};
+use jonquil_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Allocations;
+use crate::generator::GeneratorConfig;
+
+/// The options of a load run, which `load` and `localnet` share.
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Load")]
+pub struct LoadOptions {
+    /// Number of accounts in the genesis (a trace states its own)
+    #[arg(long, value_name = "COUNT", default_value_t = 2_000_000)]
+    pub accounts: u32,
+    /// Mean transactions per second, summed over all shards
+    #[arg(long, default_value_t = 1000, conflicts_with = "trace")]
+    pub rate: u32,
+    /// How long to send, such as 60s; truncates a trace
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub duration: Option<Duration>,
+    /// Seed of the built-in workload
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Replay this JSON Lines trace instead of the built-in workload
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
+    /// Verified reads per second [default: 5% of --rate]
+    #[arg(long, value_name = "RATE", conflicts_with = "trace")]
+    pub read_rate: Option<u32>,
+    /// Transactions per second, out of --rate, that one account sends
+    #[arg(long, value_name = "RATE", default_value_t = 0, conflicts_with = "trace")]
+    pub hot_account_rate: u32,
+    /// Share of the flow, 0 to 1, that is directed to three validators of the first region
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, conflicts_with = "trace")]
+    pub hot_ingress_share: f64,
+    /// Rate during the 100 ms burst of each second, as a multiple of the mean; 1 disables bursts
+    #[arg(long, value_name = "FACTOR", default_value_t = 3.0, conflicts_with = "trace")]
+    pub burst_factor: f64,
+    /// Initial whole seconds that percentiles leave out [default: a fifth of the run, at most 5s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
+    pub warm_up: Option<u64>,
+    /// How long to wait for outstanding requests after the last send
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    pub drain_timeout: Duration,
+    /// Send only part I of N, from 0. Without --region, part I serves region I modulo the region count
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    pub shard: Shard,
+    /// Send only the records of this region (a name from the genesis file, or an index)
+    #[arg(long)]
+    pub region: Option<String>,
+    /// Start time that all shards share: Unix seconds, or RFC 3339 in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_start_time)]
+    pub start_at: Option<Timestamp>,
+    /// Seed from which the account keys derive [default: the seed in the genesis chain_name]
+    #[arg(long, value_name = "SEED")]
+    pub network_seed: Option<u64>,
+    /// Write the JSON report to this file
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Record every outcome in this file, for `jonquil check`
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Print the report as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct LoadArguments {
+    /// Genesis file of the test network
+    #[arg(long, value_name = "FILE", required_unless_present = "merge")]
+    pub genesis: Option<PathBuf>,
+    /// RPC endpoints, separated by commas
+    #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
+    #[arg(required_unless_present = "merge")]
+    pub endpoints: Vec<String>,
+    /// Send nothing; merge these reports of the shards of one run
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["duration", "trace", "history"])]
+    pub merge: Vec<PathBuf>,
+    #[command(flatten)]
+    pub options: LoadOptions,
+}
+
+#[derive(Clone, Debug, Default, Args)]
+pub struct CheckArguments {
+    /// Genesis file [default: that of the first --home]
+    #[arg(long, value_name = "FILE", required_unless_present = "homes")]
+    pub genesis: Option<PathBuf>,
+    /// Client histories that `jonquil load --history` recorded
+    #[arg(long = "history", value_name = "FILE", num_args = 1..)]
+    pub histories: Vec<PathBuf>,
+    /// RPC endpoints of running nodes, separated by commas
+    #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
+    #[arg(required_unless_present = "homes")]
+    pub endpoints: Vec<String>,
+    /// Home directories of stopped nodes; these also allow a replay from genesis
+    #[arg(long = "home", value_name = "DIR", num_args = 1..)]
+    pub homes: Vec<PathBuf>,
+    /// Indexes of the validators that were made to lie, separated by commas
+    #[arg(long, value_name = "INDEX", value_delimiter = ',')]
+    pub faulty: Vec<u16>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Part `index` of `count` of a workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl FromStr for Shard {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("expected I/N, such as 0/4")?;
+        let (index, count) = (index.parse()?, count.parse()?);
+        ensure!(index < count, "shard index {index} is not below the shard count {count}");
+        Ok(Self { index, count })
+    }
+}
+
+fn parse_whole_seconds(text: &str) -> Result<u64> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration.subsec_nanos() == 0, "expected whole seconds, such as 5s");
+    Ok(duration.as_secs())
+}
+
+fn parse_start_time(text: &str) -> Result<Timestamp> {
+    let since_epoch = match text.parse::<f64>() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
+        Err(_) => humantime::parse_rfc3339_weak(text)?.duration_since(std::time::UNIX_EPOCH)?,
+    };
+    Ok(Timestamp(0) + since_epoch)
+}
+
+/// The defaults of the command line.
+impl Default for LoadOptions {
+    fn default() -> Self {
+        let matches = Self::augment_args(clap::Command::new("load")).get_matches_from(["load"]);
+        Self::from_arg_matches(&matches).expect("no option is required")
+    }
+}
+
+impl LoadOptions {
+    /// Whether the options describe a finite run.
+    pub fn is_load_requested(&self) -> bool {
+        self.duration.is_some() || self.trace.is_some()
+    }
+
+    /// Returns the genesis balances for the trace if there is one, else for the built-in workload.
+    pub fn build_allocations(&self) -> Result<Allocations> {
+        match &self.trace {
+            Some(path) => Allocations::for_trace(path),
+            None => Allocations::for_generator(self.accounts),
+        }
+    }
+
+    pub fn to_generator_config(&self, block_interval: Duration) -> GeneratorConfig {
+        GeneratorConfig {
+            seed: self.seed,
+            account_count: self.accounts,
+            rate: self.rate,
+            read_rate: self.read_rate.unwrap_or(self.rate / 20),
+            hot_account_rate: self.hot_account_rate,
+            hot_ingress_share: self.hot_ingress_share,
+            burst_factor: self.burst_factor,
+            block_interval,
+        }
+    }
+}

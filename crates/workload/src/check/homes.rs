@@ -1,0 +1,114 @@
+//! Reads the records of stopped nodes from their home directories, and replays their chain.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use jonquil_exchange::{Exchange, compute_asset_totals};
+use jonquil_node::{Home, load_home};
+use jonquil_state::{State, execute_block};
+use jonquil_storage::{BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk};
+use jonquil_types::{CertifiedBlock, Height};
+use jonquil_workers::read_genesis_state;
+use rayon::prelude::*;
+
+use super::{BlockBody, NodeChain, Records, Replay};
+
+/// Computing the totals reads every balance, so it is done once in this many heights, and at the last.
+const ASSET_TOTALS_INTERVAL: u64 = 100;
+
+struct StoredNode {
+    home: Home,
+    blocks: BlockReader,
+}
+
+/// Adds the chains, bodies and replay of `directories` to `records`, and what failed to `unchecked`.
+pub(super) fn read_homes(
+    directories: &[PathBuf],
+    records: &mut Records,
+    unchecked: &mut Vec<String>,
+) -> Result<()> {
+    let read_directory = |directory: &PathBuf| {
+        read_home(directory, records).with_context(|| format!("cannot read home {}", directory.display()))
+    };
+    let mut nodes = Vec::new();
+    for (node, chain) in directories.par_iter().map(read_directory).collect::<Result<Vec<_>>>()? {
+        let missing_count = node.blocks.get_last_height().unwrap_or_default().0 - chain.headers.len() as u64;
+        if missing_count > 0 {
+            unchecked.push(format!(
+                "{missing_count} heights of {}: pruned, damaged or before a snapshot",
+                chain.name
+            ));
+        }
+        if records.is_honest(chain.validator) {
+            nodes.push(node);
+            records.chains.push(chain);
+        }
+    }
+    let Some(first_node) = nodes.first() else { return Ok(()) };
+    let genesis_state =
+        read_genesis_state(&first_node.home.get_genesis_state_path(), first_node.home.genesis.state_root)?;
+    let last_height = nodes.iter().filter_map(|node| node.blocks.get_last_height()).max().unwrap_or_default();
+    let heights = (1..=last_height.0).into_par_iter().map(Height);
+    let (bodies, replay) = rayon::join(
+        || heights.filter_map(|height| Some((height, read_body(&nodes, height)?))).collect(),
+        || {
+            replay_chain(genesis_state, |height| {
+                nodes.iter().find_map(|node| node.blocks.read_block(height).ok()?)
+            })
+        },
+    );
+    (records.bodies, records.replay) = (bodies, Some(replay?));
+    Ok(())
+}
+
+/// Fails for a running node, which holds the lock of its data directory.
+fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeChain)> {
+    let home = load_home(directory)?;
+    let chain_id = home.genesis.compute_chain_id();
+    ensure!(chain_id == records.committee.chain_id, "it belongs to another chain, {chain_id}");
+    let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
+    let blocks = BlockLog::open(disk.clone(), DEFAULT_SEGMENT_BYTES)?.get_reader().clone();
+    let heights = (1..=blocks.get_last_height().unwrap_or_default().0).map(Height);
+    let chain = NodeChain {
+        name: directory.display().to_string(),
+        validator: home.genesis.validators.find_index(home.key.get_public_key()),
+        headers: heights.filter_map(|height| blocks.read_certified_header(height).ok()?).collect(),
+        evidence: Some(EvidenceStore::open(disk)?.list_evidence()),
+    };
+    Ok((StoredNode { home, blocks }, chain))
+}
+
+/// Prefers a copy that has its receipts.
+fn read_body(nodes: &[StoredNode], height: Height) -> Option<BlockBody> {
+    let read_block = |node: &StoredNode| Some(node.blocks.read_block(height).ok()??.block);
+    let read_with_receipts = |node: &StoredNode| {
+        let output = node.blocks.read_output(height).ok()??;
+        Some(BlockBody::new(&*read_block(node)?, Some(&output.receipts)))
+    };
+    let body = nodes.iter().find_map(read_with_receipts);
+    body.or_else(|| Some(BlockBody::new(&*nodes.iter().find_map(read_block)?, None)))
+}
+
+/// Executes the committed blocks one after the other on the genesis `state`. It stops at the first block
+/// that is missing or does not extend the state, or after the first result that is not the certified one.
+pub fn replay_chain(
+    mut state: State,
+    mut read_block: impl FnMut(Height) -> Option<CertifiedBlock>,
+) -> Result<Replay> {
+    let mut replay = Replay::default();
+    loop {
+        let height = state.get_height();
+        if height.0.is_multiple_of(ASSET_TOTALS_INTERVAL) {
+            replay.asset_totals.insert(height, compute_asset_totals(&state)?);
+        }
+        let Some(CertifiedBlock { block, certificate }) = read_block(height + 1) else { break };
+        let Ok((overlay, output)) = execute_block::<Exchange>(&state, &block) else { break };
+        replay.results.insert(height + 1, output.result);
+        if state.apply(overlay, &certificate).is_err() {
+            break;
+        }
+    }
+    replay.asset_totals.insert(state.get_height(), compute_asset_totals(&state)?);
+    Ok(replay)
+}

@@ -1,0 +1,244 @@
+//! The open-loop load driver: every request is sent at its scheduled time, whatever is outstanding.
+//!
+//! ```text
+//! schedule thread ─► signing threads ─► dispatch thread ─► client tasks ─► recorder
+//! (one second ahead)                    (at `at_us`)       (verification)  (tallies, history)
+//! ```
+//!
+//! A run owns its threads and its Tokio runtime, so nothing of it outlives the report or a cancellation.
+
+mod dispatch;
+mod endpoints;
+mod monitor;
+mod recorder;
+mod schedule;
+mod signing;
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{Genesis, Timestamp};
+use tokio::sync::oneshot;
+
+use self::dispatch::Dispatcher;
+use self::endpoints::Endpoints;
+pub(crate) use self::endpoints::fetch_status;
+use self::monitor::Monitor;
+use self::recorder::{Event, Recorder};
+use self::schedule::{Schedule, ScheduleSummary};
+use self::signing::Signer;
+use crate::report::{Measurements, NodeFigures, Part, RunDescription, RunWindow};
+use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
+
+/// Time to sign the first requests, when no start time is given.
+const START_DELAY: Duration = Duration::from_millis(300);
+const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_DEFAULT_WARM_UP_S: u64 = 5;
+const PREFLIGHT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The start of the run on both clocks. After it is set, only the monotonic clock is read.
+#[derive(Clone, Copy, Debug)]
+struct RunClock {
+    start: Instant,
+    started_at: Timestamp,
+}
+
+impl RunClock {
+    fn new(start_at: Option<Timestamp>) -> Result<Self> {
+        let (instant, now) = (Instant::now(), Timestamp::read_system_clock());
+        let started_at = start_at.unwrap_or(now + START_DELAY);
+        ensure!(
+            started_at >= now,
+            "--start-at was {:.1?} ago when the endpoints were ready",
+            now - started_at
+        );
+        Ok(Self { start: instant + (started_at - now), started_at })
+    }
+
+    /// Returns 0 before the start.
+    fn read_elapsed_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    fn read_timestamp(&self) -> Timestamp {
+        let now = Instant::now();
+        self.started_at + now.saturating_duration_since(self.start)
+            - self.start.saturating_duration_since(now)
+    }
+
+    /// Returns zero if `at_us` has passed.
+    fn compute_delay(&self, at_us: u64) -> Duration {
+        self.started_at + Duration::from_micros(at_us) - self.read_timestamp()
+    }
+}
+
+/// Runs `jonquil load`: a load run, or a merge of reports.
+pub async fn run_load_command(arguments: &LoadArguments) -> Result<Report> {
+    if arguments.merge.is_empty() {
+        let genesis = Genesis::read_file(arguments.genesis.as_ref().context("--genesis is required")?)?;
+        return run_load(&arguments.options, &genesis, &arguments.endpoints).await;
+    }
+    let report = Report::merge_files(&arguments.merge)?;
+    arguments.options.report.iter().try_for_each(|path| report.write_file(path))?;
+    Ok(report)
+}
+
+/// Sends the workload of `options` to `endpoints`, and writes the report and history files that it names.
+/// Dropping the future stops the run.
+pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[String]) -> Result<Report> {
+    let (options, genesis, endpoints) = (options.clone(), genesis.clone(), endpoints.to_vec());
+    let (mut sender, receiver) = oneshot::channel();
+    thread::Builder::new().name("load-recorder".into()).spawn(move || {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads((count_cores() / 4).clamp(2, 8))
+            .thread_name("load-client")
+            .enable_all()
+            .build();
+        let result = runtime.map_err(anyhow::Error::from).and_then(|runtime| {
+            runtime.block_on(async {
+                tokio::select! {
+                    result = execute_run(&options, &genesis, &endpoints) => result,
+                    () = sender.closed() => Err(anyhow::anyhow!("the run was cancelled")),
+                }
+            })
+        });
+        sender.send(result).ok();
+    })?;
+    receiver.await.context("the load driver panicked")?
+}
+
+fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[String]) -> Result<Report> {
+    let chain_id = genesis.compute_chain_id();
+    let network_seed = find_network_seed(options, genesis)?;
+    let region_names = endpoints::list_regions(genesis);
+    let part = Part { region_index: find_region(options, &region_names)?, shard: options.shard };
+    let schedule = Schedule::new(options, genesis.block_interval, part, region_names.len())?;
+    let (account_count, workload) = (schedule.header.account_count, schedule.description.clone());
+    // An unwritable path must fail before the run, not after it.
+    if let Some(path) = &options.report {
+        std::fs::File::create(path).with_context(|| format!("cannot create report {}", path.display()))?;
+    }
+    let history =
+        options.history.as_ref().map(|path| HistoryWriter::create_file(path, chain_id)).transpose()?;
+    let mut warnings = Vec::new();
+    let endpoints = Arc::new(Endpoints::discover_nodes(genesis, addresses, &mut warnings).await?);
+    check_last_account(&endpoints, network_seed, account_count, &mut warnings).await?;
+
+    let clock = RunClock::new(options.start_at)?;
+    let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
+    let monitor = is_first_part.then(|| Monitor::start_polling(&endpoints, clock));
+    let batches = schedule.start_signing(Signer::new(network_seed, chain_id, clock.started_at), clock)?;
+    let events = Dispatcher::start_thread(endpoints, batches, account_count, clock)?;
+    let mut recorder = Recorder::new(region_names, history);
+    let summary = record_events(&mut recorder, &events, clock, options).await?;
+    drop(events);
+
+    let duration = Duration::from_micros(summary.duration_us);
+    let warm_up_s = options.warm_up.unwrap_or((duration.as_secs() / 5).min(MAX_DEFAULT_WARM_UP_S));
+    if warm_up_s > 0 && warm_up_s as f64 >= duration.as_secs_f64() {
+        warnings
+            .push(format!("the warm-up of {warm_up_s} s covers the whole run, so there are no percentiles"));
+    }
+    let measured = clock.started_at + Duration::from_secs(warm_up_s)..clock.started_at + duration;
+    let nodes = match monitor {
+        Some(monitor) => NodeFigures::new(
+            &monitor.stop_polling().await?,
+            &RunWindow { started_at: clock.started_at, measured },
+        ),
+        None => NodeFigures::default(),
+    };
+    let ScheduleSummary { transaction_count, duration_us } = summary;
+    let validator_count = genesis.validators.get_count();
+    let run =
+        RunDescription { chain_id, validator_count, workload, transaction_count, duration_us, warm_up_s };
+    let measurements =
+        Measurements { run, started_at: clock.started_at, parts: vec![part], warnings, ..Default::default() };
+    let report = Report::new(recorder.complete_measurements(measurements)?, nodes);
+    options.report.iter().try_for_each(|path| report.write_file(path))?;
+    Ok(report)
+}
+
+fn find_network_seed(options: &LoadOptions, genesis: &Genesis) -> Result<u64> {
+    let chain_seed = || jonquil_types::testing::parse_network_seed(&genesis.chain_name);
+    options.network_seed.or_else(chain_seed).with_context(|| {
+        format!("chain_name {:?} is not insecure-testnet-SEED; pass --network-seed", genesis.chain_name)
+    })
+}
+
+fn find_region(options: &LoadOptions, region_names: &[String]) -> Result<Option<usize>> {
+    let find_index = |region: &String| {
+        (region_names.iter().position(|name| name.eq_ignore_ascii_case(region)))
+            .or_else(|| region.parse().ok().filter(|index| *index < region_names.len()))
+            .with_context(|| format!("--region {region:?} is none of {region_names:?}, nor an index of one"))
+    };
+    options.region.as_ref().map(find_index).transpose()
+}
+
+/// Without this check, a wrong account count or seed would only show as failed receipts.
+async fn check_last_account(
+    endpoints: &Endpoints,
+    network_seed: u64,
+    account_count: u32,
+    warnings: &mut Vec<String>,
+) -> Result<()> {
+    let index = account_count - 1;
+    let address = derive_account_key(network_seed, index.into()).get_public_key();
+    match tokio::time::timeout(PREFLIGHT_TIMEOUT, endpoints.select_client(0, 0).get_account(address)).await {
+        Ok(Ok(account)) => ensure!(
+            !account.value.balances.is_empty(),
+            "account {index} of {account_count} has no balance: --accounts (or the trace's account_count) and \
+             --network-seed must match the genesis"
+        ),
+        Ok(Err(error)) => warnings.push(format!("cannot read account {index} before the run: {error}")),
+        Err(_) => warnings.push(format!("cannot read account {index} within {PREFLIGHT_TIMEOUT:?}")),
+    }
+    Ok(())
+}
+
+/// Records until the schedule has ended and every request has an outcome, or the drain timeout has passed.
+async fn record_events(
+    recorder: &mut Recorder,
+    events: &crossbeam_channel::Receiver<Event>,
+    clock: RunClock,
+    options: &LoadOptions,
+) -> Result<ScheduleSummary> {
+    let progress = build_progress_bar(options);
+    let mut end = None;
+    loop {
+        tokio::time::sleep(RECORDING_INTERVAL).await;
+        for event in events.try_iter().take(events.len()) {
+            match event {
+                Event::ScheduleEnded(summary) => end = Some((summary?, Instant::now())),
+                Event::Request(event) => recorder.record_event(event)?,
+            }
+        }
+        progress.set_position(clock.read_elapsed_us() / 1_000_000);
+        progress.set_message(recorder.format_progress());
+        if let Some((summary, ended_at)) = end
+            && (recorder.count_outstanding() == 0 || ended_at.elapsed() >= options.drain_timeout)
+        {
+            return Ok(summary);
+        }
+    }
+}
+
+fn build_progress_bar(options: &LoadOptions) -> ProgressBar {
+    if !std::io::stderr().is_terminal() {
+        return ProgressBar::hidden();
+    }
+    let (progress, template) = match options.duration {
+        Some(duration) => (ProgressBar::new(duration.as_secs()), "{bar:20} {pos}/{len} s  {wide_msg}"),
+        None => (ProgressBar::no_length(), "{spinner} {pos} s  {wide_msg}"),
+    };
+    progress.with_style(ProgressStyle::with_template(template).expect("both templates are valid"))
+}

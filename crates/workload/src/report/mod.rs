@@ -1,0 +1,263 @@
+//! The report of a load run.
+//!
+//! Every client-side figure is derived from [`Measurements`], which the report also carries. Merging
+//! adds measurements and derives the figures again, so it is exact.
+
+mod histogram;
+mod nodes;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use jonquil_types::{ChainId, Counters, Timestamp, strip_byte_order_mark};
+use serde::{Deserialize, Serialize};
+
+pub use self::histogram::{Histogram, Percentiles};
+pub use self::nodes::*;
+use crate::{Shard, Violation};
+
+const MAX_START_DIFFERENCE: Duration = Duration::from_millis(500);
+
+/// Outcome counts. A request that is offered and has no outcome is unresolved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub offered: u64,
+    /// Includes `failed`.
+    pub confirmed: u64,
+    /// Confirmed with a receipt that gives a reason for failure.
+    pub failed: u64,
+    pub refused: u64,
+    pub expired: u64,
+    pub offered_bytes: u64,
+    pub offered_reads: u64,
+    pub verified_reads: u64,
+}
+
+/// The outcomes of a set of requests. The histograms hold only the finite latencies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub counts: Counts,
+    pub confirm_latency: Histogram,
+    pub read_latency: Histogram,
+    pub send_lag: Histogram,
+}
+
+/// What all shards of one run have in common.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunDescription {
+    pub chain_id: ChainId,
+    pub validator_count: usize,
+    /// The generator's parameters, or the trace's header.
+    pub workload: String,
+    /// Transactions in the whole workload.
+    pub transaction_count: u64,
+    pub duration_us: u64,
+    pub warm_up_s: u64,
+}
+
+/// The selection of records that one process sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub region_index: Option<usize>,
+    pub shard: Shard,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurements {
+    pub run: RunDescription,
+    pub started_at: Timestamp,
+    pub parts: Vec<Part>,
+    /// By the second of the scheduled send time.
+    pub seconds: Vec<Tally>,
+    /// Counts cover the whole run; the histograms leave out the warm-up and include infinite samples.
+    pub regions: BTreeMap<String, Tally>,
+    /// Confirmations verified between the end of the warm-up and the end of sending.
+    pub measured_confirmation_count: u64,
+    /// Counts of refusals, failed receipts and failed reads, by cause.
+    pub causes: Counters,
+    pub violations: Vec<Violation>,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientFigures {
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub unresolved: u64,
+    pub confirm_latency_ms: Percentiles,
+    pub read_latency_ms: Percentiles,
+    pub send_lag_ms: Percentiles,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub validators: usize,
+    pub duration_s: f64,
+    pub warm_up_s: u64,
+    #[serde(flatten)]
+    pub total: ClientFigures,
+    pub confirmed_per_s: f64,
+    pub mean_tx_bytes: f64,
+    #[serde(flatten)]
+    pub nodes: NodeFigures,
+    pub causes: Counters,
+    pub violations: Vec<Violation>,
+    pub warnings: Vec<String>,
+    pub per_region: BTreeMap<String, ClientFigures>,
+    pub per_second: Vec<ClientFigures>,
+    pub measurements: Measurements,
+}
+
+/// Returns 0 for a zero denominator, because JSON has no NaN.
+fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
+    if denominator > 0.0 { numerator / denominator } else { 0.0 }
+}
+
+impl Counts {
+    pub fn add_counts(&mut self, other: &Self) {
+        self.offered += other.offered;
+        self.confirmed += other.confirmed;
+        self.failed += other.failed;
+        self.refused += other.refused;
+        self.expired += other.expired;
+        self.offered_bytes += other.offered_bytes;
+        self.offered_reads += other.offered_reads;
+        self.verified_reads += other.verified_reads;
+    }
+
+    pub fn count_unresolved(&self) -> u64 {
+        self.offered.saturating_sub(self.confirmed + self.refused + self.expired)
+    }
+}
+
+impl Tally {
+    pub fn add_tally(&mut self, other: &Self) {
+        self.counts.add_counts(&other.counts);
+        self.confirm_latency.add_histogram(&other.confirm_latency);
+        self.read_latency.add_histogram(&other.read_latency);
+        self.send_lag.add_histogram(&other.send_lag);
+    }
+
+    fn to_figures(&self) -> ClientFigures {
+        ClientFigures {
+            counts: self.counts,
+            unresolved: self.counts.count_unresolved(),
+            confirm_latency_ms: self.confirm_latency.compute_percentiles(),
+            read_latency_ms: self.read_latency.compute_percentiles(),
+            send_lag_ms: self.send_lag.compute_percentiles(),
+        }
+    }
+}
+
+impl Measurements {
+    /// Adds the requests that `region` scheduled in `second`. Those with no latency count as infinite.
+    pub fn add_second(&mut self, region: &str, second: usize, mut tally: Tally) {
+        tally.confirm_latency.record_infinite(tally.counts.offered - tally.counts.confirmed);
+        tally.read_latency.record_infinite(tally.counts.offered_reads - tally.counts.verified_reads);
+        self.get_second_mut(second).add_tally(&tally);
+        let region_tally = self.regions.entry(region.to_owned()).or_default();
+        if second as u64 >= self.run.warm_up_s {
+            region_tally.add_tally(&tally);
+        } else {
+            region_tally.counts.add_counts(&tally.counts);
+        }
+    }
+
+    fn get_second_mut(&mut self, second: usize) -> &mut Tally {
+        self.seconds.resize_with(self.seconds.len().max(second + 1), Tally::default);
+        &mut self.seconds[second]
+    }
+
+    fn add_measurements(&mut self, other: Self) -> Result<()> {
+        ensure!(self.run == other.run, "it describes another run: {:?}, expected {:?}", other.run, self.run);
+        if let Some(part) = other.parts.iter().find(|part| self.parts.contains(part)) {
+            bail!("it repeats {part:?}");
+        }
+        let start_difference = (self.started_at - other.started_at).max(other.started_at - self.started_at);
+        if start_difference > MAX_START_DIFFERENCE {
+            self.warnings.push(format!("shards started {start_difference:.1?} apart; use --start-at"));
+        }
+        for (second, tally) in other.seconds.iter().enumerate() {
+            self.get_second_mut(second).add_tally(tally);
+        }
+        for (region, tally) in other.regions {
+            self.regions.entry(region).or_default().add_tally(&tally);
+        }
+        for (cause, count) in other.causes {
+            *self.causes.entry(cause).or_default() += count;
+        }
+        self.measured_confirmation_count += other.measured_confirmation_count;
+        self.parts.extend(other.parts);
+        self.violations.extend(other.violations);
+        self.warnings.extend(other.warnings);
+        Ok(())
+    }
+}
+
+impl Report {
+    pub fn new(measurements: Measurements, nodes: NodeFigures) -> Self {
+        let mut total = Tally::default();
+        measurements.regions.values().for_each(|tally| total.add_tally(tally));
+        let RunDescription { validator_count, transaction_count, duration_us, warm_up_s, .. } =
+            measurements.run;
+        let duration_s = duration_us as f64 / 1e6;
+        let offered = total.counts.offered;
+        let mut warnings = measurements.warnings.clone();
+        if offered != transaction_count {
+            warnings.push(format!("this report covers {offered} of {transaction_count} transactions"));
+        }
+        Self {
+            validators: validator_count,
+            duration_s,
+            warm_up_s,
+            total: total.to_figures(),
+            confirmed_per_s: compute_ratio(
+                measurements.measured_confirmation_count as f64,
+                duration_s - warm_up_s as f64,
+            ),
+            mean_tx_bytes: compute_ratio(total.counts.offered_bytes as f64, offered as f64),
+            nodes,
+            causes: measurements.causes.clone(),
+            violations: measurements.violations.clone(),
+            warnings,
+            per_region: (measurements.regions.iter())
+                .map(|(region, tally)| (region.clone(), tally.to_figures()))
+                .collect(),
+            per_second: measurements.seconds.iter().map(Tally::to_figures).collect(),
+            measurements,
+        }
+    }
+
+    /// Adds the report of another shard of the same run.
+    pub fn merge_report(mut self, other: Self) -> Result<Self> {
+        self.measurements.add_measurements(other.measurements)?;
+        let has_more_nodes = other.nodes.observed_nodes > self.nodes.observed_nodes;
+        let merged = Self::new(self.measurements, if has_more_nodes { other.nodes } else { self.nodes });
+        let is_disjoint = merged.total.counts.offered <= merged.measurements.run.transaction_count;
+        ensure!(is_disjoint, "its transactions overlap those of an earlier report");
+        Ok(merged)
+    }
+
+    pub fn merge_files(paths: &[PathBuf]) -> Result<Self> {
+        let (first_path, other_paths) = paths.split_first().context("no report to merge")?;
+        other_paths.iter().try_fold(Self::read_file(first_path)?, |merged, path| {
+            merged
+                .merge_report(Self::read_file(path)?)
+                .with_context(|| format!("cannot merge report {}", path.display()))
+        })
+    }
+
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let parse_file =
+            || anyhow::Ok(serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(path)?))?);
+        parse_file().with_context(|| format!("cannot read report {}", path.display()))
+    }
+
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, serde_json::to_string_pretty(self)? + "\n")
+            .with_context(|| format!("cannot write report {}", path.display()))
+    }
+}

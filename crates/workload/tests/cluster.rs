@@ -1,0 +1,84 @@
+//! `load` and `check` against four real validators in this process.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::time::Duration;
+
+use jonquil_node::{Home, Node, NodeConfig, load_home, write_home};
+use jonquil_types::Timestamp;
+use jonquil_types::testing::{build_genesis, derive_validator_key};
+use jonquil_workload::{Allocations, CheckArguments, LoadOptions, Shard, run_check, run_load};
+
+const NETWORK_SEED: u64 = 7;
+const ACCOUNT_COUNT: u32 = 200;
+
+/// Uses ports below the ephemeral range, so that no outgoing connection takes one during a restart.
+fn create_homes(directory: &Path) -> Vec<Home> {
+    let state = Allocations::for_generator(ACCOUNT_COUNT).unwrap().build_genesis_state(NETWORK_SEED).unwrap();
+    jonquil_workers::write_genesis_state(&directory.join("genesis.state"), &state).unwrap();
+    let genesis = build_genesis(NETWORK_SEED, 4, Duration::from_millis(100), state.get_root());
+    let ports = 21_000 + (std::process::id() % 100) as u16 * 20..25_000;
+    let mut addresses = ports
+        .map(|port| SocketAddr::from(([127, 0, 0, 1], port)))
+        .filter(|address| TcpListener::bind(address).is_ok());
+    let mut config = NodeConfig { genesis_state_file: "../genesis.state".into(), ..NodeConfig::default() };
+    for validator in genesis.validators.as_slice() {
+        config.network.peers.insert(validator.public_key, addresses.next().unwrap().to_string());
+    }
+    let create_home = |index| {
+        let (key, path) =
+            (derive_validator_key(NETWORK_SEED, index), directory.join(format!("node-{index}")));
+        config.network.listen_address = config.network.peers[&key.get_public_key()].parse().unwrap();
+        config.rpc.listen_address = addresses.next().unwrap();
+        write_home(&path, &config, &genesis, &key).unwrap();
+        load_home(&path).unwrap()
+    };
+    genesis.validators.iter_indexes().map(create_home).collect()
+}
+
+#[test]
+fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
+    let directory = tempfile::tempdir().unwrap();
+    let homes = create_homes(directory.path());
+    let start_node = |home| Node::start(home, |engine| engine).unwrap();
+    let mut nodes: Vec<_> = homes.iter().map(start_node).collect();
+    let endpoints: Vec<_> = nodes.iter().map(|node| node.get_rpc_address().to_string()).collect();
+    let (runtime, genesis) = (tokio::runtime::Runtime::new().unwrap(), &homes[0].genesis);
+
+    let options = LoadOptions { rate: 400, duration: Some(Duration::from_secs(4)), ..LoadOptions::default() };
+    let error = runtime.block_on(run_load(&options, genesis, &endpoints)).unwrap_err();
+    assert!(error.to_string().contains("account 1999999 of 2000000 has no balance"), "{error:#}");
+
+    let start_at = Some(Timestamp::read_system_clock() + Duration::from_secs(2));
+    let histories = ["0.history", "1.history"].map(|name| directory.path().join(name));
+    let runs = [0, 1].map(|index| {
+        let (shard, history) = (Shard { index, count: 2 }, Some(histories[index as usize].clone()));
+        let options = LoadOptions { accounts: ACCOUNT_COUNT, shard, history, start_at, ..options.clone() };
+        let (genesis, endpoints) = (genesis.clone(), endpoints.clone());
+        runtime.spawn(async move { run_load(&options, &genesis, &endpoints).await.unwrap() })
+    });
+    std::thread::sleep(Duration::from_secs(3));
+    nodes.pop();
+    std::thread::sleep(Duration::from_secs(1));
+    nodes.push(start_node(&homes[3]));
+    let [first, second] = runs.map(|run| runtime.block_on(run).unwrap());
+    assert_eq!((first.nodes.observed_nodes, second.nodes.observed_nodes), (4, 0));
+    let report = second.merge_report(first).unwrap();
+    let counts = report.total.counts;
+    assert_eq!((counts.offered, counts.confirmed, counts.verified_reads), (1600, 1600, 80), "{report}");
+    assert_eq!((report.per_region.len(), report.nodes.node_restarts), (4, 1), "{report}");
+    assert!(report.violations.is_empty() && report.warnings.is_empty(), "{report}");
+
+    let genesis = Some(homes[0].directory.join("genesis.json"));
+    let online = CheckArguments { genesis, histories: histories.to_vec(), endpoints, ..Default::default() };
+    let homes = homes.iter().map(|home| home.directory.clone()).collect();
+    let offline = CheckArguments { histories: histories.to_vec(), homes, ..Default::default() };
+    let online_report = runtime.block_on(run_check(&online)).unwrap();
+    assert!(runtime.block_on(run_check(&offline)).is_err(), "a running node holds the lock of its home");
+    drop(nodes);
+    let offline_report = runtime.block_on(run_check(&offline)).unwrap();
+    for (report, unchecked_count) in [(online_report, 2), (offline_report, 1)] {
+        assert_eq!((report.violations.len(), report.unchecked.len()), (0, unchecked_count), "{report}");
+        assert!(report.to_string().contains("with the client's receipt: 1600 transactions"), "{report}");
+    }
+}

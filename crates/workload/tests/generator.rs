@@ -1,0 +1,118 @@
+mod support;
+
+use jonquil_exchange::Receipt;
+use jonquil_workload::trace::{TraceOperation, TraceRecord};
+use jonquil_workload::{Allocations, Generator, GeneratorConfig};
+use support::{TestChain, build_config};
+
+fn generate_records(config: GeneratorConfig, second_count: u64) -> Vec<TraceRecord> {
+    Generator::new(config).unwrap().take_while(|record| record.at_us < second_count * 1_000_000).collect()
+}
+
+fn generate_transactions(config: GeneratorConfig, second_count: u64) -> Vec<TraceRecord> {
+    let mut records = generate_records(config, second_count);
+    records.retain(|record| !record.operation.is_read());
+    records
+}
+
+fn compute_share(records: &[TraceRecord], predicate: impl Fn(&TraceRecord) -> bool) -> f64 {
+    records.iter().filter(|record| predicate(record)).count() as f64 / records.len() as f64
+}
+
+#[test]
+fn the_seed_determines_the_records() {
+    let config = build_config(1000, 2000);
+    assert_eq!(generate_records(config, 2), generate_records(config, 2));
+    assert_ne!(generate_records(config, 2), generate_records(GeneratorConfig { seed: 1, ..config }, 2));
+}
+
+#[test]
+fn records_are_valid_and_sorted_and_each_second_has_the_exact_rate() {
+    for (account_count, rate) in [(100, 1), (100, 777), (12_345, 5000), (2_000_000, 20_000)] {
+        let config = build_config(account_count, rate);
+        let (header, records) = (Generator::new(config).unwrap().get_header(), generate_records(config, 3));
+        assert!(records.is_sorted_by_key(|record| record.at_us));
+        records.iter().for_each(|record| header.check_record(record).unwrap());
+        for second in 0..3 {
+            let in_second = records.iter().filter(|record| record.at_us / 1_000_000 == second);
+            let (reads, transactions): (Vec<&TraceRecord>, _) =
+                in_second.partition(|record| record.operation.is_read());
+            assert_eq!((transactions.len(), reads.len()), (rate as usize, rate as usize / 20));
+        }
+    }
+}
+
+#[test]
+fn the_default_workload_is_uneven_with_a_mean_size_of_250_bytes() {
+    let records = generate_transactions(build_config(2_000_000, 20_000), 5);
+    let total_bytes: f64 = records.iter().map(|record| f64::from(record.size.unwrap())).sum();
+    assert!((total_bytes / records.len() as f64 - 250.0).abs() < 1.0);
+    let mut counts = [0; 100];
+    records.iter().for_each(|record| counts[(record.at_us / 50_000) as usize] += 1);
+    assert!((2900..=3100).contains(counts.iter().max().unwrap()), "a burst has three times the mean rate");
+    assert!(compute_share(&records, |record| (record.region, record.endpoint) == (0, 0)) > 0.05);
+    let is_order_in = |market| move |record: &TraceRecord| matches!(record.operation, TraceOperation::Replace { market: other, .. } if other == market);
+    let last_market_share = compute_share(&records, is_order_in(31));
+    assert!(last_market_share > 0.0 && compute_share(&records, is_order_in(0)) > 10.0 * last_market_share);
+}
+
+#[test]
+fn the_hot_account_and_the_hot_ingress_have_their_shares() {
+    let config = GeneratorConfig {
+        hot_account_rate: 5000,
+        hot_ingress_share: 0.85,
+        ..build_config(2_000_000, 20_000)
+    };
+    let records = generate_transactions(config, 3);
+    assert!((compute_share(&records, |record| record.account == 1_999_999) - 0.25).abs() < 0.001);
+    let share = compute_share(&records, |record| record.region == 0 && record.endpoint < 3);
+    assert!((0.85..0.91).contains(&share), "{share}");
+}
+
+#[test]
+fn the_genesis_has_about_one_entry_per_account() {
+    for (account_count, max_holding_count) in [(100, 15), (10_000, 1300), (2_000_000, 21_000)] {
+        assert!(Allocations::for_generator(account_count).unwrap().holdings.len() <= max_holding_count);
+    }
+    assert!(Allocations::for_generator(99).unwrap_err().to_string().contains("--accounts 99"));
+}
+
+/// Executes 60 s of the workload without every `loss_interval`-th record. Returns the share of failed
+/// receipts, the number of fills, and the number of state entries after 30 s and after 60 s.
+fn execute_workload(account_count: u32, loss_interval: usize) -> (f64, usize, [usize; 2]) {
+    let mut chain = TestChain::new(account_count);
+    let mut records = generate_transactions(build_config(account_count, 1000), 60);
+    let mut index = 0;
+    records.retain(|_| {
+        index += 1;
+        index % loss_interval != 0
+    });
+    let (mut failure_count, mut fill_count, mut entry_counts) = (0, 0, Vec::new());
+    for block_records in records.chunk_by(|left, right| left.at_us / 200_000 == right.at_us / 200_000) {
+        let transactions = block_records.iter().filter_map(|record| chain.sign_record(record)).collect();
+        for receipt in chain.commit_block(transactions).1.receipts.iter_receipts() {
+            let receipt = Receipt::from_bytes(receipt).unwrap();
+            failure_count += usize::from(receipt.get_failure_reason().is_some());
+            fill_count += receipt.get_fills().len();
+        }
+        entry_counts.push(chain.state.get_entry_count());
+    }
+    (failure_count as f64 / records.len() as f64, fill_count, [entry_counts[149], entry_counts[299]])
+}
+
+#[test]
+fn most_transactions_succeed_and_the_books_do_not_grow() {
+    for account_count in [100, 20_000] {
+        let (failure_share, fill_count, [middle_count, last_count]) =
+            execute_workload(account_count, usize::MAX);
+        assert!(failure_share < 0.02, "{failure_share}");
+        assert!(fill_count > 1000, "{fill_count}");
+        assert!(last_count < middle_count + 100, "{middle_count} entries grew to {last_count}");
+    }
+}
+
+#[test]
+fn quotes_recover_from_lost_transactions() {
+    let (failure_share, ..) = execute_workload(1000, 100);
+    assert!(failure_share < 0.04, "{failure_share}");
+}

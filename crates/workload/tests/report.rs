@@ -1,0 +1,171 @@
+use std::time::Duration;
+
+use jonquil_types::{BlockTimeline, Height, Round, Timestamp, ValidatorIndex};
+use jonquil_workload::Shard;
+use jonquil_workload::report::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const START: Timestamp = Timestamp(1_000_000_000);
+
+fn convert_millis(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[test]
+fn percentiles_are_at_most_one_percent_above_the_exact_ones() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for sample_count in [1, 2, 99, 1000, 5001usize] {
+        let mut samples: Vec<u64> =
+            (0..sample_count).map(|_| random.random::<u64>() >> random.random_range(36..64)).collect();
+        let mut histogram = Histogram::default();
+        samples.iter().for_each(|micros| histogram.record_duration(Duration::from_micros(*micros)));
+        samples.sort_unstable();
+        let Percentiles { p50, p99, p999, max, .. } = histogram.compute_percentiles();
+        for (actual, per_mille) in [(p50, 500), (p99, 990), (p999, 999)] {
+            let exact = samples[(sample_count * per_mille).div_ceil(1000) - 1] as f64 / 1000.0;
+            assert!((exact..=exact * 1.01).contains(&actual.unwrap()), "{actual:?}, expected {exact}");
+        }
+        assert_eq!(max, Some(samples[sample_count - 1] as f64 / 1000.0));
+    }
+}
+
+/// A run of 3 s with a warm-up of 1 s. Each entry is a second and a latency; `None` is unresolved.
+fn build_report(index: u32, samples: &[(usize, Option<u64>)]) -> Report {
+    let mut measurements = Measurements {
+        run: RunDescription {
+            transaction_count: 201,
+            duration_us: 3_000_000,
+            warm_up_s: 1,
+            ..Default::default()
+        },
+        parts: vec![Part { region_index: None, shard: Shard { index, count: 2 } }],
+        ..Default::default()
+    };
+    for (second, latency) in samples {
+        let mut tally = Tally::default();
+        (tally.counts.offered, tally.counts.confirmed) = (1, latency.is_some().into());
+        latency.iter().for_each(|latency| tally.confirm_latency.record_duration(convert_millis(*latency)));
+        measurements.add_second(["europe", "asia"][second % 2], *second, tally);
+    }
+    Report::new(measurements, NodeFigures::default())
+}
+
+fn build_samples() -> Vec<(usize, Option<u64>)> {
+    (1..200)
+        .map(|latency| (1 + latency as usize % 2, Some(latency)))
+        .chain([(2, None), (0, Some(9000))])
+        .collect()
+}
+
+#[test]
+fn unresolved_transactions_are_infinite_and_the_warm_up_is_left_out() {
+    let json = serde_json::to_value(build_report(0, &build_samples())).unwrap();
+    let expected = serde_json::json!({"p50": 100.0, "p99": 198.0, "p999": null, "max": null, "count": 200});
+    assert_eq!(json["confirm_latency_ms"], expected);
+    assert_eq!([&json["offered"], &json["confirmed"], &json["unresolved"]], [201, 200, 1]);
+    assert_eq!(json["per_second"][0]["confirm_latency_ms"]["max"], 9000.0);
+    assert_eq!(json["per_region"]["asia"]["confirm_latency_ms"]["max"], 198.0);
+    let keys = "validators refused expired confirmed_per_s mean_tx_bytes commit_gap_ms propose_to_commit_ms \
+                read_latency_ms send_lag_ms mean_block_bytes proposer_bytes_per_block repaired_txs \
+                repaired_txs_from_proposer short_id_collisions failed_rounds discarded_overlays \
+                cores_per_validator max_rss_bytes violations";
+    keys.split_whitespace().for_each(|key| assert!(!json[key].is_null(), "{key}"));
+}
+
+#[test]
+fn merged_report_files_equal_the_report_of_the_whole_run() {
+    let (directory, samples) = (tempfile::tempdir().unwrap(), build_samples());
+    let paths = ["a.json", "b.json"].map(|name| directory.path().join(name));
+    build_report(0, &samples[..77]).write_file(&paths[0]).unwrap();
+    build_report(1, &samples[77..]).write_file(&paths[1]).unwrap();
+    assert_eq!(Report::read_file(&paths[0]).unwrap().warnings, ["this report covers 77 of 201 transactions"]);
+    let mut merged = Report::merge_files(&paths).unwrap();
+    merged.measurements.parts.pop();
+    assert_eq!(merged, build_report(0, &samples));
+}
+
+#[test]
+fn repeated_overlapping_and_unrelated_reports_do_not_merge() {
+    let samples = build_samples();
+    let mut unrelated = build_report(1, &[]);
+    unrelated.measurements.run.duration_us += 1;
+    for (other, expected) in [
+        (build_report(0, &[]), "repeats"),
+        (build_report(1, &samples), "overlap"),
+        (unrelated, "another run"),
+    ] {
+        let error = build_report(0, &samples).merge_report(other).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+/// Validator 0 proposes every 200 ms, and every node commits 150 ms later, `block_count` times. The node
+/// uses half a core and repairs 10 transactions a second. It is polled for 11 s.
+fn observe_node(
+    index: u16,
+    clock_offsets_ms: [u64; 2],
+    restart_second: u64,
+    block_count: u64,
+) -> NodeObservation {
+    let (mut observation, offset) = (NodeObservation::default(), clock_offsets_ms[usize::from(index)]);
+    for second in 0..=11 {
+        let uptime_s = if second < restart_second { 100 + second } else { second - restart_second + 1 };
+        // Only every fifth round trip is short and symmetric.
+        let round_trip_ms = if second % 5 == 0 { 2 } else { 80 };
+        observation.record_status(StatusSample {
+            requested_at: START + convert_millis(second * 1000),
+            round_trip: convert_millis(round_trip_ms),
+            node_time: START + convert_millis(second * 1000 + 1 + offset),
+            process_started_at: Timestamp((second >= restart_second).into()),
+            validator: Some(ValidatorIndex(index)),
+            cpu_seconds: uptime_s as f64 / 2.0,
+            peak_rss_bytes: uptime_s,
+            counters: [("repaired_txs", 10), ("proposals_sent", 2), ("proposer_bytes", 6000)]
+                .map(|(name, rate)| (name.to_owned(), rate * uptime_s))
+                .into(),
+        });
+    }
+    let build_timeline = |height: u64| BlockTimeline {
+        height: Height(height),
+        round: Round(if height == 7 { 2 } else { 0 }),
+        body_bytes: 1000,
+        proposed_at: START + convert_millis(height * 200 + clock_offsets_ms[0]),
+        committed_at: START + convert_millis(height * 200 + 150 + offset),
+        ..Default::default()
+    };
+    observation.record_timelines((1..=block_count).map(build_timeline).collect());
+    observation
+}
+
+fn build_window() -> RunWindow {
+    RunWindow { started_at: START, measured: START + convert_millis(2000)..START + convert_millis(10_000) }
+}
+
+#[test]
+fn node_figures_correct_for_clock_offsets_and_restarts() {
+    let nodes =
+        [observe_node(0, [70, 5], 99, 54), observe_node(1, [70, 5], 6, 54), NodeObservation::default()];
+    let figures = NodeFigures::new(&nodes, &build_window());
+    assert_eq!(
+        (figures.propose_to_commit_ms.p50, figures.propose_to_commit_ms.max),
+        (Some(150.0), Some(150.0))
+    );
+    assert_eq!(
+        (figures.commit_gap_ms.max, figures.median_node_commit_gap_ms.max),
+        (Some(200.0), Some(200.0))
+    );
+    assert_eq!((figures.observed_nodes, figures.node_restarts, figures.max_clock_offset_ms), (2, 1, 70.0));
+    assert_eq!((figures.blocks, figures.mean_block_bytes, figures.failed_rounds), (40, 1000, 2));
+    assert_eq!(
+        (figures.repaired_txs, figures.proposer_bytes_per_block, figures.max_rss_bytes),
+        (220, 3000, 111)
+    );
+    assert!((figures.cores_per_validator - 0.5).abs() < 0.01);
+}
+
+#[test]
+fn a_stall_at_the_end_of_the_run_is_a_commit_gap() {
+    let figures = NodeFigures::new(&[observe_node(0, [0, 0], 99, 20)], &build_window());
+    assert!(figures.commit_gap_ms.max > Some(6800.0) && figures.median_node_commit_gap_ms.max > Some(6800.0));
+}
