@@ -1,0 +1,109 @@
+//! The names of the behaviours. `docs/lying-validators.md` gives the protocol's response to each.
+
+use std::fmt;
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Behavior {
+    /// Announces one block and broadcasts the fragments of another.
+    InconsistentFragments,
+    /// Commits to shards that decode differently by subset.
+    InconsistentShards,
+    /// Proposes different blocks to two halves of the validators.
+    SplitProposal,
+    /// Proposes two blocks that differ only in time.
+    TimeOnlyRival,
+    /// Proposes a second block after the first has a certificate.
+    LateRival,
+    /// Proposes early on a parent that loses, then on the real parent.
+    OrphanProposal,
+    /// Proposes just before or after the propose timeout.
+    LateProposal,
+    /// Proposes blocks without transactions.
+    EmptyProposal,
+    /// Sends its proposal to too few validators for a quorum.
+    UnspreadProposal,
+    /// Proposes only transactions that it never gossiped.
+    UnseenBlock,
+    /// Announces transactions that it never sends to anyone.
+    WithheldBodies,
+    /// Gossips one transaction and proposes another with the same nonce.
+    NonceRival,
+    /// Announces truncated, repeated or misplaced short IDs.
+    FalseShortIds,
+    /// Gossips and proposes transactions whose IDs share a prefix.
+    StuffedPrefix,
+    /// Proposes a transaction with an invalid signature.
+    ForgedSignature,
+    /// Proposes a nonce that is committed, or one nonce twice.
+    ReplayedNonce,
+    /// Proposes a transaction outside its validity window.
+    ExpiredTransaction,
+    /// Proposes a block above the size limits.
+    OversizedBlock,
+    /// Proposes a block whose header names another parent.
+    WrongParent,
+    /// Proposes block times at and far beyond the clock tolerance.
+    ExtremeTime,
+    /// Includes certificates without the precommits of honest validators.
+    OmittedSigners,
+    /// Proposes reputation records that suspend honest validators.
+    FalseReputation,
+    /// Sends and includes certificates with a repeated signer, one signer too few or a forged signature.
+    InvalidCertificate,
+    /// Sends conflicting votes.
+    Equivocation,
+    /// Completes a prevote quorum at one honest validator only, a different one each round.
+    HiddenQuorum,
+    /// Completes a commit certificate at one honest validator only, and claims a huge height.
+    HiddenCommit,
+    /// Precommits a false result hash.
+    WrongResult,
+    /// Sends heartbeats but no votes.
+    WithheldVotes,
+    /// Sends old votes and proposals back to their signers, also in the start-up handshake.
+    ReplayedVote,
+    /// Proposes two blocks and votes for each toward one half. More than f such validators cause a fork.
+    SplitBrain,
+    /// Answers repair and announcement requests with altered content, and sends such replies unrequested.
+    WrongRepair,
+    /// Sends each repair reply late and several times.
+    RepeatedRepair,
+    /// Never answers repair or announcement requests.
+    SilentRepair,
+    /// Answers repair requests one transaction at a time.
+    TricklingRepair,
+    /// Labels valid shards and fragments with another index.
+    WrongIndex,
+    /// Gossips its clients' transactions to one relay group only.
+    SelectiveGossip,
+    /// Forwards neither gossip nor shards.
+    DroppingRelay,
+    /// Alters the gossip batches that it forwards.
+    CorruptingRelay,
+    /// Acknowledges client transactions and discards them.
+    DroppedSubmissions,
+    /// Refuses client transactions and gossips them.
+    FalseRefusal,
+    /// Claims a huge height and never proves it.
+    HugeHeight,
+    /// Ignores sync and catch-up requests.
+    StalledSync,
+    /// Serves forged blocks, manifests and chunks.
+    ForgedSync,
+    /// Floods validly signed votes and proposals for future rounds and heights.
+    FutureFlood,
+    /// Floods votes, proposals and certificates with forged signatures.
+    ForgedFlood,
+    /// Floods messages whose lengths and indexes are 0, at the limit or at the maximum.
+    BoundaryFlood,
+    /// Runs a seeded combination of the other behaviours that changes every few heights.
+    Mixed,
+}
+
+impl fmt::Display for Behavior {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no variant is skipped").get_name())
+    }
+}

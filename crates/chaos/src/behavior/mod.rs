@@ -1,0 +1,375 @@
+//! Lying validators: test doubles that wrap the production engine and hold its key.
+//!
+//! [`LyingEngine`] watches the engine's events, and rewrites, drops, delays or adds to its actions. It
+//! reads no clock and draws only from its seed, so the simulator and a real process run the same code.
+//! Each submodule adds the methods of one family; `docs/lying-validators.md` lists the behaviours.
+
+mod catalog;
+mod certificates;
+mod floods;
+mod forging;
+mod gossip;
+mod invalid_blocks;
+mod process;
+mod proposals;
+mod repair;
+mod sync;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use clap::ValueEnum;
+use jonquil_engine::{Action, Engine, Event, ExecutionJob, Message, SyncResponse, Verifier};
+use jonquil_types::{
+    CertifiedBlock, Committee, EngineStatus, Genesis, Height, MonotonicTime, NodePhase, Now, SignedProposal,
+    SigningKey, Topology, ValidatorIndex, hash_value,
+};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+pub use self::catalog::Behavior;
+use self::forging::Forger;
+use self::gossip::GossipState;
+pub use self::process::{NodeArguments, run_lying_node};
+use self::sync::ResponseCorrupter;
+use self::voting::VotingState;
+
+/// Period of the behaviours that send without a trigger.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// `Behavior::Mixed` runs this many behaviours at once, and draws again after `MIXED_PERIOD_HEIGHTS`.
+const MIXED_BEHAVIOR_COUNT: usize = 3;
+const MIXED_PERIOD_HEIGHTS: u64 = 6;
+
+/// A message on its way out. A behaviour drops it by clearing `to`.
+struct Outgoing {
+    to: Vec<ValidatorIndex>,
+    message: Message,
+    delay: Duration,
+}
+
+/// Counts deviations. It is shared with the thread that serves sync requests.
+#[derive(Clone, Default)]
+struct FaultCounter(Arc<AtomicU64>);
+
+pub struct LyingEngine {
+    engine: Engine,
+    behavior: Behavior,
+    /// `behavior`, or the current draw of `Behavior::Mixed`.
+    active_behaviors: Vec<Behavior>,
+    key: SigningKey,
+    own_index: ValidatorIndex,
+    committee: Committee,
+    topology: Arc<Topology>,
+    verifier: Verifier,
+    /// Excludes this validator.
+    accomplices: Vec<ValidatorIndex>,
+    /// Ascending, and so the same at every accomplice.
+    honest_validators: Vec<ValidatorIndex>,
+    shared_seed: u64,
+    rng: ChaCha8Rng,
+    fault_counter: FaultCounter,
+
+    now: Now,
+    next_tick_at: MonotonicTime,
+    last_commit: Option<CertifiedBlock>,
+    /// The newest proposal that an honest validator signed.
+    last_proposal: Option<SignedProposal>,
+    actions: Vec<Action>,
+    /// Bounded by the longest delay, which is below a second.
+    delayed_actions: BTreeMap<MonotonicTime, Vec<Action>>,
+    forger: Forger,
+    voting: VotingState,
+    gossip: GossipState,
+    corrupter: ResponseCorrupter,
+}
+
+impl Outgoing {
+    fn new(to: Vec<ValidatorIndex>, message: Message) -> Self {
+        Self { to, message, delay: Duration::ZERO }
+    }
+}
+
+impl FaultCounter {
+    fn record_fault(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+fn derive_rng(purpose: &str, seed: u64, index: u64) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(hash_value(purpose, &(seed, index)).0)
+}
+
+impl LyingEngine {
+    /// `key` is the key of `engine`. Liars cooperate if they get the same `accomplices` and `seed`.
+    pub fn new(
+        behavior: Behavior,
+        engine: Engine,
+        key: SigningKey,
+        genesis: &Genesis,
+        mut accomplices: Vec<ValidatorIndex>,
+        seed: u64,
+    ) -> Self {
+        let (committee, own_index) = (genesis.to_committee(), engine.get_own_index());
+        accomplices.retain(|accomplice| *accomplice != own_index);
+        let is_honest = |index: &ValidatorIndex| *index != own_index && !accomplices.contains(index);
+        let topology = Arc::new(Topology::new(&committee.validators));
+        let fault_counter = FaultCounter::default();
+        let mut liar = Self {
+            engine,
+            behavior,
+            active_behaviors: Vec::new(),
+            key,
+            own_index,
+            verifier: Verifier::new(committee.clone()),
+            honest_validators: committee.validators.iter_indexes().filter(is_honest).collect(),
+            accomplices,
+            committee,
+            shared_seed: seed,
+            rng: derive_rng("liar", seed, own_index.0.into()),
+            now: Now::default(),
+            next_tick_at: MonotonicTime(0),
+            last_commit: None,
+            last_proposal: None,
+            actions: Vec::new(),
+            delayed_actions: BTreeMap::new(),
+            forger: Forger::new(topology.clone(), own_index, seed),
+            voting: VotingState::default(),
+            gossip: GossipState::default(),
+            corrupter: ResponseCorrupter::new(fault_counter.clone(), seed),
+            topology,
+            fault_counter,
+        };
+        liar.select_behaviors();
+        liar.process_engine_actions();
+        liar
+    }
+
+    pub fn handle_event(&mut self, event: Event, now: Now) {
+        self.now = now;
+        if let Some(event) = self.intercept_event(event) {
+            self.run_engine(event);
+        }
+        if self.next_tick_at <= now.monotonic && self.engine.get_phase() != NodePhase::Recovering {
+            self.next_tick_at = now.monotonic + TICK_INTERVAL;
+            self.run_behaviors(Self::handle_tick);
+        }
+        let due = self.delayed_actions.extract_if(..=now.monotonic, |_, _| true);
+        self.actions.extend(due.flat_map(|(_, actions)| actions));
+    }
+
+    pub fn drain_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    /// The engine's own timers are shorter than `TICK_INTERVAL`, so the tick needs none.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        self.delayed_actions.keys().take(1).copied().fold(self.engine.get_next_deadline(), Ord::min)
+    }
+
+    pub fn get_phase(&self) -> NodePhase {
+        self.engine.get_phase()
+    }
+
+    /// Adds the counter `faults_injected` to the engine's status.
+    pub fn get_status(&self) -> EngineStatus {
+        let mut status = self.engine.get_status();
+        status.counters.insert("faults_injected".into(), self.fault_counter.0.load(Ordering::Relaxed));
+        status
+    }
+
+    /// The driver passes its answer to each `Action::Serve` through this method.
+    pub fn corrupt_response(&mut self, response: SyncResponse) -> SyncResponse {
+        self.corrupter.corrupt_response(response)
+    }
+
+    fn select_behaviors(&mut self) {
+        self.active_behaviors = if self.behavior == Behavior::Mixed {
+            let mut rng =
+                derive_rng("mixed", self.shared_seed, self.get_next_height().0 / MIXED_PERIOD_HEIGHTS);
+            let mut choices = Behavior::value_variants().to_vec();
+            choices.retain(|behavior| *behavior != Behavior::Mixed);
+            choices.sample(&mut rng, MIXED_BEHAVIOR_COUNT).copied().collect()
+        } else {
+            vec![self.behavior]
+        };
+        self.corrupter.set_enabled(self.is_active(Behavior::ForgedSync));
+    }
+
+    fn is_active(&self, behavior: Behavior) -> bool {
+        self.active_behaviors.contains(&behavior)
+    }
+
+    fn run_behaviors(&mut self, mut call: impl FnMut(&mut Self, Behavior)) {
+        self.active_behaviors.clone().into_iter().for_each(|behavior| call(self, behavior));
+    }
+
+    /// Returns the event that the engine gets, if any.
+    fn intercept_event(&mut self, event: Event) -> Option<Event> {
+        match &event {
+            Event::Submit { token, transactions } => {
+                (!self.drop_submissions(*token, transactions.len())).then_some(event)
+            }
+            Event::Message { from, message } => {
+                let (from, message) = (*from, message.as_message());
+                self.observe_message(from, message);
+                if self.stall_request(from, message) || self.serve_forged_block(from, message) {
+                    return None;
+                }
+                self.hide_own_signatures(event)
+            }
+            _ => Some(event),
+        }
+    }
+
+    fn observe_message(&mut self, from: ValidatorIndex, message: &Message) {
+        match message {
+            Message::Votes(votes) if self.is_honest(from) => {
+                votes
+                    .iter()
+                    .filter(|signed| signed.signer == from)
+                    .for_each(|signed| self.observe_vote(*signed));
+            }
+            Message::Propagation(message) => {
+                let Some(&signed) = message.get_proposal() else { return };
+                if self.accomplices.contains(&signed.signer) {
+                    self.endorse_proposal(signed.proposal, Duration::ZERO);
+                } else if self.is_honest(signed.signer) && self.last_proposal.replace(signed) != Some(signed)
+                {
+                    self.send_unrequested_copies(message);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn run_engine(&mut self, event: Event) {
+        self.engine.handle_event(event, self.now);
+        self.process_engine_actions();
+    }
+
+    fn process_engine_actions(&mut self) {
+        for action in self.engine.drain_actions() {
+            match action {
+                Action::Send { to, message } => {
+                    if !self.replace_own_proposal(&message) {
+                        self.rewrite_message(Outgoing::new(to, message));
+                    }
+                }
+                Action::Admitted { token, height, results } => {
+                    self.answer_submissions(token, height, results)
+                }
+                Action::Execute(ExecutionJob::Commit(ref certified)) => {
+                    self.last_commit = Some(certified.clone());
+                    self.actions.push(action);
+                    self.forger.discard_old_blocks(self.get_next_height());
+                    self.select_behaviors();
+                }
+                action => self.actions.push(action),
+            }
+        }
+    }
+
+    /// Passes a message through every active behaviour, then sends what remains.
+    fn rewrite_message(&mut self, mut outgoing: Outgoing) {
+        self.redirect_prevote(&mut outgoing);
+        self.run_behaviors(|liar, behavior| match outgoing.message {
+            _ if outgoing.to.is_empty() => {}
+            Message::Gossip(_) => liar.rewrite_gossip(behavior, &mut outgoing),
+            Message::Propagation(_) => liar.rewrite_propagation(behavior, &mut outgoing),
+            Message::Status(_) | Message::CatchUpRequest(_) => liar.rewrite_progress(behavior, &mut outgoing),
+            _ => liar.rewrite_consensus(behavior, &mut outgoing),
+        });
+        self.queue_message(outgoing);
+    }
+
+    fn handle_tick(&mut self, behavior: Behavior) {
+        match behavior {
+            Behavior::NonceRival => self.gossip_nonce_rival(),
+            Behavior::StuffedPrefix => self.gossip_prefix_collision(),
+            Behavior::InvalidCertificate => self.send_invalid_certificate(),
+            Behavior::ReplayedVote => self.replay_old_votes(),
+            Behavior::HugeHeight | Behavior::HiddenCommit | Behavior::StalledSync => {
+                self.claim_height(behavior)
+            }
+            Behavior::ForgedSync => self.send_forged_response(),
+            Behavior::FutureFlood | Behavior::ForgedFlood => self.flood_future_messages(behavior),
+            Behavior::BoundaryFlood => self.flood_boundary_messages(),
+            _ => {}
+        }
+    }
+
+    fn queue_message(&mut self, Outgoing { to, message, delay }: Outgoing) {
+        if to.is_empty() {
+            return;
+        }
+        let queue = match delay {
+            Duration::ZERO => &mut self.actions,
+            _ => self.delayed_actions.entry(self.now.monotonic + delay).or_default(),
+        };
+        queue.push(Action::Send { to, message });
+    }
+
+    /// Sends a message that an honest validator would not send, and counts it.
+    fn inject_message(&mut self, outgoing: Outgoing) {
+        if !outgoing.to.is_empty() {
+            self.record_fault();
+            self.queue_message(outgoing);
+        }
+    }
+
+    fn inject_broadcast(&mut self, message: Message) {
+        self.inject_message(Outgoing::new(self.honest_validators.clone(), message));
+    }
+
+    /// Removes and returns the honest recipients for which `predicate` holds, and counts that.
+    fn take_recipients(
+        &self,
+        outgoing: &mut Outgoing,
+        predicate: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<ValidatorIndex> {
+        let taken: Vec<_> =
+            outgoing.to.extract_if(.., |peer| self.is_honest(*peer) && predicate(*peer)).collect();
+        if !taken.is_empty() {
+            self.record_fault();
+        }
+        taken
+    }
+
+    fn drop_honest_recipients(&self, outgoing: &mut Outgoing) {
+        self.take_recipients(outgoing, |_| true);
+    }
+
+    fn record_fault(&self) {
+        self.fault_counter.record_fault();
+    }
+
+    fn is_honest(&self, validator: ValidatorIndex) -> bool {
+        self.honest_validators.binary_search(&validator).is_ok()
+    }
+
+    fn get_next_height(&self) -> Height {
+        self.last_commit.as_ref().map_or(Height(0), |certified| certified.block.get_height()) + 1
+    }
+
+    /// Splits the honest validators into those that complete a quorum with the liars, and the others.
+    fn split_at_quorum(&self) -> (&[ValidatorIndex], &[ValidatorIndex]) {
+        let count = self.committee.validators.get_quorum().saturating_sub(self.accomplices.len() + 1);
+        self.honest_validators.split_at(count.min(self.honest_validators.len()))
+    }
+
+    fn split_in_half(&self) -> (&[ValidatorIndex], &[ValidatorIndex]) {
+        self.honest_validators.split_at(self.honest_validators.len().div_ceil(2))
+    }
+
+    fn choose_item<T, const COUNT: usize>(&mut self, items: [T; COUNT]) -> T {
+        choose_item(&mut self.rng, items)
+    }
+}
+
+fn choose_item<T, const COUNT: usize>(rng: &mut ChaCha8Rng, items: [T; COUNT]) -> T {
+    rand::seq::IteratorRandom::choose(items.into_iter(), rng).expect("COUNT is not 0")
+}

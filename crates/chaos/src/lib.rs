@@ -1,0 +1,4 @@
+//! Fault testing: lying validators, a deterministic simulator, and scenarios on real processes.
+
+pub mod behavior;
+pub mod simulator;

@@ -1,0 +1,242 @@
+//! The safety oracle. It builds a reference chain from the first commit of each height, executes it
+//! without speculation, and records what each honest key has signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use jonquil_engine::Verifier;
+use jonquil_exchange::{Exchange, compute_asset_totals};
+use jonquil_state::{State, execute_block};
+use jonquil_types::{
+    Ballot, Block, BlockId, CertifiedBlock, ChainId, ExecutionOutput, Genesis, Hash, Height, NonceKey,
+    Proposal, Round, SignedProposal, SignedVote, Timestamp, TransactionId, ValidatorIndex, Vote, VoteKind,
+};
+
+use super::ViolationKind;
+use super::violation::{Checked, require};
+
+pub(super) type VotePosition = (Height, Round, VoteKind);
+
+pub(super) struct ReferenceBlock {
+    pub block: Arc<Block>,
+    pub output: Arc<ExecutionOutput>,
+    result_hash: Hash,
+}
+
+pub(super) struct Checker {
+    chain_id: ChainId,
+    quorum: usize,
+    genesis_root: Hash,
+    asset_totals: Vec<u128>,
+    state: State,
+    /// The block of height `h` is at index `h - 1`.
+    chain: Vec<ReferenceBlock>,
+    inclusion_heights: BTreeMap<TransactionId, Height>,
+    nonce_expiries: BTreeMap<NonceKey, Timestamp>,
+    /// By signer.
+    votes: Vec<BTreeMap<VotePosition, Ballot>>,
+    proposals: BTreeMap<(ValidatorIndex, Height, Round, BlockId), Proposal>,
+    /// The validators that count toward `f`. They may sign anything.
+    pub faulty: BTreeSet<ValidatorIndex>,
+}
+
+impl Checker {
+    pub fn new(genesis: &Genesis, state: State, faulty: BTreeSet<ValidatorIndex>) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            quorum: genesis.validators.get_quorum(),
+            genesis_root: state.get_root(),
+            asset_totals: compute_asset_totals(&state).expect("the genesis state is well-formed"),
+            state,
+            chain: Vec::new(),
+            inclusion_heights: BTreeMap::new(),
+            nonce_expiries: BTreeMap::new(),
+            votes: vec![BTreeMap::new(); genesis.validators.get_count()],
+            proposals: BTreeMap::new(),
+            faulty,
+        }
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.chain.len() as u64)
+    }
+
+    pub fn get_block_time(&self) -> Timestamp {
+        self.chain.last().map_or(Timestamp(0), |tip| tip.block.get_header().time)
+    }
+
+    pub fn get_block(&self, height: Height) -> Option<&ReferenceBlock> {
+        self.chain.get((height.0 as usize).checked_sub(1)?)
+    }
+
+    pub fn get_inclusion_height(&self, id: TransactionId) -> Option<Height> {
+        self.inclusion_heights.get(&id).copied()
+    }
+
+    pub fn get_last_vote(&self, signer: ValidatorIndex) -> Option<VotePosition> {
+        self.votes[signer.to_usize()].keys().next_back().copied()
+    }
+
+    pub fn has_vote(&self, signed: &SignedVote) -> bool {
+        self.votes[signed.signer.to_usize()].get(&signed.vote.get_position()) == Some(&signed.vote.ballot)
+    }
+
+    /// Checks a block that a node commits, and extends the reference chain if it is the first of its height.
+    pub fn check_commit(&mut self, certified: &CertifiedBlock, verifier: &Verifier) -> Checked {
+        let CertifiedBlock { block, certificate } = certified;
+        let (height, block_id) = (block.get_height(), block.get_id());
+        require!(
+            certificate.commits_header(block.get_header()),
+            InvalidCertificate,
+            "height {height}: wrong subject"
+        );
+        if height > self.get_height() {
+            require!(
+                verifier.is_valid_certificate(certificate),
+                InvalidCertificate,
+                "height {height}: no quorum"
+            );
+            self.extend_chain(certified)?;
+        }
+        let reference = &self.chain[height.0 as usize - 1];
+        let expected_id = reference.block.get_id();
+        require!(
+            block_id == expected_id,
+            Fork,
+            "height {height} has the blocks {expected_id:?} and {block_id:?}"
+        );
+        let is_expected =
+            certificate.get_decision().is_some_and(|it| it.result_hash == reference.result_hash);
+        require!(is_expected, ReplayMismatch, "height {height} has two certified results");
+        Ok(())
+    }
+
+    fn extend_chain(&mut self, CertifiedBlock { block, certificate }: &CertifiedBlock) -> Checked {
+        let (height, header) = (block.get_height(), block.get_header());
+        let tip_id = self.chain.last().map_or(self.chain_id.to_genesis_block_id(), |tip| tip.block.get_id());
+        require!(
+            header.parent_id == tip_id,
+            Fork,
+            "the parent of height {height} is not the committed block"
+        );
+        require!(
+            header.time > self.get_block_time(),
+            InvalidBlock,
+            "the time of height {height} does not advance"
+        );
+        for transaction in block.get_transactions() {
+            let (id, window) = (transaction.get_id(), transaction.get_window());
+            require!(
+                window.contains_time(header.time),
+                InvalidBlock,
+                "{id:?} is outside its window at {height}"
+            );
+            let earlier_height = self.inclusion_heights.insert(id, height);
+            require!(
+                earlier_height.is_none(),
+                DuplicateTransaction,
+                "{id:?} is at {earlier_height:?} and {height}"
+            );
+            let earlier_expiry = self.nonce_expiries.insert(transaction.get_nonce_key(), window.expires_at);
+            require!(
+                earlier_expiry <= Some(header.time),
+                DuplicateTransaction,
+                "{id:?} reuses a nonce at {height}"
+            );
+        }
+        let (overlay, output) = execute_block::<Exchange>(&self.state, block)
+            .map_err(|error| ViolationKind::InvalidBlock.with_detail(error))?;
+        self.state
+            .apply(overlay, certificate)
+            .map_err(|error| ViolationKind::ReplayMismatch.with_detail(error))?;
+        if header.transaction_count > 0 {
+            let totals = compute_asset_totals(&self.state);
+            require!(
+                totals.as_ref() == Ok(&self.asset_totals),
+                AssetTotalChanged,
+                "{totals:?} at height {height}"
+            );
+        }
+        self.chain.push(ReferenceBlock {
+            block: block.clone(),
+            result_hash: output.result.compute_hash(),
+            output,
+        });
+        Ok(())
+    }
+
+    /// Checks the committed state of a node, however it got there: execution, a snapshot or a restart.
+    pub fn check_state(&self, state: &State) -> Checked {
+        let (height, root) = (state.get_height(), state.get_root());
+        let expected = match height {
+            Height(0) => Some(self.genesis_root),
+            _ => self.get_block(height).map(|reference| reference.output.result.state_root),
+        };
+        require!(
+            Some(root) == expected,
+            ReplayMismatch,
+            "root {root:?} at height {height}, expected {expected:?}"
+        );
+        Ok(())
+    }
+
+    /// Checks the execution output of a block, if that block is committed.
+    pub fn check_output(&self, block: &Block, output: &ExecutionOutput) -> Checked {
+        let height = block.get_height();
+        let is_expected = self.get_block(height).is_some_and(|reference| *reference.output == *output);
+        require!(is_expected, ReplayMismatch, "the result or the receipts of height {height} differ");
+        Ok(())
+    }
+
+    /// Records a vote that its signer sends for the first time.
+    pub fn check_vote(&mut self, SignedVote { vote, signer, .. }: &SignedVote) -> Checked {
+        let earlier = self.votes[signer.to_usize()].insert(vote.get_position(), vote.ballot);
+        if self.faulty.contains(signer) {
+            return Ok(());
+        }
+        require!(earlier.is_none(), Equivocation, "validator {signer} signed {vote:?} after {earlier:?}");
+        self.check_lock(*signer, vote)
+    }
+
+    fn check_lock(&self, signer: ValidatorIndex, vote: &Vote) -> Checked {
+        let Vote { height, round, ballot: Ballot::Prevote(Some(block_id)) } = *vote else { return Ok(()) };
+        let earlier_votes =
+            self.votes[signer.to_usize()].range((height, Round(0), VoteKind::Prevote)..vote.get_position());
+        let lock = earlier_votes.rev().find_map(|(&(_, round, _), ballot)| match ballot {
+            Ballot::Precommit(Some(decision)) => Some((round, decision.block_id)),
+            _ => None,
+        });
+        let Some((locked_round, locked_id)) = lock.filter(|(_, locked_id)| *locked_id != block_id) else {
+            return Ok(());
+        };
+        let may_have_quorum = |round: u32| {
+            let position = (height, Round(round), VoteKind::Prevote);
+            let may_support = |(index, votes): &(u16, &BTreeMap<_, _>)| {
+                let index = ValidatorIndex(*index);
+                index != signer && self.faulty.contains(&index)
+                    || votes.get(&position) == Some(&vote.ballot)
+                        && (index != signer || position.1 < vote.round)
+            };
+            (0..).zip(&self.votes).filter(may_support).count() >= self.quorum
+        };
+        require!(
+            (locked_round.0 + 1..=round.0).any(may_have_quorum),
+            BrokenLock,
+            "validator {signer} signed {vote:?} while locked on {locked_id:?} since round {locked_round}"
+        );
+        Ok(())
+    }
+
+    /// Returns whether the signer sends this proposal for the first time.
+    pub fn check_proposal(
+        &mut self,
+        SignedProposal { proposal, signer, .. }: &SignedProposal,
+    ) -> Checked<bool> {
+        let earlier =
+            self.proposals.insert((*signer, proposal.height, proposal.round, proposal.parent_id), *proposal);
+        let is_consistent =
+            earlier.is_none_or(|earlier| earlier == *proposal) || self.faulty.contains(signer);
+        require!(is_consistent, Equivocation, "validator {signer} signed {proposal:?} after {earlier:?}");
+        Ok(earlier.is_none())
+    }
+}

@@ -1,0 +1,268 @@
+//! Simulated clients: they submit transfers and orders, resubmit and replay them, and read with the
+//! production verification. Every node answers at whatever height it has, as a lying RPC node would.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use jonquil_api::{Encoded, StateResult};
+use jonquil_client::{VerificationError, Verifier};
+use jonquil_engine::{Event, SubmissionError};
+use jonquil_exchange::{AccountQuery, Allocation, Operation, Parameters, Payload, Query, Side, TimeInForce};
+use jonquil_mempool::Inserted;
+use jonquil_state::State;
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{
+    Block, Genesis, Height, SigningKey, Transaction, TransactionId, ValidityWindow, VerifiedTransaction,
+    verify_transactions,
+};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::checker::Checker;
+use super::scheduler::{Input, NodeIndex, Task, choose_item};
+use super::simulation::Simulation;
+use super::violation::{Checked, require};
+use super::{Defect, Fault, ViolationKind};
+
+const ACCOUNT_COUNT: usize = 6;
+const ASSET_COUNT: u16 = 2;
+/// Orders reuse few IDs and prices, so that they cross, collide and get cancelled.
+const ORDER_ID_COUNT: u64 = 4;
+/// Transactions that are submitted after the healing and must all commit.
+const RECOVERY_TRANSACTION_COUNT: usize = 3;
+
+static ACCOUNT_KEYS: LazyLock<[SigningKey; ACCOUNT_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|index| derive_account_key(0, index as u64)));
+
+pub(super) struct Clients {
+    verifier: Verifier,
+    /// Shared by all nodes, so that each signature is verified once.
+    verdicts: BTreeMap<TransactionId, Result<VerifiedTransaction, TransactionId>>,
+    submitted: Vec<Transaction>,
+    /// The node from which each unconfirmed transaction awaits its confirmation.
+    endpoints: BTreeMap<TransactionId, NodeIndex>,
+    confirmed_heights: BTreeSet<Height>,
+    /// The highest height that the clients were shown.
+    shown_height: Height,
+    recovery_transactions: Vec<Transaction>,
+}
+
+pub(super) fn build_genesis_state(rng: &mut ChaCha8Rng) -> State {
+    let fee_account = ACCOUNT_KEYS[0].get_public_key();
+    let parameters =
+        Parameters { asset_count: ASSET_COUNT, market_count: 1, fee: rng.random_range(0..2), fee_account };
+    let allocate_assets = |key: &SigningKey| {
+        let address = key.get_public_key();
+        (0..ASSET_COUNT).map(move |asset| Allocation { address, asset, amount: 1000 })
+    };
+    jonquil_exchange::build_genesis_state(parameters, ACCOUNT_KEYS.iter().flat_map(allocate_assets).collect())
+        .expect("the allocations are distinct")
+}
+
+fn draw_operation(rng: &mut ChaCha8Rng) -> Operation {
+    let (market, order_id) = (0, rng.random_range(0..ORDER_ID_COUNT));
+    let (price, quantity) = (rng.random_range(9..12), rng.random_range(1..20));
+    match rng.random_range(0..8) {
+        0..3 => Operation::Transfer {
+            to: ACCOUNT_KEYS[rng.random_range(0..ACCOUNT_COUNT)].get_public_key(),
+            asset: rng.random_range(0..ASSET_COUNT),
+            amount: rng.random_range(1..600),
+        },
+        3..6 => {
+            let side = choose_item(rng, &[Side::Buy, Side::Sell]);
+            let time_in_force =
+                choose_item(rng, &[TimeInForce::Gtc, TimeInForce::Ioc, TimeInForce::PostOnly]);
+            Operation::Place { market, order_id, side, price, quantity, time_in_force }
+        }
+        6 => {
+            let new_order_id = rng.random_range(0..ORDER_ID_COUNT);
+            Operation::Replace { market, order_id, new_order_id, price, quantity, post_only: rng.random() }
+        }
+        _ => Operation::Cancel { market, order_id },
+    }
+}
+
+impl Clients {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            verifier: Verifier::new(genesis),
+            verdicts: BTreeMap::new(),
+            submitted: Vec::new(),
+            endpoints: BTreeMap::new(),
+            confirmed_heights: BTreeSet::new(),
+            shown_height: Height(0),
+            recovery_transactions: Vec::new(),
+        }
+    }
+
+    pub fn verify_transactions(
+        &mut self,
+        transactions: Vec<Transaction>,
+    ) -> Vec<Result<VerifiedTransaction, TransactionId>> {
+        let unknown = transactions.iter().filter(|it| !self.verdicts.contains_key(&it.get_id())).cloned();
+        for verdict in verify_transactions(self.verifier.get_chain_id(), unknown.collect()) {
+            self.verdicts
+                .insert(verdict.as_ref().map_or_else(|id| *id, |verified| verified.get_id()), verdict);
+        }
+        transactions.iter().map(|transaction| self.verdicts[&transaction.get_id()].clone()).collect()
+    }
+
+    pub fn iter_confirmed_heights(&self) -> impl Iterator<Item = Height> {
+        self.confirmed_heights.iter().copied()
+    }
+
+    /// Returns the height by which all transactions submitted after the healing have committed.
+    pub fn get_recovery_height(&self, checker: &Checker) -> Option<Height> {
+        let heights = self.recovery_transactions.iter().map(|it| checker.get_inclusion_height(it.get_id()));
+        let heights: Vec<_> = heights.collect::<Option<_>>()?;
+        heights.into_iter().max().filter(|_| self.recovery_transactions.len() == RECOVERY_TRANSACTION_COUNT)
+    }
+}
+
+impl Simulation<'_> {
+    pub fn step_client(&mut self) -> Checked {
+        let next_step_at = self.scheduler.draw_time(0..=250).max(self.all_paused_until);
+        self.scheduler.schedule_at(next_step_at, Task::StepClient);
+        if let Some(&node) =
+            self.healing.as_ref().and_then(|healing| healing.quorum.choose(&mut self.scheduler.rng))
+        {
+            self.submit_recovery_transactions(node);
+            return Ok(());
+        }
+        let rng = &mut self.scheduler.rng;
+        let node = rng.random_range(0..self.nodes.len());
+        match (rng.random_range(0..10), self.clients.submitted.choose(rng).cloned()) {
+            (0..2, _) => return self.read_account(node),
+            // A resubmission, or the replay of a committed transaction.
+            (2..4, Some(earlier)) => self.submit_transactions(node, vec![earlier]),
+            (4, Some(_)) => {
+                // The same account and nonce as the last transaction, through another node.
+                let rival = self.sign_transaction(self.clients.submitted.len() - 1, Duration::from_secs(60));
+                self.submit_transactions(node, vec![rival]);
+            }
+            _ => {
+                let lifetime = Duration::from_millis(choose_item(rng, &[300, 3000, 100_000, 100_000]));
+                let transactions =
+                    (0..rng.random_range(1..=2)).map(|_| self.create_transaction(lifetime)).collect();
+                self.submit_transactions(node, transactions);
+            }
+        }
+        Ok(())
+    }
+
+    /// Enough transactions for a block of several fragments.
+    pub fn submit_burst(&mut self, node: NodeIndex) {
+        const MAX_SUBMITTED_COUNT: usize = 200;
+        if self.clients.submitted.len() < MAX_SUBMITTED_COUNT {
+            self.count_fault(Fault::TransactionBurst);
+            let count = self.scheduler.rng.random_range(20..150);
+            let transactions = (0..count).map(|_| self.create_transaction(Duration::from_secs(60))).collect();
+            self.submit_transactions(node, transactions);
+        }
+    }
+
+    /// Submits the pending ones again, as a client that fails over does, and replaces the expired ones.
+    fn submit_recovery_transactions(&mut self, node: NodeIndex) {
+        let mut transactions = std::mem::take(&mut self.clients.recovery_transactions);
+        let is_pending =
+            |checker: &Checker, it: &Transaction| checker.get_inclusion_height(it.get_id()).is_none();
+        let block_time = self.checker.get_block_time();
+        transactions.retain(|it| !is_pending(&self.checker, it) || block_time < it.get_window().expires_at);
+        transactions
+            .resize_with(RECOVERY_TRANSACTION_COUNT, || self.create_transaction(Duration::from_secs(100)));
+        self.clients.recovery_transactions = transactions.clone();
+        transactions.retain(|transaction| is_pending(&self.checker, transaction));
+        self.submit_transactions(node, transactions);
+    }
+
+    fn create_transaction(&mut self, lifetime: Duration) -> Transaction {
+        let transaction = self.sign_transaction(self.clients.submitted.len(), lifetime);
+        self.clients.submitted.push(transaction.clone());
+        transaction
+    }
+
+    /// `nonce` also selects the account. The window follows the block time if that is ahead of the clock.
+    fn sign_transaction(&mut self, nonce: usize, lifetime: Duration) -> Transaction {
+        let time = self.get_true_time().max(self.checker.get_block_time());
+        let window =
+            ValidityWindow { valid_from: time - Duration::from_secs(2), expires_at: time + lifetime };
+        let payload = Payload::from(draw_operation(&mut self.scheduler.rng)).to_bytes();
+        let (key, chain_id) = (&ACCOUNT_KEYS[nonce % ACCOUNT_COUNT], self.clients.verifier.get_chain_id());
+        Transaction::sign_payload(key, chain_id, nonce as u64, window, &payload)
+            .expect("the window is within the limit")
+    }
+
+    fn submit_transactions(&mut self, node: NodeIndex, transactions: Vec<Transaction>) {
+        if self.nodes[node].process.is_some() && !transactions.is_empty() {
+            self.clients
+                .endpoints
+                .extend(transactions.iter().map(|transaction| (transaction.get_id(), node)));
+            let transactions = self.clients.verify_transactions(transactions).into_iter().flatten().collect();
+            let event = Event::Submit { token: 0, transactions };
+            self.schedule_input(node, self.scheduler.now, Input::Event(Box::new(event)));
+        }
+    }
+
+    pub fn count_admissions(&mut self, results: &[Result<Inserted, SubmissionError>]) {
+        for result in results {
+            self.count_effect(if result.is_ok() { "admitted_submissions" } else { "refused_submissions" });
+        }
+    }
+
+    /// `block` is the committed state of `node`, and its receipts are checked.
+    pub fn confirm_transactions(&mut self, node: NodeIndex, block: &Block) {
+        for id in block.get_transactions().iter().map(Transaction::get_id) {
+            if self.clients.endpoints.get(&id) == Some(&node) {
+                self.clients.endpoints.remove(&id);
+                self.clients.confirmed_heights.insert(block.get_height());
+                self.clients.shown_height = self.clients.shown_height.max(block.get_height());
+                self.count_effect("confirmed_transactions");
+            }
+        }
+    }
+
+    fn read_account(&mut self, node: NodeIndex) -> Checked {
+        let Some(process) = self.nodes[node].get_running_process() else { return Ok(()) };
+        let shared_state = process.workers.committed_state.clone();
+        let committed = shared_state.read_committed();
+        let Some(certified) = committed.certified.as_deref() else { return Ok(()) };
+        let query = AccountQuery {
+            address: ACCOUNT_KEYS[self.scheduler.rng.random_range(0..ACCOUNT_COUNT)].get_public_key(),
+        };
+        let answer = StateResult::<()> {
+            height: certified.header.height,
+            value: None,
+            certified_header: Some(Encoded::from_value(certified)),
+            proof: Encoded::from_value(&query.prove_answer(&committed.state)),
+        };
+        let shown_height = self.clients.shown_height;
+        let min_height =
+            if self.options.defect == Some(Defect::MinHeightIgnored) { Height(0) } else { shown_height };
+        match self.clients.verifier.verify_state(&query, min_height, &answer) {
+            Ok(verified) => {
+                let height = verified.get_height();
+                require!(
+                    height >= shown_height,
+                    StaleRead,
+                    "a client read height {height} after {shown_height}"
+                );
+                let expected_root = self.checker.get_block(height).map(|it| it.output.result.state_root);
+                let is_committed = Some(verified.header.result.state_root) == expected_root;
+                require!(
+                    is_committed,
+                    InvalidRead,
+                    "a client read a state that is not committed at height {height}"
+                );
+                self.clients.shown_height = height;
+                self.count_effect("verified_reads");
+            }
+            Err(VerificationError::StaleAnswer { .. }) => self.count_effect("rejected_stale_reads"),
+            Err(error) => {
+                return Err(ViolationKind::InvalidRead.with_detail(format_args!("node {node}: {error}")));
+            }
+        }
+        Ok(())
+    }
+}

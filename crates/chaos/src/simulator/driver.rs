@@ -1,0 +1,331 @@
+//! Drives one process as the node's threads do: input to the engine, actions to the workers.
+//!
+//! Each worker is a queue whose steps take random time, so workers of different kinds interleave.
+
+use std::time::Duration;
+
+use jonquil_engine::{Action, Event, ExecutionJob, Message, TransactionSource};
+use jonquil_types::{
+    Ballot, BlockRecord, MonotonicTime, SignedProposal, SignedVote, Transaction, ValidatorIndex,
+};
+use jonquil_workers::{ExecutionOutcome, WorkerError};
+
+use super::node::{CrashTrigger, Process, Replica};
+use super::plan::Role;
+use super::scheduler::{Input, NodeIndex, Worker};
+use super::simulation::Simulation;
+use super::violation::{Checked, require};
+use super::{Defect, Fault, ViolationKind};
+
+/// Upper bound of the duration of a step on a healthy machine.
+const MAX_STEP_DELAY: Duration = Duration::from_millis(4);
+const MAX_OVERDUE_TIMEOUTS: u32 = 100;
+
+impl Process {
+    fn has_work(&self, worker: Worker) -> bool {
+        match worker {
+            Worker::VoteLog => !self.vote_log_queue.is_empty(),
+            Worker::BlockLog => !self.block_log_queue.is_empty(),
+            Worker::Execution => !self.execution_queue.is_empty(),
+            Worker::Checkpoint => false,
+        }
+    }
+
+    fn write_vote_log(&mut self) -> Result<Option<Event>, WorkerError> {
+        let newest_state = self.vote_log_queue.last().map(|(_, state)| state.clone());
+        let event = self.workers.vote_log.write_states(self.vote_log_queue.drain(..))?;
+        if let Some(state) = newest_state {
+            self.durable.signing_state = state;
+        }
+        Ok(event)
+    }
+
+    fn write_block_log(&mut self) -> Result<Option<Event>, WorkerError> {
+        let queued = self.block_log_queue.clone();
+        let event = self.workers.block_log.write_batch(&mut self.block_log_queue)?;
+        for (_, record) in queued.range(..queued.len() - self.block_log_queue.len()) {
+            match record {
+                BlockRecord::Body(block) => drop(self.durable.bodies.insert(block.get_id())),
+                BlockRecord::Commit { certified, .. } => {
+                    self.durable.commit_height = certified.block.get_height()
+                }
+            }
+        }
+        Ok(event)
+    }
+}
+
+impl Simulation<'_> {
+    pub fn handle_input(&mut self, node: NodeIndex, input: Input) -> Checked {
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        if let Some(backlog) = &mut process.backlog {
+            backlog.push(input);
+            return Ok(());
+        }
+        match input {
+            Input::Timer(time) if time == process.timer_at => self.handle_timer(node),
+            Input::Timer(_) => Ok(()),
+            Input::Frame { peer, session, event } => self.receive_frame(node, peer, session, event),
+            Input::Disconnect { peer, session } => self.end_session(node, peer, session),
+            Input::Event(event) => self.deliver_event(node, *event),
+            Input::Work(worker) => self.run_worker(node, worker),
+        }
+    }
+
+    fn handle_timer(&mut self, node: NodeIndex) -> Checked {
+        let now = self.scheduler.now;
+        let is_due = |process: &Process| {
+            process.protocol.get_next_deadline() <= MonotonicTime(0) + (now - process.started_at)
+        };
+        let process = self.get_process_mut(node);
+        process.timer_at = MonotonicTime(u64::MAX);
+        if !is_due(process) {
+            return self.perform_actions(node);
+        }
+        self.deliver_event(node, Event::Timeout)?;
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        process.overdue_count = if is_due(process) { process.overdue_count + 1 } else { 0 };
+        require!(
+            process.overdue_count < MAX_OVERDUE_TIMEOUTS,
+            BusyLoop,
+            "the deadline of node {node} stays due"
+        );
+        Ok(())
+    }
+
+    /// Does nothing if the node has stopped.
+    pub fn deliver_event(&mut self, node: NodeIndex, event: Event) -> Checked {
+        let Some(process) = &self.nodes[node].process else { return Ok(()) };
+        if self.options.is_traced && !matches!(event, Event::Timeout) {
+            self.write_trace(format_args!("node {node} <- {event:?}"));
+        }
+        let now = self.read_clock(node, process.started_at);
+        self.get_process_mut(node).protocol.handle_event(event, now);
+        self.perform_actions(node)
+    }
+
+    /// Performs the pending actions until the process stops, then sets its timer.
+    pub fn perform_actions(&mut self, node: NodeIndex) -> Checked {
+        for action in self.get_process_mut(node).protocol.drain_actions() {
+            self.write_trace(format_args!("node {node} -> {action:?}"));
+            self.perform_action(node, action)?;
+            if self.nodes[node].process.is_none() {
+                return Ok(());
+            }
+        }
+        let process = self.get_process_mut(node);
+        let deadline = process.started_at + (process.protocol.get_next_deadline() - MonotonicTime(0));
+        if deadline < process.timer_at {
+            process.timer_at = deadline;
+            self.schedule_input(node, deadline, Input::Timer(deadline));
+        }
+        Ok(())
+    }
+
+    fn perform_action(&mut self, node: NodeIndex, action: Action) -> Checked {
+        match action {
+            Action::Send { to, message } => return self.send_checked_message(node, &to, &message),
+            Action::VerifyTransactions { source, transactions } => {
+                self.verify_for_engine(node, source, transactions)
+            }
+            Action::VerifyCertificate { block_id, certificate } => {
+                let is_valid = self.verifier.is_valid_certificate(&certificate);
+                self.schedule_event(node, Event::CertificateVerified { block_id, is_valid });
+            }
+            Action::WriteVoteLog { sequence, state } => {
+                if self.options.defect == Some(Defect::VoteBeforeFsync) {
+                    self.schedule_event(node, Event::VoteLogSynced(sequence));
+                }
+                self.get_process_mut(node).vote_log_queue.push((sequence, state));
+                self.wake_worker(node, Worker::VoteLog, Duration::ZERO);
+            }
+            Action::WriteBlockLog { sequence, record } => {
+                if let BlockRecord::Commit { certified, .. } = &record {
+                    self.checker.check_commit(certified, &self.verifier)?;
+                }
+                self.get_process_mut(node).block_log_queue.push_back((sequence, record));
+                self.wake_worker(node, Worker::BlockLog, Duration::ZERO);
+            }
+            Action::Execute(job) => {
+                if matches!(job, ExecutionJob::BeginRestore(_) | ExecutionJob::FinishRestore) {
+                    self.arm_restore_crash(node);
+                }
+                self.get_process_mut(node).execution_queue.push_back(job);
+                self.wake_worker(node, Worker::Execution, Duration::ZERO);
+            }
+            Action::Serve { to, request } => {
+                let process = self.get_process_mut(node);
+                let mut response = process.workers.serving.handle_request(request);
+                if let Replica::Lying(liar) = &mut process.protocol {
+                    response = liar.corrupt_response(response);
+                }
+                return self.send_message(node, &[to], &Message::SyncResponse(response));
+            }
+            Action::Admitted { results, .. } => self.count_admissions(&results),
+            Action::RecordTimeline(_) => {}
+            Action::StoreEvidence(evidence) => {
+                if let Err(error) = self.get_process_mut(node).workers.evidence.insert_evidence(evidence) {
+                    return self.handle_worker_error(node, error.into());
+                }
+            }
+            Action::Halt(_) if matches!(self.nodes[node].role, Role::Liar(_)) => {
+                self.stop_process(node, false)
+            }
+            Action::Halt(reason) => {
+                return Err(ViolationKind::Halt.with_detail(format_args!("node {node}: {reason}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule_event(&mut self, node: NodeIndex, event: Event) {
+        let time = self.scheduler.now + self.scheduler.draw_delay(MAX_STEP_DELAY);
+        self.schedule_input(node, time, Input::Event(Box::new(event)));
+    }
+
+    fn verify_for_engine(
+        &mut self,
+        node: NodeIndex,
+        source: TransactionSource,
+        transactions: Vec<Transaction>,
+    ) {
+        let event =
+            Event::TransactionsVerified { source, results: self.clients.verify_transactions(transactions) };
+        if matches!(source, TransactionSource::Repair { .. }) {
+            return self.schedule_event(node, event);
+        }
+        // Gossip jobs complete in order.
+        let earliest = self.scheduler.now + self.scheduler.draw_delay(MAX_STEP_DELAY);
+        let process = self.get_process_mut(node);
+        process.gossip_verified_at = process.gossip_verified_at.max(earliest);
+        let time = process.gossip_verified_at;
+        self.schedule_input(node, time, Input::Event(Box::new(event)));
+    }
+
+    fn send_checked_message(&mut self, node: NodeIndex, to: &[ValidatorIndex], message: &Message) -> Checked {
+        let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].role == Role::Honest);
+        let mut has_locked = false;
+        match message {
+            Message::Votes(votes) if is_honest => {
+                for signed in votes.iter().filter(|signed| signed.signer == validator) {
+                    if !self.checker.has_vote(signed) {
+                        self.check_new_vote(node, signed)?;
+                        has_locked |= matches!(signed.vote.ballot, Ballot::Precommit(Some(_)));
+                    }
+                }
+            }
+            Message::Propagation(message) if is_honest => {
+                if let Some(signed) = message.get_proposal().filter(|signed| signed.signer == validator) {
+                    self.check_own_proposal(node, signed)?;
+                }
+            }
+            _ => {}
+        }
+        self.send_message(node, to, message)?;
+        let is_triggered = |trigger: &mut _| has_locked && matches!(trigger, CrashTrigger::Precommit { .. });
+        match self.nodes[node].crash_trigger.take_if(is_triggered) {
+            Some(CrashTrigger::Precommit { fault, old_disk: Some(disk) }) => {
+                self.roll_back_disk(node, disk, fault)
+            }
+            Some(CrashTrigger::Precommit { fault, .. }) => self.crash_node(node, fault),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_new_vote(&mut self, node: NodeIndex, signed: &SignedVote) -> Checked {
+        let vote = signed.vote;
+        let durable = &self.get_process_mut(node).durable;
+        let is_logged =
+            durable.signing_state.votes.iter().any(|it| it.vote.get_position() >= vote.get_position());
+        require!(is_logged, NotDurable, "node {node} sent {vote:?} before the fsync of its vote log");
+        // A restarted node repeats the votes of its log, whose prerequisites an earlier process wrote.
+        let has_parent = durable.commit_height + 1 >= vote.height;
+        require!(has_parent, NotDurable, "node {node} sent {vote:?} before the fsync of the previous commit");
+        if let Ballot::Precommit(Some(decision)) = vote.ballot {
+            let has_body =
+                durable.bodies.contains(&decision.block_id) || durable.commit_height >= vote.height;
+            require!(has_body, NotDurable, "node {node} sent {vote:?} before the fsync of the body");
+        }
+        self.update_damage(node, vote.height, true);
+        self.checker.check_vote(signed)
+    }
+
+    fn check_own_proposal(&mut self, node: NodeIndex, signed: &SignedProposal) -> Checked {
+        let proposal = signed.proposal;
+        self.update_damage(node, proposal.height, false);
+        if self.checker.check_proposal(signed)? {
+            let logged = &self.get_process_mut(node).durable.signing_state.proposals;
+            let is_logged = logged
+                .iter()
+                .any(|it| (it.proposal.height, it.proposal.round) >= (proposal.height, proposal.round));
+            require!(is_logged, NotDurable, "node {node} sent {proposal:?} before the fsync of its vote log");
+        }
+        Ok(())
+    }
+
+    /// Schedules the next step of `worker`, at least `pause` from now, unless one is scheduled.
+    fn wake_worker(&mut self, node: NodeIndex, worker: Worker, pause: Duration) {
+        if std::mem::replace(&mut self.get_process_mut(node).busy_workers[worker as usize], true) {
+            return;
+        }
+        let (slowdown, fault) = match worker {
+            Worker::Execution => (self.nodes[node].slow_execution, Fault::SlowExecution),
+            _ => (self.nodes[node].slow_disk, Fault::SlowDisk),
+        };
+        let is_slow = self.scheduler.now < slowdown.until;
+        if is_slow {
+            self.count_fault(fault);
+        }
+        let delay = self.scheduler.draw_delay(if is_slow { slowdown.max_delay } else { MAX_STEP_DELAY });
+        self.schedule_input(node, self.scheduler.now + pause + delay, Input::Work(worker));
+    }
+
+    fn run_worker(&mut self, node: NodeIndex, worker: Worker) -> Checked {
+        let process = self.get_process_mut(node);
+        process.busy_workers[worker as usize] = false;
+        let into_outcomes = |event: Option<Event>| event.map(ExecutionOutcome::Event).into_iter().collect();
+        let mut pause = None;
+        let result = match worker {
+            Worker::VoteLog => process.write_vote_log().map(into_outcomes),
+            Worker::BlockLog => process.write_block_log().map(into_outcomes),
+            Worker::Execution => {
+                let job = process.execution_queue.pop_front().expect("a step is scheduled only for a job");
+                process.workers.execution.handle_job(job)
+            }
+            Worker::Checkpoint => process.workers.checkpoint.run_step().map(|next_pause| {
+                pause = next_pause;
+                Vec::new()
+            }),
+        };
+        let pause = pause.or(process.has_work(worker).then_some(Duration::ZERO));
+        let outcomes = match result {
+            Ok(outcomes) => outcomes,
+            Err(error) => return self.handle_worker_error(node, error),
+        };
+        if let Some(pause) = pause {
+            self.wake_worker(node, worker, pause);
+        }
+        outcomes.into_iter().try_for_each(|outcome| self.handle_outcome(node, outcome))
+    }
+
+    fn handle_outcome(&mut self, node: NodeIndex, outcome: ExecutionOutcome) -> Checked {
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        match outcome {
+            ExecutionOutcome::Event(event) => return self.deliver_event(node, event),
+            ExecutionOutcome::Committed(committed) => {
+                self.checker.check_state(&process.workers.committed_state.read_committed().state)?;
+                self.checker.check_output(&committed.block, &committed.output)?;
+                self.confirm_transactions(node, &committed.block);
+            }
+            ExecutionOutcome::Restored(_) => {
+                self.checker.check_state(&process.workers.committed_state.read_committed().state)?;
+            }
+            ExecutionOutcome::Checkpoint(job) => match process.workers.checkpoint.start_checkpoint(job) {
+                Ok(()) => self.wake_worker(node, Worker::Checkpoint, Duration::ZERO),
+                Err(error) => return self.handle_worker_error(node, error),
+            },
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! The end of a run: heals a quorum of honest validators and requires progress. Liars stay active.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use jonquil_types::{Height, MonotonicTime, NodePhase, VoteKind};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::network::{LinkEffect, LinkRule};
+use super::node::{CrashTrigger, Node, Slowdown};
+use super::plan::Role;
+use super::scheduler::{NodeIndex, Task};
+use super::simulation::Simulation;
+use super::violation::{Checked, require};
+use super::{Fault, ViolationKind};
+
+/// The timeout grows with the number of validators, since `f` proposers in a row may be down.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+const PROGRESS_TIMEOUT_PER_VALIDATOR: Duration = Duration::from_secs(1);
+/// Heights to commit after the healing. Fewer could all have been voted on before it.
+const REQUIRED_HEIGHT_COUNT: u64 = 5;
+/// The skew that the clocks of the healed quorum keep.
+const MAX_HEALED_SKEW_MICROS: i64 = 500_000;
+
+pub(super) struct Healing {
+    started_at: MonotonicTime,
+    /// Every running honest node must commit this height.
+    target_height: Height,
+    /// The honest validators that are certainly able to vote.
+    pub quorum: Vec<NodeIndex>,
+}
+
+impl Simulation<'_> {
+    pub fn heal_quorum(&mut self) {
+        let is_intact = |node: &Node| node.damage.is_none() && !self.checker.faulty.contains(&node.validator);
+        let mut quorum: Vec<_> = (0..self.nodes.len()).filter(|node| is_intact(&self.nodes[*node])).collect();
+        quorum.shuffle(&mut self.scheduler.rng);
+        quorum.truncate(self.genesis.validators.get_quorum());
+        let has_locked_restart = self.plan.has_fault(Fault::LockedRestart);
+        let is_exact = has_locked_restart || self.scheduler.rng.random_ratio(1, 4);
+        self.write_trace(format_args!("healing the quorum {quorum:?}, is_exact: {is_exact}"));
+        let target_height = self.checker.get_height() + REQUIRED_HEIGHT_COUNT;
+        self.healing =
+            Some(Healing { started_at: self.scheduler.now, target_height, quorum: quorum.clone() });
+        self.network.rules.clear();
+        for index in 0..self.nodes.len() {
+            self.heal_node(index, quorum.contains(&index), is_exact);
+        }
+        if is_exact {
+            self.count_effect("exact_quorum_healings");
+        }
+        if has_locked_restart {
+            self.arm_locked_restart(&quorum);
+        }
+        self.scheduler.schedule_within(0..=0, Task::RefreshSessions);
+        self.scheduler.schedule_within(0..=0, Task::CheckProgress);
+    }
+
+    fn heal_node(&mut self, index: NodeIndex, is_in_quorum: bool, is_exact: bool) {
+        let node = &mut self.nodes[index];
+        node.repair_writes();
+        (node.crash_trigger, node.slow_disk, node.slow_execution) =
+            (None, Slowdown::default(), Slowdown::default());
+        if is_in_quorum {
+            node.clock_offset_micros =
+                node.clock_offset_micros.clamp(-MAX_HEALED_SKEW_MICROS, MAX_HEALED_SKEW_MICROS);
+        }
+        node.is_excluded = is_exact && !is_in_quorum && node.role == Role::Honest;
+        if node.is_excluded {
+            self.stop_process(index, true);
+        }
+        self.scheduler.schedule_within(0..=100, Task::Resume(index));
+        self.scheduler.schedule_within(0..=300, Task::Restart(index));
+    }
+
+    /// Some members of the exact quorum crash on their next lock, while all precommits are lost.
+    fn arm_locked_restart(&mut self, quorum: &[NodeIndex]) {
+        let (fault, everyone) = (Fault::LockedRestart, vec![true; self.nodes.len()]);
+        for &node in &quorum[..self.scheduler.rng.random_range(0..=quorum.len()).max(1).min(quorum.len())] {
+            self.nodes[node].crash_trigger = Some(CrashTrigger::Precommit { fault, old_disk: None });
+        }
+        let (effect, until) =
+            (LinkEffect::DropVotes(VoteKind::Precommit), self.scheduler.draw_time(0..=2000));
+        self.add_rule(LinkRule {
+            fault: Fault::VoteLoss,
+            effect,
+            senders: everyone.clone(),
+            receivers: everyone,
+            until,
+        });
+    }
+
+    /// Returns the recovery time once the run has passed.
+    pub fn check_progress(&mut self) -> Checked<Option<Duration>> {
+        let Some(Healing { started_at, target_height, .. }) = self.healing else { return Ok(None) };
+        let target_height =
+            self.clients.get_recovery_height(&self.checker).map(|height| height.max(target_height));
+        let has_recovered = |node: &Node| {
+            node.get_running_process().is_some_and(|process| {
+                let height = process.workers.committed_state.read_committed().state.get_height();
+                process.protocol.get_phase() == NodePhase::Active
+                    && target_height.is_some_and(|it| it <= height)
+            })
+        };
+        let elapsed = self.scheduler.now - started_at;
+        if self.nodes.iter().filter(|node| node.role == Role::Honest && !node.is_excluded).all(has_recovered)
+        {
+            self.check_stored_chain()?;
+            return Ok(Some(elapsed));
+        }
+        let timeout = PROGRESS_TIMEOUT + PROGRESS_TIMEOUT_PER_VALIDATOR * self.plan.roles.len() as u32;
+        require!(
+            elapsed < timeout,
+            Stall,
+            "expected height {target_height:?}, found{}",
+            self.describe_nodes()
+        );
+        self.scheduler.schedule_within(100..=100, Task::CheckProgress);
+        Ok(None)
+    }
+
+    /// Reads each confirmed transaction and its receipt back from the block log of a healed node.
+    fn check_stored_chain(&mut self) -> Checked {
+        let Some(&node) = self.healing.as_ref().and_then(|healing| healing.quorum.first()) else {
+            return Ok(());
+        };
+        let reader = self.get_process_mut(node).workers.block_reader.clone();
+        let (Some(earliest_height), Some(last_height)) =
+            (reader.get_earliest_height(), reader.get_last_height())
+        else {
+            return Err(
+                ViolationKind::LostTransaction.with_detail(format_args!("node {node} stores no block"))
+            );
+        };
+        if earliest_height > Height(1) {
+            self.count_effect("chains_without_old_blocks");
+        }
+        let mut heights: Vec<_> = self.clients.iter_confirmed_heights().collect();
+        heights.retain(|height| (earliest_height..=last_height).contains(height));
+        for height in heights {
+            // A bit that was flipped earlier in the run may have damaged this block.
+            let Ok(stored) = reader.read_block(height) else { continue };
+            let expected = self.checker.get_block(height).map(|reference| &reference.block);
+            let is_stored = stored.is_some_and(|stored| Some(&stored.block) == expected);
+            require!(is_stored, LostTransaction, "node {node} lacks the confirmed block at height {height}");
+        }
+        Ok(())
+    }
+
+    fn describe_nodes(&self) -> String {
+        const MAX_DESCRIBED_NODES: usize = 20;
+        let mut text = String::new();
+        for (index, node) in self.nodes.iter().enumerate().take(MAX_DESCRIBED_NODES) {
+            let Some(status) = node.process.as_ref().map(|process| process.protocol.get_status()) else {
+                continue;
+            };
+            let (role, phase, height, round) = (node.role, status.phase, status.height, status.round);
+            let _ = write!(text, " [node {index}: {role:?}, {phase:?}, height {height}, round {round}]");
+        }
+        text
+    }
+}

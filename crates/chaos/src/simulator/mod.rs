@@ -1,0 +1,25 @@
+//! A deterministic simulator: the production engine, verifier, workers and storage on virtual time,
+//! with seeded network, disk, clock and validator faults. See `docs/simulator.md`.
+//!
+//! A run is a pure function of its [`RunOptions`]. It checks safety after every event, then heals a
+//! quorum and requires progress.
+
+mod checker;
+mod clients;
+mod command;
+mod defects;
+mod driver;
+mod faults;
+mod healing;
+mod network;
+mod node;
+mod plan;
+mod scheduler;
+mod simulation;
+mod violation;
+
+pub use command::{SimulateArguments, SimulationReport, run_simulate, simulate_seeds};
+pub use defects::Defect;
+pub use plan::{Fault, RunOptions};
+pub use simulation::{RunReport, simulate_seed};
+pub use violation::{Violation, ViolationKind};

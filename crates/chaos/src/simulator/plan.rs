@@ -1,0 +1,175 @@
+//! What a seed decides before its run starts: the size, the configuration, the liars and the fault mix.
+
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use jonquil_engine::EngineConfig;
+use jonquil_workers::StorageConfig;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::Defect;
+use super::scheduler::choose_item;
+use crate::behavior::Behavior;
+
+/// Everything that determines a run.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    pub seed: u64,
+    pub validator_counts: RangeInclusive<usize>,
+    /// The kinds from which the seed draws its mix.
+    pub faults: Vec<Fault>,
+    pub defect: Option<Defect>,
+    /// Prints every event to the standard error stream. It does not change the run.
+    pub is_traced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    // These hold for a whole run.
+    RandomLatency,
+    NarrowShortIds,
+    SmallMempool,
+    Retention,
+    LyingValidators,
+    Twins,
+    CrashDuringRestore,
+    // These are injected one after another, and overlap.
+    DelaySpike,
+    ConnectionReset,
+    VoteLoss,
+    ProposalLoss,
+    GossipLoss,
+    FrameLoss,
+    Partition,
+    OneWayPartition,
+    Pause,
+    PauseAll,
+    Crash,
+    CrashAll,
+    CrashAtSend,
+    CrashWhenLocked,
+    PowerLossAtWrite,
+    OldDisk,
+    OldDiskWhenLocked,
+    EmptyDisk,
+    BitFlip,
+    FullDisk,
+    IoError,
+    SlowDisk,
+    SlowExecution,
+    ClockSkew,
+    ClockStepBack,
+    TransactionBurst,
+    // This one replaces the ordinary healing.
+    LockedRestart,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Honest,
+    Liar(Behavior),
+    /// Two nodes run the honest code with one key, and each peer is connected to one of them.
+    Twins,
+}
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub roles: Vec<Role>,
+    pub block_interval: Duration,
+    pub engine: EngineConfig,
+    pub storage: StorageConfig,
+    pub faults: Vec<Fault>,
+    pub injection_count: u32,
+    /// Upper bound of the time between two injections.
+    pub injection_gap: Duration,
+    /// Upper bound of the random part of a frame's delay.
+    pub jitter: Duration,
+}
+
+impl Fault {
+    pub fn list_all() -> Vec<Self> {
+        Self::value_variants().to_vec()
+    }
+
+    pub(super) fn is_injected(self) -> bool {
+        (Self::DelaySpike as u8..Self::LockedRestart as u8).contains(&(self as u8))
+    }
+}
+
+pub(super) fn get_value_name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}
+
+impl RunOptions {
+    pub fn new(seed: u64, validator_counts: RangeInclusive<usize>) -> Self {
+        Self { seed, validator_counts, faults: Fault::list_all(), defect: None, is_traced: false }
+    }
+}
+
+impl Plan {
+    pub fn new(options: &RunOptions, rng: &mut ChaCha8Rng) -> Self {
+        // Small sets are cheaper, and reach the thresholds more often.
+        let draws = [(); 3].map(|()| rng.random_range(options.validator_counts.clone()));
+        let validator_count = draws.into_iter().fold(usize::MAX, usize::min);
+        // Omitting kinds lets the remaining ones interact more often than a uniform mix would.
+        let inclusion_probability = if options.faults.len() <= 8 { 1.0 } else { rng.random_range(0.15..0.6) };
+        let mut faults = options.faults.clone();
+        faults.retain(|_| rng.random_bool(inclusion_probability));
+        Self {
+            roles: draw_roles(validator_count, &faults, options.defect, rng),
+            block_interval: Duration::from_millis(choose_item(rng, &[100, 200, 200, 400])),
+            engine: draw_engine_config(&faults, rng),
+            storage: StorageConfig {
+                checkpoint_interval: NonZeroU64::MIN.saturating_add(choose_item(rng, &[1, 3, 7, 255])),
+                segment_bytes: choose_item(rng, &[2_000, 20_000, 1 << 20]),
+                retained_blocks: faults.contains(&Fault::Retention).then(|| rng.random_range(0..8)),
+                ..StorageConfig::default()
+            },
+            injection_count: rng.random_range(4..=24),
+            injection_gap: Duration::from_millis(choose_item(rng, &[300, 800, 1500])),
+            jitter: Duration::from_millis(choose_item(rng, &[1, 5, 40])),
+            faults,
+        }
+    }
+
+    pub fn has_fault(&self, fault: Fault) -> bool {
+        self.faults.contains(&fault)
+    }
+}
+
+fn draw_roles(count: usize, faults: &[Fault], defect: Option<Defect>, rng: &mut ChaCha8Rng) -> Vec<Role> {
+    let fault_tolerance = (count - 1) / 3;
+    let mut roles = vec![Role::Honest; count];
+    if defect == Some(Defect::TooManyLiars) {
+        roles[..count.div_ceil(2)].fill(Role::Twins);
+    } else {
+        let liar = Role::Liar(choose_item(rng, Behavior::value_variants()));
+        let kinds = [(Fault::LyingValidators, liar), (Fault::Twins, Role::Twins)];
+        let faulty_roles: Vec<_> = kinds.iter().filter(|(fault, _)| faults.contains(fault)).collect();
+        let faulty_count = if rng.random() { fault_tolerance } else { rng.random_range(0..=fault_tolerance) };
+        roles[..faulty_count].fill_with(|| faulty_roles.choose(rng).map_or(Role::Honest, |(_, role)| *role));
+    }
+    roles.shuffle(rng);
+    roles
+}
+
+fn draw_engine_config(faults: &[Fault], rng: &mut ChaCha8Rng) -> EngineConfig {
+    let mut config = EngineConfig::default();
+    config.consensus.pipelining = rng.random_ratio(7, 8);
+    config.sync.snapshot_threshold = choose_item(rng, &[2, 4, 8, 1024]);
+    config.propagation.announce_full_ids = rng.random_ratio(1, 16);
+    config.propagation.repair_from_proposer_only = rng.random_ratio(1, 16);
+    config.propagation.skip_fragment_broadcast = rng.random_ratio(1, 8);
+    if faults.contains(&Fault::NarrowShortIds) {
+        config.mempool.prefix_bits = rng.random_range(1..=3);
+        config.propagation.short_id_keyed_bits = rng.random_range(0..=2);
+    }
+    if faults.contains(&Fault::SmallMempool) {
+        config.mempool.max_transaction_count = 32;
+    }
+    config
+}

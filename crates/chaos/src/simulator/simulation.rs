@@ -1,0 +1,193 @@
+//! One run: its state and its main loop. The other modules add the methods of one part each.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use jonquil_engine::Verifier;
+use jonquil_state::State;
+use jonquil_types::testing::build_genesis;
+use jonquil_types::{Counters, Genesis, Height, MonotonicTime, Timestamp, ValidatorIndex};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+
+use super::checker::Checker;
+use super::clients::{Clients, build_genesis_state};
+use super::healing::Healing;
+use super::network::Network;
+use super::node::Node;
+use super::plan::{Plan, Role, get_value_name};
+use super::scheduler::{Input, NodeIndex, Scheduler, Task};
+use super::violation::Checked;
+use super::{Fault, RunOptions, Violation, ViolationKind};
+
+/// The true wall-clock time at the start of every run.
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RunReport {
+    pub seed: u64,
+    pub validator_count: usize,
+    pub height: Height,
+    /// From the healing until every healed node had committed a newly submitted transaction.
+    pub recovery_ms: u64,
+    /// Covers the time, sender and bytes of every message, and the number of tasks.
+    pub trace_hash: u64,
+    /// How often each fault took effect.
+    pub faults: Counters,
+    /// What the faults provoked, including the engines' own counters.
+    pub effects: Counters,
+    pub violation: Option<Violation>,
+}
+
+pub(super) struct Simulation<'a> {
+    pub options: &'a RunOptions,
+    pub plan: Plan,
+    pub scheduler: Scheduler,
+    pub genesis: Genesis,
+    pub genesis_state: State,
+    /// Shared by all nodes, so that each signature is verified about once.
+    pub verifier: Verifier,
+    /// One per validator, by index, followed by the second node of each Twins validator.
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub clients: Clients,
+    pub checker: Checker,
+    /// `None` while faults are being injected.
+    pub healing: Option<Healing>,
+    /// Nothing starts before this time, because every process is paused.
+    pub all_paused_until: MonotonicTime,
+    /// By `Fault`.
+    pub fault_counts: Vec<u64>,
+    pub effects: Counters,
+    pub trace_hasher: DefaultHasher,
+}
+
+/// Runs one seed to its end or to its first violation.
+pub fn simulate_seed(options: &RunOptions) -> RunReport {
+    let mut simulation = Simulation::new(options);
+    let result = catch_unwind(AssertUnwindSafe(|| simulation.run_tasks())).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(ViolationKind::Panic.with_detail(message))
+    });
+    simulation.into_report(result)
+}
+
+pub(super) fn add_count(counters: &mut Counters, name: &str, count: u64) {
+    match counters.get_mut(name) {
+        Some(total) => *total += count,
+        None => drop(counters.insert(name.to_owned(), count)),
+    }
+}
+
+impl<'a> Simulation<'a> {
+    fn new(options: &'a RunOptions) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+        let plan = Plan::new(options, &mut rng);
+        let genesis_state = build_genesis_state(&mut rng);
+        let genesis =
+            build_genesis(options.seed, plan.roles.len(), plan.block_interval, genesis_state.get_root());
+        let validators = || (0..).map(ValidatorIndex).zip(plan.roles.iter().copied());
+        let faulty: BTreeSet<_> =
+            validators().filter(|(_, role)| *role != Role::Honest).map(|(index, _)| index).collect();
+        let instances = validators().chain(validators().filter(|(_, role)| *role == Role::Twins));
+        let nodes: Vec<_> = instances.map(|(index, role)| Node::new(options.seed, index, role)).collect();
+        Self {
+            options,
+            verifier: Verifier::new(genesis.to_committee()),
+            network: Network::new(&plan, &genesis, &nodes, &mut rng),
+            clients: Clients::new(&genesis),
+            checker: Checker::new(&genesis, genesis_state.clone(), faulty),
+            scheduler: Scheduler::new(rng),
+            healing: None,
+            all_paused_until: MonotonicTime(0),
+            fault_counts: vec![0; Fault::list_all().len()],
+            effects: Counters::new(),
+            trace_hasher: DefaultHasher::new(),
+            plan,
+            genesis,
+            genesis_state,
+            nodes,
+        }
+    }
+
+    /// Returns the recovery time.
+    fn run_tasks(&mut self) -> Checked<Duration> {
+        self.write_trace(format_args!("{:?}", self.plan));
+        self.start_faults();
+        for node in 0..self.nodes.len() {
+            self.scheduler.schedule_within(0..=50, Task::Restart(node));
+        }
+        self.scheduler.schedule_within(300..=600, Task::StepClient);
+        loop {
+            match self.scheduler.pop_task().expect("the clients always have a task") {
+                Task::Input { node, start_count, input } if self.nodes[node].start_count == start_count => {
+                    self.handle_input(node, input)?;
+                }
+                Task::Input { .. } => {}
+                Task::Connect(first, second) => self.connect_nodes(first, second)?,
+                Task::RefreshSessions => self.refresh_sessions(),
+                Task::Restart(node) => self.start_process(node)?,
+                Task::Resume(node) => self.resume_process(node)?,
+                Task::RollBack(node, disk) => self.roll_back_disk(node, disk, Fault::OldDisk),
+                Task::InjectFault => self.inject_next_fault(),
+                Task::Heal => self.heal_quorum(),
+                Task::StepClient => self.step_client()?,
+                Task::CheckProgress => {
+                    if let Some(recovery_time) = self.check_progress()? {
+                        return Ok(recovery_time);
+                    }
+                }
+            }
+        }
+    }
+
+    fn into_report(mut self, result: Checked<Duration>) -> RunReport {
+        (0..self.nodes.len()).for_each(|node| self.collect_counters(node));
+        self.trace_hasher.write_u64(self.scheduler.get_task_count());
+        let seconds = (self.scheduler.now - MonotonicTime(0)).as_secs_f64();
+        let add_time = |violation: Violation| Violation {
+            detail: format!("at {seconds:.6} s: {}", violation.detail),
+            ..violation
+        };
+        RunReport {
+            seed: self.options.seed,
+            validator_count: self.plan.roles.len(),
+            height: self.checker.get_height(),
+            recovery_ms: result.as_ref().map_or(0, |time| time.as_millis() as u64),
+            trace_hash: self.trace_hasher.finish(),
+            faults: Fault::list_all().iter().map(get_value_name).zip(self.fault_counts).collect(),
+            effects: self.effects,
+            violation: result.err().map(add_time),
+        }
+    }
+
+    pub fn get_true_time(&self) -> Timestamp {
+        START_TIME + (self.scheduler.now - MonotonicTime(0))
+    }
+
+    pub fn schedule_input(&mut self, node: NodeIndex, time: MonotonicTime, input: Input) {
+        self.scheduler
+            .schedule_at(time, Task::Input { node, start_count: self.nodes[node].start_count, input });
+    }
+
+    pub fn count_fault(&mut self, fault: Fault) {
+        self.fault_counts[fault as usize] += 1;
+    }
+
+    pub fn count_effect(&mut self, name: &str) {
+        add_count(&mut self.effects, name, 1);
+    }
+
+    pub fn write_trace(&self, text: fmt::Arguments<'_>) {
+        const MAX_LINE_LENGTH: usize = 1500;
+        if self.options.is_traced {
+            let seconds = (self.scheduler.now - MonotonicTime(0)).as_secs_f64();
+            eprintln!("{seconds:.6} {:.MAX_LINE_LENGTH$}", text.to_string());
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Broken promises. The first one ends a run.
+
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    /// Honest validators committed different blocks at one height.
+    Fork,
+    /// An execution result or a state differs from the replay that never speculates.
+    ReplayMismatch,
+    InvalidCertificate,
+    /// A committed block has a wrong parent, a time that does not advance, or an invalid transaction.
+    InvalidBlock,
+    DuplicateTransaction,
+    LostTransaction,
+    AssetTotalChanged,
+    /// An honest key signed conflicting votes or proposals.
+    Equivocation,
+    /// A locked validator prevoted another block without a newer prevote quorum for it.
+    BrokenLock,
+    /// A signed message left before its writes were fsynced, or an fsynced one is absent after a restart.
+    NotDurable,
+    /// A message of an honest node did not decode or verify.
+    InvalidMessage,
+    StaleRead,
+    InvalidRead,
+    /// An honest node halted, or a worker failed without an injected disk fault.
+    Halt,
+    Panic,
+    /// The engine's deadline stays in the past.
+    BusyLoop,
+    /// The healed validators made no progress.
+    Stall,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error("{kind:?}: {detail}")]
+pub struct Violation {
+    pub kind: ViolationKind,
+    pub detail: String,
+}
+
+pub(super) type Checked<T = ()> = Result<T, Violation>;
+
+impl ViolationKind {
+    pub(super) fn with_detail(self, detail: impl ToString) -> Violation {
+        Violation { kind: self, detail: detail.to_string() }
+    }
+}
+
+/// Returns a violation of `$kind` with a formatted detail unless `$condition` holds.
+macro_rules! require {
+    ($condition:expr, $kind:ident, $($detail:tt)+) => {{
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::simulator::ViolationKind::$kind.with_detail(format_args!($($detail)+)));
+        }
+    }};
+}
+
+pub(super) use require;
