@@ -13,7 +13,7 @@ use jonquil_types::{
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
-use crate::proxy::start_proxy;
+use crate::proxy::{RawConnection, start_proxy};
 use crate::submissions::build_sell_order;
 
 /// Returns a chain at height 2 with asks at three prices, and an honest node.
@@ -200,4 +200,26 @@ async fn two_certified_results_at_one_height_are_reported() {
     certified.certificate =
         chain.sign_vote(Vote { ballot: Ballot::Precommit(Some(decision)), ..certified.certificate.vote });
     assert_eq!(verifier.verify_header(certified), Err(VerificationError::ConflictingCertificates(Height(1))));
+}
+
+#[tokio::test]
+async fn no_single_character_change_verifies_as_a_different_confirmation() {
+    let (chain, node) = start_market().await;
+    let transactions: Vec<_> = (1..=11).map(|amount| chain.sign_transfer(amount)).collect();
+    let id = transactions[6].get_id();
+    let height = chain.commit_block(transactions);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let response = connection.call_method("getTransaction", json!({"id": id, "minHeight": height})).await;
+    let original = response["result"]["confirmation"].to_string().into_bytes();
+    let verify_text = |text: &[u8]| {
+        Verifier::new(&chain.genesis).verify_confirmations(&serde_json::from_slice(text).ok()?).ok()
+    };
+    let expected = verify_text(&original).unwrap();
+    for index in 0..original.len() {
+        for replacement in [b'1', b'/'] {
+            let mut changed = original.clone();
+            changed[index] = replacement;
+            assert!(verify_text(&changed).is_none_or(|found| found == expected), "character {index}");
+        }
+    }
 }
