@@ -293,6 +293,9 @@ impl RoundMachine {
                 self.prevote_quorums.insert(round, block_id);
                 // Lines 42 and 43, for a quorum of any round.
                 if block_id.is_some() && Some(round) > self.get_valid_round() {
+                    // A later quorum for another block proves that the locked one was not decided.
+                    self.lock
+                        .take_if(|(locked_round, locked)| *locked_round < round && Some(*locked) != block_id);
                     self.valid_certificate = Some(certificate.clone());
                     outputs.push(Output::ValidBlock(certificate));
                 }

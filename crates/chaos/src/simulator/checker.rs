@@ -190,12 +190,13 @@ impl Checker {
 
     /// Records a vote that its signer sends for the first time.
     pub fn check_vote(&mut self, SignedVote { vote, signer, .. }: &SignedVote) -> Checked {
-        let earlier = self.votes[signer.to_usize()].insert(vote.get_position(), vote.ballot);
-        if self.faulty.contains(signer) {
-            return Ok(());
+        if !self.faulty.contains(signer) {
+            let earlier = self.votes[signer.to_usize()].get(&vote.get_position());
+            require!(earlier.is_none(), Equivocation, "validator {signer} signed {vote:?} after {earlier:?}");
+            self.check_lock(*signer, vote)?;
         }
-        require!(earlier.is_none(), Equivocation, "validator {signer} signed {vote:?} after {earlier:?}");
-        self.check_lock(*signer, vote)
+        self.votes[signer.to_usize()].insert(vote.get_position(), vote.ballot);
+        Ok(())
     }
 
     fn check_lock(&self, signer: ValidatorIndex, vote: &Vote) -> Checked {
@@ -209,15 +210,13 @@ impl Checker {
         let Some((locked_round, locked_id)) = lock.filter(|(_, locked_id)| *locked_id != block_id) else {
             return Ok(());
         };
+        // The faulty validators may have prevoted anything.
         let may_have_quorum = |round: u32| {
-            let position = (height, Round(round), VoteKind::Prevote);
-            let may_support = |(index, votes): &(u16, &BTreeMap<_, _>)| {
-                let index = ValidatorIndex(*index);
-                index != signer && self.faulty.contains(&index)
-                    || votes.get(&position) == Some(&vote.ballot)
-                        && (index != signer || position.1 < vote.round)
-            };
-            (0..).zip(&self.votes).filter(may_support).count() >= self.quorum
+            let honest_votes = (0..).zip(&self.votes).filter(|(index, _)| !self.faulty.contains(&ValidatorIndex(*index)));
+            let prevotes = honest_votes.filter_map(|(_, votes)| votes.get(&(height, Round(round), VoteKind::Prevote)));
+            let mut rivals: Vec<_> = prevotes.filter_map(Ballot::get_block_id).filter(|id| *id != locked_id).collect();
+            rivals.sort_unstable();
+            rivals.chunk_by(BlockId::eq).any(|supporters| supporters.len() + self.faulty.len() >= self.quorum)
         };
         require!(
             (locked_round.0 + 1..=round.0).any(may_have_quorum),

@@ -17,7 +17,7 @@ pub enum ViolationKind {
     AssetTotalChanged,
     /// An honest key signed conflicting votes or proposals.
     Equivocation,
-    /// A locked validator prevoted another block without a newer prevote quorum for it.
+    /// A locked validator prevoted another block without a newer prevote quorum that releases its lock.
     BrokenLock,
     /// A signed message left before its writes were fsynced, or an fsynced one is absent after a restart.
     NotDurable,

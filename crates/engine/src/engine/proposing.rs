@@ -26,27 +26,30 @@ impl Engine {
     pub(super) fn try_propose(&mut self) -> bool {
         self.current.proposal_due_at = None;
         let Some(slot) = self.find_current_slot().or_else(|| self.find_early_slot()) else { return false };
-        let due_at = self.compute_due_time(&slot);
+        let valid_certificate =
+            self.current.machine.get_valid_certificate().filter(|_| slot.undecided_parent.is_none());
+        let valid_vote = valid_certificate.map(|certificate| certificate.vote);
+        let valid_block =
+            valid_vote.and_then(|vote| self.get_candidate_block(vote.ballot.get_block_id()?)).cloned();
+        let mut due_at = self.compute_due_time(&slot);
+        if valid_vote.is_some() && valid_block.is_none() {
+            // Its prevoters may all have crashed before they stored it, so the fetch may never end.
+            let timeout = self.config.consensus.get_timeout(Step::Propose, slot.round);
+            due_at = due_at.max(self.current.propose_deadline - timeout / 2);
+        }
         if due_at > self.now.monotonic {
             self.current.proposal_due_at = Some(due_at);
             return false;
         }
-        let valid_certificate =
-            self.current.machine.get_valid_certificate().filter(|_| slot.undecided_parent.is_none());
-        let valid_vote = valid_certificate.map(|certificate| certificate.vote);
-        let block = match valid_vote.and_then(|vote| vote.ballot.get_block_id()) {
-            // The block is being fetched if it is absent, and a later event retries.
-            Some(block_id) => self.get_candidate_block(block_id).cloned(),
-            None => self.build_block(&slot).map(Arc::new),
-        };
-        let Some(block) = block else { return false };
+        let valid_round = valid_block.as_ref().and(valid_vote).map(|vote| vote.round);
+        let Some(block) = valid_block.or_else(|| self.build_block(&slot).map(Arc::new)) else { return false };
         let encoded = self.propagator.encode_announcement(block.clone(), &self.mempool);
         let proposal = Proposal {
             height: slot.height,
             round: slot.round,
             parent_id: slot.parent_id,
             block_id: block.get_id(),
-            valid_round: valid_vote.map(|vote| vote.round),
+            valid_round,
             announcement: encoded.get_commitment(),
         };
         self.signer.sign_proposal(proposal, encoded, block, self.block_log.last_commit);
