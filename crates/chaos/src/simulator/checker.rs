@@ -212,9 +212,12 @@ impl Checker {
         };
         // The faulty validators may have prevoted anything.
         let may_have_quorum = |round: u32| {
-            let honest_votes = (0..).zip(&self.votes).filter(|(index, _)| !self.faulty.contains(&ValidatorIndex(*index)));
-            let prevotes = honest_votes.filter_map(|(_, votes)| votes.get(&(height, Round(round), VoteKind::Prevote)));
-            let mut rivals: Vec<_> = prevotes.filter_map(Ballot::get_block_id).filter(|id| *id != locked_id).collect();
+            let honest_votes =
+                (0..).zip(&self.votes).filter(|(index, _)| !self.faulty.contains(&ValidatorIndex(*index)));
+            let prevotes =
+                honest_votes.filter_map(|(_, votes)| votes.get(&(height, Round(round), VoteKind::Prevote)));
+            let mut rivals: Vec<_> =
+                prevotes.filter_map(Ballot::get_block_id).filter(|id| *id != locked_id).collect();
             rivals.sort_unstable();
             rivals.chunk_by(BlockId::eq).any(|supporters| supporters.len() + self.faulty.len() >= self.quorum)
         };

@@ -13,8 +13,8 @@ use jonquil_mempool::Inserted;
 use jonquil_state::State;
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{
-    Block, Genesis, Height, SigningKey, Transaction, TransactionId, ValidityWindow, VerifiedTransaction,
-    verify_transactions,
+    Block, Genesis, Height, PublicKey, SigningKey, Transaction, TransactionId, ValidityWindow,
+    VerifiedTransaction, verify_transactions,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -27,6 +27,8 @@ use super::violation::{Checked, require};
 use super::{Defect, Fault, ViolationKind};
 
 const ACCOUNT_COUNT: usize = 6;
+/// Enough for a snapshot of several chunks.
+const IDLE_ACCOUNT_COUNT: usize = 8_500;
 const ASSET_COUNT: u16 = 2;
 /// Orders reuse few IDs and prices, so that they cross, collide and get cancelled.
 const ORDER_ID_COUNT: u64 = 4;
@@ -49,15 +51,15 @@ pub(super) struct Clients {
     recovery_transactions: Vec<Transaction>,
 }
 
-pub(super) fn build_genesis_state(rng: &mut ChaCha8Rng) -> State {
+pub(super) fn build_genesis_state(is_large: bool, rng: &mut ChaCha8Rng) -> State {
     let fee_account = ACCOUNT_KEYS[0].get_public_key();
     let parameters =
         Parameters { asset_count: ASSET_COUNT, market_count: 1, fee: rng.random_range(0..2), fee_account };
-    let allocate_assets = |key: &SigningKey| {
-        let address = key.get_public_key();
-        (0..ASSET_COUNT).map(move |asset| Allocation { address, asset, amount: 1000 })
-    };
-    jonquil_exchange::build_genesis_state(parameters, ACCOUNT_KEYS.iter().flat_map(allocate_assets).collect())
+    let idle_addresses = (0..if is_large { IDLE_ACCOUNT_COUNT } else { 0 }).map(|_| PublicKey(rng.random()));
+    let addresses = ACCOUNT_KEYS.iter().map(SigningKey::get_public_key).chain(idle_addresses);
+    let allocate_assets =
+        |address| (0..ASSET_COUNT).map(move |asset| Allocation { address, asset, amount: 1000 });
+    jonquil_exchange::build_genesis_state(parameters, addresses.flat_map(allocate_assets).collect())
         .expect("the allocations are distinct")
 }
 

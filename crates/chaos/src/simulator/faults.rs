@@ -19,12 +19,20 @@ use super::simulation::Simulation;
 use super::{Defect, Fault};
 
 const CLOCK_STEPS_MS: [i64; 6] = [50, 500, 2_500, 10_000, 130_000, 3_600_000];
-/// The first exceeds the validity window, so that blocks become old enough to be deleted.
-const LONG_PAUSES: [Duration; 2] = [Duration::from_secs(130), Duration::from_secs(3600)];
+const LONG_PAUSES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(3600)];
+/// Around the validity window of 120 s, after which blocks may be deleted and nonces forgotten.
+const TIME_JUMPS: [Duration; 3] =
+    [Duration::from_secs(59), Duration::from_secs(119), Duration::from_secs(130)];
 
 impl Simulation<'_> {
     pub fn start_faults(&mut self) {
-        let faults = [Fault::RandomLatency, Fault::NarrowShortIds, Fault::SmallMempool, Fault::Retention];
+        let faults = [
+            Fault::RandomLatency,
+            Fault::NarrowShortIds,
+            Fault::SmallMempool,
+            Fault::Retention,
+            Fault::LargeState,
+        ];
         for fault in faults {
             self.fault_counts[fault as usize] += u64::from(self.plan.has_fault(fault));
         }
@@ -49,12 +57,12 @@ impl Simulation<'_> {
         self.scheduler.schedule_at(self.scheduler.now.max(self.all_paused_until) + gap, task);
     }
 
-    /// Returns one node, up to `f`, or any number.
+    /// Returns one victim, up to `f`, or any number.
     fn draw_nodes(&mut self) -> Vec<NodeIndex> {
-        let (rng, node_count) = (&mut self.scheduler.rng, self.nodes.len());
+        let (rng, node_count) = (&mut self.scheduler.rng, self.plan.victims.len());
         let max_count =
             choose_item(rng, &[1, self.genesis.validators.get_fault_tolerance().max(1), node_count]);
-        let mut nodes: Vec<_> = (0..node_count).collect();
+        let mut nodes = self.plan.victims.clone();
         nodes.shuffle(rng);
         nodes.truncate(rng.random_range(1..=max_count));
         nodes
@@ -84,6 +92,10 @@ impl Simulation<'_> {
                 (0..self.nodes.len()).for_each(|node| self.stop_process(node, is_power_loss));
             }
             Fault::ClockSkew | Fault::ClockStepBack => self.inject_clock_fault(fault, &nodes),
+            Fault::TimeJump => {
+                self.count_fault(fault);
+                self.epoch = self.epoch + choose_item(&mut self.scheduler.rng, &TIME_JUMPS);
+            }
             Fault::TransactionBurst => self.submit_burst(nodes[0]),
             _ => nodes.into_iter().for_each(|node| self.inject_node_fault(fault, node, until)),
         }

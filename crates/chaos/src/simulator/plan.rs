@@ -12,8 +12,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::Defect;
-use super::scheduler::choose_item;
+use super::scheduler::{NodeIndex, choose_item};
 use crate::behavior::Behavior;
+
+/// Every seed uses the whole of a list of faults up to this length, and a sample of a longer one.
+const MAX_UNSAMPLED_FAULTS: usize = 8;
 
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
@@ -34,6 +37,7 @@ pub enum Fault {
     NarrowShortIds,
     SmallMempool,
     Retention,
+    LargeState,
     LyingValidators,
     Twins,
     CrashDuringRestore,
@@ -63,6 +67,7 @@ pub enum Fault {
     SlowExecution,
     ClockSkew,
     ClockStepBack,
+    TimeJump,
     TransactionBurst,
     // This one replaces the ordinary healing.
     LockedRestart,
@@ -83,6 +88,8 @@ pub(super) struct Plan {
     pub engine: EngineConfig,
     pub storage: StorageConfig,
     pub faults: Vec<Fault>,
+    /// The nodes that faults strike, except those that strike all.
+    pub victims: Vec<NodeIndex>,
     pub injection_count: u32,
     /// Upper bound of the time between two injections.
     pub injection_gap: Duration,
@@ -116,19 +123,33 @@ impl Plan {
         let draws = [(); 3].map(|()| rng.random_range(options.validator_counts.clone()));
         let validator_count = draws.into_iter().fold(usize::MAX, usize::min);
         // Omitting kinds lets the remaining ones interact more often than a uniform mix would.
-        let inclusion_probability = if options.faults.len() <= 8 { 1.0 } else { rng.random_range(0.15..0.6) };
+        let inclusion_probability =
+            if options.faults.len() <= MAX_UNSAMPLED_FAULTS { 1.0 } else { rng.random_range(0.1..0.5) };
         let mut faults = options.faults.clone();
         faults.retain(|_| rng.random_bool(inclusion_probability));
+        let has_retention = faults.contains(&Fault::Retention);
+        if has_retention {
+            // These make peers delete blocks that a node needs, so that it must restore a snapshot.
+            let companions = [Fault::TimeJump, Fault::TimeJump, Fault::EmptyDisk, Fault::Crash];
+            faults.extend(companions.into_iter().filter(|fault| options.faults.contains(fault)));
+        }
+        if options.faults.len() > MAX_UNSAMPLED_FAULTS && !(has_retention && rng.random_ratio(1, 16)) {
+            faults.retain(|fault| *fault != Fault::LargeState);
+        }
+        let roles = draw_roles(validator_count, &faults, options.defect, rng);
+        let node_count = validator_count + roles.iter().filter(|role| **role == Role::Twins).count();
+        let mut victims: Vec<_> = (0..node_count).collect();
+        // With few victims the chain continues, and they fall behind it.
+        if rng.random_ratio(if has_retention { 3 } else { 1 }, 4) {
+            victims.shuffle(rng);
+            victims.truncate(rng.random_range(1..=(validator_count - 1) / 3));
+        }
         Self {
-            roles: draw_roles(validator_count, &faults, options.defect, rng),
+            roles,
+            victims,
             block_interval: Duration::from_millis(choose_item(rng, &[100, 200, 200, 400])),
             engine: draw_engine_config(&faults, rng),
-            storage: StorageConfig {
-                checkpoint_interval: NonZeroU64::MIN.saturating_add(choose_item(rng, &[1, 3, 7, 255])),
-                segment_bytes: choose_item(rng, &[2_000, 20_000, 1 << 20]),
-                retained_blocks: faults.contains(&Fault::Retention).then(|| rng.random_range(0..8)),
-                ..StorageConfig::default()
-            },
+            storage: draw_storage_config(has_retention, rng),
             injection_count: rng.random_range(4..=24),
             injection_gap: Duration::from_millis(choose_item(rng, &[300, 800, 1500])),
             jitter: Duration::from_millis(choose_item(rng, &[1, 5, 40])),
@@ -172,4 +193,16 @@ fn draw_engine_config(faults: &[Fault], rng: &mut ChaCha8Rng) -> EngineConfig {
         config.mempool.max_transaction_count = 32;
     }
     config
+}
+
+fn draw_storage_config(has_retention: bool, rng: &mut ChaCha8Rng) -> StorageConfig {
+    let (intervals, segment_sizes): (&[u64], &[u64]) =
+        if has_retention { (&[1, 2, 4], &[1_000, 4_000]) } else { (&[2, 8, 256], &[2_000, 20_000, 1 << 20]) };
+    StorageConfig {
+        checkpoint_interval: NonZeroU64::new(choose_item(rng, intervals))
+            .expect("the intervals are positive"),
+        segment_bytes: choose_item(rng, segment_sizes),
+        retained_blocks: has_retention.then(|| rng.random_range(0..4)),
+        ..StorageConfig::default()
+    }
 }

@@ -60,6 +60,8 @@ pub(super) struct Simulation<'a> {
     pub healing: Option<Healing>,
     /// Nothing starts before this time, because every process is paused.
     pub all_paused_until: MonotonicTime,
+    /// The true wall-clock time at virtual time zero. A time jump advances it.
+    pub epoch: Timestamp,
     /// By `Fault`.
     pub fault_counts: Vec<u64>,
     pub effects: Counters,
@@ -88,7 +90,7 @@ impl<'a> Simulation<'a> {
     fn new(options: &'a RunOptions) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let plan = Plan::new(options, &mut rng);
-        let genesis_state = build_genesis_state(&mut rng);
+        let genesis_state = build_genesis_state(plan.has_fault(Fault::LargeState), &mut rng);
         let genesis =
             build_genesis(options.seed, plan.roles.len(), plan.block_interval, genesis_state.get_root());
         let validators = || (0..).map(ValidatorIndex).zip(plan.roles.iter().copied());
@@ -104,6 +106,7 @@ impl<'a> Simulation<'a> {
             checker: Checker::new(&genesis, genesis_state.clone(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,
+            epoch: START_TIME,
             all_paused_until: MonotonicTime(0),
             fault_counts: vec![0; Fault::list_all().len()],
             effects: Counters::new(),
@@ -167,7 +170,7 @@ impl<'a> Simulation<'a> {
     }
 
     pub fn get_true_time(&self) -> Timestamp {
-        START_TIME + (self.scheduler.now - MonotonicTime(0))
+        self.epoch + (self.scheduler.now - MonotonicTime(0))
     }
 
     pub fn schedule_input(&mut self, node: NodeIndex, time: MonotonicTime, input: Input) {
