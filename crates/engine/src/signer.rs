@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use jonquil_propagation::EncodedAnnouncement;
 use jonquil_types::{
-    Block, BlockId, Certificate, ChainId, Height, Proposal, Round, SignedProposal, SignedVote, SigningKey,
-    SigningState, ValidatorIndex, Vote,
+    Ballot, Block, BlockId, Certificate, ChainId, Height, Proposal, Round, SignedProposal, SignedVote,
+    SigningKey, SigningState, ValidatorIndex, Vote,
 };
 
 use crate::Action;
@@ -114,6 +114,13 @@ impl Signer {
             && (self.is_new_vote(vote) || self.state.votes.iter().any(conflicts))
     }
 
+    pub(crate) fn import_vote(&mut self, signed: SignedVote) {
+        if self.is_unrecorded_vote(&signed) {
+            replace_newest_vote(&mut self.state.votes, signed);
+            self.state.votes.sort_by_key(|signed| signed.vote.get_position());
+        }
+    }
+
     /// Whether `signed` is a proposal of this key that the vote log does not account for.
     pub(crate) fn is_unrecorded_proposal(&self, signed: &SignedProposal) -> bool {
         let Proposal { height, round, parent_id, .. } = signed.proposal;
@@ -124,6 +131,15 @@ impl Signer {
     pub(crate) fn sign_vote(&mut self, vote: Vote, lock: Option<Certificate>, block_log_sequence: u64) {
         if self.is_stopped || !self.is_new_vote(&vote) {
             return;
+        }
+        if let Ballot::Precommit(Some(decision)) = vote.ballot {
+            // A restart executes the locked block again. If that is not deterministic, a second result
+            // could be certified in a later round.
+            let locked = self.state.locked_decision;
+            if locked.is_some_and(|locked| locked.block_id == decision.block_id && locked != decision) {
+                return;
+            }
+            self.state.locked_decision = Some(decision);
         }
         let signed = vote.sign_as(self.own_index, &self.key, self.chain_id);
         replace_newest_vote(&mut self.state.votes, signed);
@@ -156,7 +172,22 @@ impl Signer {
     pub(crate) fn raise_bounds(&mut self, certified_height: Height) {
         self.state.vote_bound = self.state.vote_bound.max(certified_height + 2);
         self.state.proposal_bound = self.state.proposal_bound.max(certified_height + 3);
+        self.state.is_rolled_back = false;
         self.queue_write(0, None);
+    }
+
+    /// Makes the knowledge of a rollback durable, since the peer that revealed it may not do so again.
+    pub(crate) fn record_rollback(&mut self) {
+        if !std::mem::replace(&mut self.state.is_rolled_back, true) {
+            self.queue_write(0, None);
+        }
+    }
+
+    /// Whether this key may have voted above `height`.
+    pub(crate) fn may_have_voted_above(&self, height: Height) -> bool {
+        self.state.is_rolled_back
+            || self.state.vote_bound > height
+            || self.state.votes.iter().any(|signed| signed.vote.height > height)
     }
 
     /// Signs and releases nothing more until the process restarts.

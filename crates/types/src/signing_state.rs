@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Height, SignedProposal, SignedVote};
+use crate::{Certificate, Decision, Height, SignedProposal, SignedVote};
 
 /// All that a validator must remember to never contradict itself. Each frame of the vote log holds
 /// the whole value, so the last intact frame is the state.
@@ -14,6 +14,10 @@ pub struct SigningState {
     pub proposals: Vec<SignedProposal>,
     /// The prevote certificate of the newest precommit for a block.
     pub lock: Option<Certificate>,
+    /// What that precommit signed. The same block is never precommitted with another result.
+    pub locked_decision: Option<Decision>,
+    /// A rollback is known and its bounds are not: they need answers from a quorum of other validators.
+    pub is_rolled_back: bool,
     /// After a rollback, no vote is signed at or below this height.
     pub vote_bound: Height,
     /// After a rollback, no proposal is signed at or below this height.

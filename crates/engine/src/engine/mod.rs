@@ -15,12 +15,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_consensus::{Input, RoundMachine, Step};
+use jonquil_consensus::{Input, RoundMachine, Schedule, Step};
 use jonquil_mempool::{Gossip, Mempool};
 use jonquil_propagation::{PropagationAction, Propagator};
 use jonquil_types::{
     Block, BlockId, BlockRecord, Certificate, Committee, Counters, EngineStatus, Genesis, Height,
-    MonotonicTime, NodePhase, Now, PublicKey, SignedProposal, SigningKey, Topology, ValidatorIndex,
+    MonotonicTime, NodePhase, Now, PublicKey, SignedProposal, SignedVote, SigningKey, SigningState, Topology,
+    ValidatorIndex,
 };
 
 use self::liveness::Liveness;
@@ -28,6 +29,7 @@ use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
 use self::speculation::Candidate;
 use self::sync::BlockSync;
+use crate::block_budget::BlockBudget;
 use crate::chain::Chain;
 use crate::download::Downloader;
 use crate::future_messages::FutureMessages;
@@ -113,6 +115,7 @@ pub struct Engine {
     proposals: Vec<SignedProposal>,
     candidates: BTreeMap<(Height, BlockId), Candidate>,
     block_log: BlockLogProgress,
+    block_budget: BlockBudget,
     signer: Signer,
     last_vote_height: Height,
 
@@ -161,8 +164,10 @@ impl Engine {
         let topology = Arc::new(Topology::new(&committee.validators));
         let BootState { signing_state, recent_blocks, undecided_blocks, mut mempool } = boot;
         mempool.set_own_index(own_index);
-        let recovery = Recovery::new(seed, signing_state.is_some(), now.monotonic);
-        let signer = Signer::new(key, own_index, committee.chain_id, signing_state.unwrap_or_default());
+        let recovery = Recovery::new(seed, now.monotonic);
+        let signing_state =
+            signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });
+        let signer = Signer::new(key, own_index, committee.chain_id, signing_state);
         let mut propagator = Propagator::new(config.propagation.clone(), topology.clone(), own_index, seed);
         recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
         let highest_certificate = recent_blocks.last().map(|certified| certified.certificate.clone());
@@ -184,6 +189,7 @@ impl Engine {
             proposals: Vec::new(),
             candidates: BTreeMap::new(),
             block_log: BlockLogProgress::default(),
+            block_budget: BlockBudget::new(config.consensus.block_work_limit.max(genesis.block_interval * 3 / 4)),
             signer,
             last_vote_height: Height(0),
             peers: Peers::new(committee.validators.get_count(), own_index),
@@ -233,6 +239,7 @@ impl Engine {
             Event::ChunkRestored { height, index, is_valid } => {
                 self.handle_restored_chunk(height, index, is_valid)
             }
+            Event::RestoreSynced(height) => self.handle_restore_sync(height),
         }
         self.run_tasks();
     }
@@ -315,6 +322,23 @@ impl Engine {
 
     pub fn get_own_index(&self) -> ValidatorIndex {
         self.own_index
+    }
+
+    /// Returns the newest committed block or a complete undecided block, if it has `block_id`.
+    pub fn find_block(&self, block_id: BlockId) -> Option<&Block> {
+        let undecided = self.candidates.values().filter_map(|candidate| candidate.block.as_deref());
+        undecided.chain(self.chain.get_tip()).find(|block| block.get_id() == block_id)
+    }
+
+    /// Returns `None` unless `height` is in progress or the one after it.
+    pub fn get_schedule(&self, height: Height) -> Option<&Schedule> {
+        self.chain.get_schedule(height)
+    }
+
+    /// Accounts for a vote that the driver signed with this key, so that it is not taken for a rollback.
+    /// The engine then signs nothing at or before its position. The node never calls this.
+    pub fn import_own_vote(&mut self, signed: SignedVote) {
+        self.signer.import_vote(signed);
     }
 
     pub fn get_phase(&self) -> NodePhase {

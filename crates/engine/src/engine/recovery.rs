@@ -26,17 +26,15 @@ pub(super) struct Handshake {
     started_at: MonotonicTime,
     last_sent_at: MonotonicTime,
     responders: BTreeSet<ValidatorIndex>,
-    is_rolled_back: bool,
 }
 
 impl Recovery {
-    pub(super) fn new(seed: u64, has_vote_log: bool, now: MonotonicTime) -> Self {
+    pub(super) fn new(seed: u64, now: MonotonicTime) -> Self {
         Self::Handshake(Handshake {
             challenge: hash_value("challenge", &seed),
             started_at: now,
             last_sent_at: now,
             responders: BTreeSet::new(),
-            is_rolled_back: !has_vote_log,
         })
     }
 
@@ -54,6 +52,11 @@ impl Engine {
     }
 
     pub(super) fn answer_challenge(&mut self, from: ValidatorIndex, challenge: Hash) {
+        // The challenger's bounds assume that whoever voted at `h` answers with a certificate of at
+        // least `h - 1`. A node that has lost data may be unable to, until it has caught up.
+        if self.signer.may_have_voted_above(self.get_certified_height() + 1) {
+            return;
+        }
         let peer = self.peers.get_peer_mut(from);
         if peer.certificate_limiter.try_acquire(CERTIFICATE_LIMIT, self.now.monotonic) {
             let certificate = self.highest_certificate.clone();
@@ -85,10 +88,11 @@ impl Engine {
         let Recovery::Handshake(handshake) = &mut self.recovery else { return };
         let (now, validators) = (self.now.monotonic, &self.committee.validators);
         let has_all_answers = handshake.responders.len() + 1 == validators.get_count();
+        let is_rolled_back = self.signer.get_state().is_rolled_back;
         let counts_itself =
-            !handshake.is_rolled_back && (has_all_answers || now - handshake.started_at >= SELF_ANSWER_DELAY);
+            !is_rolled_back && (has_all_answers || now - handshake.started_at >= SELF_ANSWER_DELAY);
         if handshake.responders.len() + usize::from(counts_itself) >= validators.get_quorum() {
-            if handshake.is_rolled_back {
+            if is_rolled_back {
                 self.increment_counter("rollbacks_detected");
                 self.signer.raise_bounds(self.get_certified_height());
             }
@@ -102,26 +106,25 @@ impl Engine {
 
     pub(super) fn check_own_vote(&mut self, signed: &SignedVote) {
         if self.signer.is_unrecorded_vote(signed) {
-            self.handle_unrecorded_signature(signed.vote.height);
+            self.handle_unrecorded_signature();
         }
     }
 
     pub(super) fn record_proposal(&mut self, signed: &SignedProposal) {
         self.peers.record_proposal(signed);
         if self.signer.is_unrecorded_proposal(signed) {
-            self.handle_unrecorded_signature(signed.proposal.height);
+            self.handle_unrecorded_signature();
         }
     }
 
     /// During the handshake this shows a rollback. Afterwards it may also show a second node with this
-    /// key, so the node stops signing, and records that it must not sign at that height after a restart.
-    fn handle_unrecorded_signature(&mut self, height: Height) {
-        if let Recovery::Handshake(handshake) = &mut self.recovery {
-            handshake.is_rolled_back = true;
-        } else if !self.signer.is_stopped() {
+    /// key, so the node stops signing. It sets no bounds then, because it may have counted itself in the
+    /// handshake: the next start derives them from a quorum of other validators.
+    fn handle_unrecorded_signature(&mut self) {
+        if !matches!(self.recovery, Recovery::Handshake(_)) && !self.signer.is_stopped() {
             self.increment_counter("rollbacks_detected");
             self.signer.stop_signing();
-            self.signer.raise_bounds(height.max(self.get_certified_height()));
         }
+        self.signer.record_rollback();
     }
 }
