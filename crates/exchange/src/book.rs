@@ -3,6 +3,7 @@
 use jonquil_types::Address;
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
     Balance, Level, LevelId, Order, QueueEntry, build_level_prefix, build_order_key, convert_price_rank,
     decode_level_price, decode_value,
@@ -78,24 +79,32 @@ impl Ledger<'_, '_> {
     }
 
     fn match_level(&mut self, taker: &mut Taker, level_id: LevelId, mut level: Level) {
-        let queue_start = level_id.build_queue_key(0);
         while taker.remaining_quantity > 0 && level.order_count > 0 {
-            let (_, value) = self.0.iter_from(&queue_start).next().expect(SCHEMA_INVARIANT);
-            let entry: QueueEntry = decode_value(value).expect(SCHEMA_INVARIANT);
-            let order_key = build_order_key(entry.owner, entry.order_id);
-            let order: Order = self.get_entry(&order_key).expect(SCHEMA_INVARIANT);
-            let removed_quantity = if entry.owner == taker.owner {
-                self.release_hold(entry.owner, order);
-                taker.self_trade_order_ids.push(entry.order_id);
-                order.quantity
-            } else {
-                let quantity = order.quantity.min(taker.remaining_quantity);
-                self.settle_fill(taker, entry, level_id, quantity);
-                quantity
-            };
-            self.reduce_order(entry, order, removed_quantity, &mut level);
+            // The batch grows with the orders matched so far, so at most half of the reads are unused.
+            let matched_count = taker.fills.len() + taker.self_trade_order_ids.len();
+            let count = matched_count.clamp(1, PREFETCH_BATCH_LENGTH).min(level.order_count as usize);
+            for entry in self.read_queue(level_id, count) {
+                if taker.remaining_quantity > 0 {
+                    self.match_order(taker, entry, &mut level);
+                }
+            }
         }
         self.put_level(level_id, level);
+    }
+
+    fn match_order(&mut self, taker: &mut Taker, entry: QueueEntry, level: &mut Level) {
+        let order: Order =
+            self.get_entry(&build_order_key(entry.owner, entry.order_id)).expect(SCHEMA_INVARIANT);
+        let removed_quantity = if entry.owner == taker.owner {
+            self.release_hold(entry.owner, order);
+            taker.self_trade_order_ids.push(entry.order_id);
+            order.quantity
+        } else {
+            let quantity = order.quantity.min(taker.remaining_quantity);
+            self.settle_fill(taker, entry, order.level, quantity);
+            quantity
+        };
+        self.reduce_order(entry, order, removed_quantity, level);
     }
 
     fn settle_fill(&mut self, taker: &mut Taker, maker: QueueEntry, level_id: LevelId, quantity: u64) {

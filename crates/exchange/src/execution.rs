@@ -1,18 +1,16 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
 use jonquil_state::{Application, OverlayBuilder};
-use jonquil_types::{Address, Block, Priority, Receipts, Transaction};
+use jonquil_types::{Address, Block, Priority, Receipts};
 
 use crate::book::NewOrder;
 use crate::ledger::Ledger;
-use crate::schema::{InlineBytes, LevelId, Order, PARAMETERS_KEY, build_balance_key, build_order_key};
+use crate::prefetch::PREFETCH_BATCH_LENGTH;
+use crate::schema::{LevelId, Order, PARAMETERS_KEY, build_order_key};
 use crate::{
     FailureReason, MarketId, Operation, OrderId, Parameters, QUOTE_ASSET, Receipt, TimeInForce,
     decode_payload,
 };
-
-/// The cache misses of this many transactions overlap.
-const PREFETCH_BATCH_LENGTH: usize = 128;
 
 pub struct Exchange;
 
@@ -28,7 +26,7 @@ impl Application for Exchange {
         let mut receipts = Receipts::default();
         for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
-            overlay.prefetch_keys(batch.iter().filter_map(predict_keys).flatten());
+            Ledger(overlay).prefetch_transactions(batch);
             for transaction in batch {
                 let (signer, payload) = (transaction.get_signer(), transaction.get_payload());
                 receipts.push_receipt(&execute_transaction(overlay, parameters, signer, payload));
@@ -36,21 +34,6 @@ impl Application for Exchange {
         }
         receipts
     }
-}
-
-/// Returns two keys that `transaction` probably reads. The prediction affects only the speed.
-fn predict_keys(transaction: &Transaction) -> Option<[InlineBytes; 2]> {
-    let signer = transaction.get_signer();
-    Some(match decode_payload(transaction.get_payload()).ok()?.0 {
-        Operation::Transfer { to, asset, .. } => {
-            [build_balance_key(signer, asset), build_balance_key(to, asset)]
-        }
-        Operation::Place { order_id, .. }
-        | Operation::Replace { order_id, .. }
-        | Operation::Cancel { order_id, .. } => {
-            [build_balance_key(signer, QUOTE_ASSET), build_order_key(signer, order_id)]
-        }
-    })
 }
 
 /// Charges the fee to `signer` and applies `payload`, which may be any bytes.

@@ -8,6 +8,7 @@ mod execution;
 mod genesis;
 mod ledger;
 mod payload;
+mod prefetch;
 mod query;
 mod receipt;
 mod schema;

@@ -66,7 +66,7 @@ pub struct QueueEntry {
     pub order_id: OrderId,
 }
 
-fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
+pub fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
     let mut bytes = InlineBytes::new();
     for part in parts {
         bytes.try_extend_from_slice(part).expect("every key and value of the schema fits InlineBytes");
