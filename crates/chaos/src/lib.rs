@@ -1,4 +1,5 @@
 //! Fault testing: lying validators, a deterministic simulator, and scenarios on real processes.
 
 pub mod behavior;
+pub mod scenario;
 pub mod simulator;

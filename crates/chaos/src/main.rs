@@ -1,22 +1,50 @@
 //! The `jonquil-chaos` command.
 
+use std::process::ExitCode;
+
 use anyhow::Result;
 use clap::Parser;
-use jonquil_chaos::behavior;
+use jonquil_chaos::{scenario, simulator};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Fault tests for Jonquil.
 #[derive(Parser)]
-#[command(name = "jonquil-chaos", version)]
+#[command(name = "jonquil-chaos", version, after_help = "Example:\n  jonquil-chaos scenario quorum-loss")]
 enum Command {
-    /// Run a validator that deviates from the protocol.
-    Node(behavior::NodeArguments),
+    /// Run a local cluster under load with a fault, then check its history.
+    #[command(after_help = "Example:\n  \
+        jonquil-chaos scenario gossip-lag --validators 16 --accounts 2000000 --rate 20000 --report report.json")]
+    Scenario(Box<scenario::ScenarioArguments>),
+    /// Run a validator that lies or has a fault.
+    #[command(after_help = "Examples:\n  jonquil-chaos node --home net/validator-0 --behavior equivocation\n  \
+        jonquil-chaos node --home net/validator-1 --fault gossip-lag --share 0.1")]
+    Node(scenario::NodeArguments),
+    /// Fill the mempools of a test network with post-dated transactions, and send lookalikes.
+    #[command(after_help = "Example:\n  \
+        jonquil-chaos fill --genesis net/genesis.json --endpoints 127.0.0.1:14001 --lookalikes 60s")]
+    Fill(scenario::FillArguments),
     /// Run seeded fault simulations on virtual time.
-    Simulate(jonquil_chaos::simulator::SimulateArguments),
+    Simulate(simulator::SimulateArguments),
 }
 
-fn main() -> Result<()> {
-    match Command::parse() {
-        Command::Node(arguments) => behavior::run_lying_node(arguments),
-        Command::Simulate(arguments) => jonquil_chaos::simulator::run_simulate(&arguments),
+fn run_command(command: Command) -> Result<()> {
+    jonquil::prepare_process()?;
+    match command {
+        Command::Scenario(arguments) => scenario::run_scenario(&arguments),
+        Command::Node(arguments) => scenario::run_node(arguments),
+        Command::Fill(arguments) => scenario::run_fill(&arguments),
+        Command::Simulate(arguments) => simulator::run_simulate(&arguments),
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
     }
 }

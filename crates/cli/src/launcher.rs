@@ -193,7 +193,7 @@ impl Localnet {
         (0..self.validators.len()).try_for_each(|index| self.start_validator(index))
     }
 
-    fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+    pub fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
         let child = self.validators[index].child.as_ref();
         let child = child.with_context(|| format!("validator {index} is not running"))?;
         Ok(kill_process(Pid::from_child(child), signal)?)

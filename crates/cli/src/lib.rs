@@ -19,6 +19,7 @@ use clap::Parser;
 use jonquil_workload::{CheckArguments, LoadArguments, Report, run_check, run_load_command};
 
 pub use launcher::{Localnet, LocalnetOptions};
+pub use output::print_output;
 pub use process::{NodeCommand, prepare_process};
 
 /// A BFT consensus core with a payments and order-book exchange
@@ -89,7 +90,8 @@ impl Command {
     }
 }
 
-fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+/// Runs `future` on a new Tokio runtime.
+pub fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(future);
     // An interrupted load must not delay the exit.

@@ -32,6 +32,18 @@ pub enum ViolationKind {
     /// Execution from genesis without speculation gives another result than the certified one.
     ReplayMismatch,
     AssetTotalChanged,
+    /// An honest node gave an answer that was stale or did not match its proof.
+    InvalidAnswer,
+    /// An honest node panicked or stopped by itself.
+    NodeExited,
+    /// A fault scenario timed out while it waited for commits or for the recovery of a node.
+    NoProgress,
+    /// A fault scenario measured no effect of its fault.
+    FaultNotInjected,
+    /// A fault scenario exceeded a limit that holds on any machine.
+    LimitExceeded,
+    /// A fault scenario exceeded a limit that depends on the speed of the machine.
+    SpeedLimitExceeded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
