@@ -32,7 +32,7 @@ pub enum Command {
     Localnet(LocalnetOptions),
     /// Write the genesis, keys and configs of a test network. Anyone can derive its keys from the seed
     #[command(after_help = "Example:\n  \
-        jonquil testnet --hosts node0,node1,node2,node3 --output-dir net --rpc-listen 0.0.0.0 --only 2")]
+        jonquil testnet --hosts alpha,beta,gamma,delta --output-dir net --rpc-listen 0.0.0.0 --only 2")]
     Testnet(testnet::TestnetArguments),
     /// Run one validator until SIGTERM or SIGINT
     #[command(after_help = "Example:\n  jonquil node --home net/validator-0")]

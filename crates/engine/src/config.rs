@@ -37,6 +37,10 @@ pub struct ConsensusConfig {
     /// A peer that sends nothing for this long counts as unreachable.
     #[serde(with = "humantime_serde")]
     pub silence_timeout: Duration,
+    /// Time that reconstructing and executing an own block should take at most. Three quarters of the
+    /// block interval apply if that is longer.
+    #[serde(with = "humantime_serde")]
+    pub block_work_limit: Duration,
     /// Announce the next height after the precommit instead of after the commit.
     pub pipelining: bool,
 }
@@ -56,6 +60,7 @@ impl Default for ConsensusConfig {
             vote_timeout: Duration::from_millis(200),
             timeout_increment: Duration::from_millis(100),
             silence_timeout: Duration::from_millis(700),
+            block_work_limit: Duration::from_millis(150),
             pipelining: true,
         }
     }

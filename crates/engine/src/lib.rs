@@ -3,6 +3,7 @@
 //! A driver passes [`Event`]s and the time to the [`Engine`], and performs the [`Action`]s that it
 //! returns. The node and the simulator are such drivers.
 
+mod block_budget;
 mod chain;
 mod config;
 mod download;

@@ -6,10 +6,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use jonquil_engine::{Event, TransactionSource};
 use jonquil_rpc::Admission;
-use jonquil_types::{ChainId, Counters, Transaction, ValidatorIndex, verify_transactions};
+use jonquil_types::{ChainId, Counters, Transaction, TransactionVerifier, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -24,6 +25,9 @@ const TRANSACTION_OVERHEAD_BYTES: usize = 256;
 const MAX_SUBMISSION_BYTES: usize = 8 << 20;
 /// Further gossip is dropped, except from an origin that is below an equal share of this limit.
 const MAX_GOSSIP_BYTES: usize = 32 << 20;
+/// Submissions are refused while gossip waits longer than this. Every validator verifies every
+/// transaction, so admitting more would only turn gossip into repairs on the critical path.
+const MAX_GOSSIP_DELAY: Duration = Duration::from_millis(300);
 
 enum Source {
     Client(oneshot::Sender<Admission>),
@@ -34,6 +38,7 @@ struct Job {
     source: Source,
     transactions: Vec<Transaction>,
     byte_count: usize,
+    queued_at: Instant,
 }
 
 #[derive(Default)]
@@ -58,6 +63,7 @@ struct Queues {
 
 pub(crate) struct AdmissionVerifier {
     chain_id: ChainId,
+    verifier: TransactionVerifier,
     inbox: Arc<Inbox>,
     queues: Mutex<Queues>,
     job_added: Condvar,
@@ -69,7 +75,7 @@ impl Job {
     fn new(source: Source, transactions: Vec<Transaction>) -> Self {
         let content_bytes: usize = transactions.iter().map(Transaction::get_size).sum();
         let byte_count = content_bytes + transactions.len().max(1) * TRANSACTION_OVERHEAD_BYTES;
-        Self { source, transactions, byte_count }
+        Self { source, transactions, byte_count, queued_at: Instant::now() }
     }
 }
 
@@ -85,9 +91,20 @@ impl JobQueue {
 }
 
 impl Queues {
+    /// Whether more than half of the origins are late, so that a flooding minority cannot cause refusals.
+    /// With uneven ingress few origins wait at all, and then the submission queue is the limit.
+    fn is_gossip_backlogged(&self, now: Instant) -> bool {
+        let oldest_jobs = self.waiting_origins.iter().filter_map(|origin| self.gossip[*origin].jobs.front());
+        2 * oldest_jobs.filter(|job| now - job.queued_at > MAX_GOSSIP_DELAY).count() > self.gossip.len()
+    }
+
     fn push_job(&mut self, job: Job) {
         match job.source {
-            Source::Client(_) if self.is_closed || self.submissions.byte_count >= MAX_SUBMISSION_BYTES => {
+            Source::Client(_)
+                if self.is_closed
+                    || self.submissions.byte_count >= MAX_SUBMISSION_BYTES
+                    || self.is_gossip_backlogged(job.queued_at) =>
+            {
                 self.refused_transaction_count += job.transactions.len() as u64;
             }
             Source::Client(_) => self.submissions.push_job(job),
@@ -133,10 +150,16 @@ impl Queues {
 }
 
 impl AdmissionVerifier {
-    pub(crate) fn new(chain_id: ChainId, validator_count: usize, inbox: Arc<Inbox>) -> Self {
+    pub(crate) fn new(
+        chain_id: ChainId,
+        verifier: TransactionVerifier,
+        validator_count: usize,
+        inbox: Arc<Inbox>,
+    ) -> Self {
         let gossip = (0..validator_count).map(|_| JobQueue::default()).collect();
         Self {
             chain_id,
+            verifier,
             inbox,
             queues: Mutex::new(Queues { gossip, ..Queues::default() }),
             job_added: Condvar::new(),
@@ -197,7 +220,7 @@ impl AdmissionVerifier {
             sources.push((job.source, job.transactions.len()));
             transactions.append(&mut job.transactions);
         }
-        let mut all_results = verify_transactions(self.chain_id, transactions).into_iter();
+        let mut all_results = self.verifier.verify_transactions(self.chain_id, transactions).into_iter();
         let build_input = |(source, transaction_count)| {
             let results = all_results.by_ref().take(transaction_count).collect();
             match source {
@@ -226,8 +249,6 @@ impl AdmissionVerifier {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
-
     use jonquil_types::Timestamp;
     use jonquil_types::testing::sign_transaction;
 
@@ -238,7 +259,7 @@ mod tests {
     #[test]
     fn several_threads_keep_the_order_and_isolate_a_forged_signature() {
         let inbox = Arc::new(Inbox::default());
-        let verifier = AdmissionVerifier::new(CHAIN_ID, 2, inbox.clone());
+        let verifier = AdmissionVerifier::new(CHAIN_ID, TransactionVerifier::default(), 2, inbox.clone());
         for nonce in 0..3_000 {
             let chain_id = if nonce == 10 { ChainId([2; 32]) } else { CHAIN_ID };
             let transaction = sign_transaction(chain_id, 0, nonce, Timestamp(0), b"");
@@ -260,7 +281,7 @@ mod tests {
 
     #[test]
     fn flood_is_bounded_and_does_not_displace_another_origin() {
-        let verifier = AdmissionVerifier::new(CHAIN_ID, 4, Arc::default());
+        let verifier = AdmissionVerifier::new(CHAIN_ID, TransactionVerifier::default(), 4, Arc::default());
         let flood = vec![sign_transaction(CHAIN_ID, 0, 0, Timestamp(0), &[0; 4_000]); 100];
         for _ in 0..200 {
             verifier.queue_gossip([(ValidatorIndex(0), flood.clone())]);

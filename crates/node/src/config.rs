@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use jonquil_engine::EngineConfig;
 use jonquil_network::TransportConfig;
-use jonquil_types::{PublicKey, strip_byte_order_mark};
+use jonquil_types::{PublicKey, TransactionVerifier, strip_byte_order_mark};
 use jonquil_workers::StorageConfig;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,7 @@ pub const DEFAULT_RPC_PORT: u16 = 26601;
 pub struct NodeConfig {
     /// The state at height 0. A relative path starts at the home directory.
     pub genesis_state_file: PathBuf,
+    pub transaction_verifier: TransactionVerifier,
     pub network: NetworkSection,
     pub rpc: RpcSection,
     pub threads: ThreadSection,
@@ -57,6 +58,7 @@ impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             genesis_state_file: "genesis.state".into(),
+            transaction_verifier: TransactionVerifier::default(),
             network: NetworkSection::default(),
             rpc: RpcSection::default(),
             threads: ThreadSection::default(),

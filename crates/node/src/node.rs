@@ -55,7 +55,12 @@ impl Node {
         let (boot_state, workers) = recover_chain(home, disk.clone())?;
 
         let (inbox, verifier) = (Arc::new(Inbox::default()), Arc::new(Verifier::new(committee)));
-        let admission = Arc::new(AdmissionVerifier::new(chain_id, validator_count, inbox.clone()));
+        let admission = Arc::new(AdmissionVerifier::new(
+            chain_id,
+            home.config.transaction_verifier,
+            validator_count,
+            inbox.clone(),
+        ));
         let network = start_network(network_config, &verifier, &inbox)?;
         let status = Arc::new(RwLock::default());
         let backend = NodeBackend {
@@ -81,15 +86,6 @@ impl Node {
             _disk: disk,
         };
         node.spawn_verification_threads(home.config.threads.verification.get())?;
-        let context = WorkerContext {
-            chain_id,
-            inbox: inbox.clone(),
-            verifier,
-            frame_sender: serving_sender,
-            feed: feed.clone(),
-        };
-        let workers = spawn_workers(&mut node.threads, workers, context)?;
-
         let (clock, config) = (Clock::new(), home.config.engine.clone());
         let engine = Engine::new(
             config,
@@ -99,8 +95,19 @@ impl Node {
             rand::random(),
             clock.read_now(),
         )?;
+        let protocol = wrap_engine(engine);
+        let context = WorkerContext {
+            chain_id,
+            transaction_verifier: home.config.transaction_verifier,
+            inbox: inbox.clone(),
+            verifier,
+            frame_sender: serving_sender,
+            feed: feed.clone(),
+            response_filter: protocol.create_response_filter(),
+        };
+        let workers = spawn_workers(&mut node.threads, workers, context)?;
         let ports = EnginePorts { inbox, frame_sender, workers, admission, feed, status };
-        let engine_thread = EngineThread::new(wrap_engine(engine), clock, ports);
+        let engine_thread = EngineThread::new(protocol, clock, ports);
         node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
         tracing::info!(validator = %own_index, %chain_id, %rpc_address, "started");
         Ok(node)

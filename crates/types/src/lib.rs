@@ -16,6 +16,7 @@ pub mod testing;
 mod time;
 mod topology;
 mod transaction;
+mod transaction_verifier;
 mod validators;
 mod vote;
 
@@ -32,6 +33,7 @@ pub use telemetry::*;
 pub use time::*;
 pub use topology::*;
 pub use transaction::*;
+pub use transaction_verifier::*;
 pub use validators::*;
 pub use vote::*;
 

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_VALIDITY_WINDOW};
 use crate::{
     Address, ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Timestamp,
-    TransactionId, build_signed_bytes, hash_parts, verify_signatures,
+    TransactionId, TransactionVerifier, build_signed_bytes, hash_parts,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -183,16 +183,27 @@ fn get_unique_bytes(buffer: &mut Arc<[u8]>) -> &mut [u8] {
     Arc::get_mut(buffer).expect("a buffer under construction has one owner")
 }
 
-/// Verifies the signatures as one batch. Each result is the transaction, or its ID if forged.
+/// [`TransactionVerifier::verify_transactions`] with the default verifier.
 pub fn verify_transactions(
     chain_id: ChainId,
     transactions: Vec<Transaction>,
 ) -> Vec<Result<VerifiedTransaction, TransactionId>> {
-    let checks: Vec<_> = transactions.iter().map(|item| item.build_signature_check(chain_id)).collect();
-    let verdicts = transactions.into_iter().zip(verify_signatures(&checks));
-    verdicts
-        .map(|(item, is_valid)| if is_valid { Ok(VerifiedTransaction(item)) } else { Err(item.get_id()) })
-        .collect()
+    TransactionVerifier::default().verify_transactions(chain_id, transactions)
+}
+
+impl TransactionVerifier {
+    /// Verifies the signatures as one batch. Each result is the transaction, or its ID if forged.
+    pub fn verify_transactions(
+        self,
+        chain_id: ChainId,
+        transactions: Vec<Transaction>,
+    ) -> Vec<Result<VerifiedTransaction, TransactionId>> {
+        let checks: Vec<_> = transactions.iter().map(|item| item.build_signature_check(chain_id)).collect();
+        let verdicts = transactions.into_iter().zip(self.verify_signatures(&checks));
+        verdicts
+            .map(|(item, is_valid)| if is_valid { Ok(VerifiedTransaction(item)) } else { Err(item.get_id()) })
+            .collect()
+    }
 }
 
 impl VerifiedTransaction {

@@ -189,7 +189,9 @@ impl Engine {
             proposals: Vec::new(),
             candidates: BTreeMap::new(),
             block_log: BlockLogProgress::default(),
-            block_budget: BlockBudget::new(config.consensus.block_work_limit.max(genesis.block_interval * 3 / 4)),
+            block_budget: BlockBudget::new(
+                config.consensus.block_work_limit.max(genesis.block_interval * 3 / 4),
+            ),
             signer,
             last_vote_height: Height(0),
             peers: Peers::new(committee.validators.get_count(), own_index),

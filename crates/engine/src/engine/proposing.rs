@@ -5,7 +5,7 @@ use std::sync::Arc;
 use jonquil_consensus::Step;
 use jonquil_mempool::SelectionRequest;
 use jonquil_propagation::{EncodedAnnouncement, PropagationAction};
-use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
+use jonquil_types::limits::MAX_BLOCK_BYTES;
 use jonquil_types::{Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal};
 
 use super::{Engine, Task};
@@ -113,7 +113,7 @@ impl Engine {
         let time = self.now.wall.max(earliest_time.unwrap_or_default());
         let request = SelectionRequest {
             block_time: time,
-            max_count: MAX_BLOCK_TRANSACTIONS,
+            max_count: self.block_budget.get_transaction_limit(slot.round),
             max_bytes: MAX_BLOCK_BYTES,
             uncommitted_parent,
         };

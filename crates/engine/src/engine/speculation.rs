@@ -167,9 +167,14 @@ impl Engine {
     }
 
     pub(super) fn handle_execution(&mut self, block_id: BlockId, output: Arc<ExecutionOutput>) {
-        let time = self.now.wall;
-        if let Some(candidate) = self.get_candidate_mut(block_id).filter(|candidate| candidate.has_overlay) {
-            candidate.timeline.executed_at = Some(time);
+        let key = (self.chain.get_next_height(), block_id);
+        if let Some(candidate) = self.candidates.get_mut(&key).filter(|candidate| candidate.has_overlay) {
+            // A block that came without a proposal says nothing about the cost of reconstruction.
+            if let (Some(block), Some(_)) = (&candidate.block, candidate.timeline.first_shard_at) {
+                let work_time = self.now.monotonic - candidate.arrived_at.max(self.current.started_at);
+                self.block_budget.record_block(block.get_transactions().len(), work_time);
+            }
+            candidate.timeline.executed_at = Some(self.now.wall);
             candidate.output = Some(output);
             self.report_status(block_id);
         }
