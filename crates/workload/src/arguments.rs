@@ -75,11 +75,11 @@ pub struct LoadOptions {
 #[derive(Clone, Debug, Args)]
 pub struct LoadArguments {
     /// Genesis file of the test network
-    #[arg(long, value_name = "FILE", required_unless_present = "merge")]
+    #[arg(long, value_name = "FILE", env = "JONQUIL_GENESIS", required_unless_present = "merge")]
     pub genesis: Option<PathBuf>,
     /// RPC endpoints, separated by commas
     #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
-    #[arg(required_unless_present = "merge")]
+    #[arg(env = "JONQUIL_ENDPOINTS", required_unless_present = "merge")]
     pub endpoints: Vec<String>,
     /// Send nothing; merge these reports of the shards of one run
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["duration", "trace", "history"])]
@@ -91,14 +91,14 @@ pub struct LoadArguments {
 #[derive(Clone, Debug, Default, Args)]
 pub struct CheckArguments {
     /// Genesis file [default: that of the first --home]
-    #[arg(long, value_name = "FILE", required_unless_present = "homes")]
+    #[arg(long, value_name = "FILE", env = "JONQUIL_GENESIS", required_unless_present = "homes")]
     pub genesis: Option<PathBuf>,
     /// Client histories that `jonquil load --history` recorded
     #[arg(long = "history", value_name = "FILE", num_args = 1..)]
     pub histories: Vec<PathBuf>,
     /// RPC endpoints of running nodes, separated by commas
     #[arg(long, alias = "endpoint", value_name = "URL", value_delimiter = ',', num_args = 1..)]
-    #[arg(required_unless_present = "homes")]
+    #[arg(env = "JONQUIL_ENDPOINTS", required_unless_present = "homes")]
     pub endpoints: Vec<String>,
     /// Home directories of stopped nodes; these also allow a replay from genesis
     #[arg(long = "home", value_name = "DIR", num_args = 1..)]

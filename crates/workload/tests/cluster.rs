@@ -67,7 +67,7 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let counts = report.total.counts;
     assert_eq!((counts.offered, counts.confirmed, counts.verified_reads), (1600, 1600, 80), "{report}");
     assert_eq!((report.per_region.len(), report.nodes.node_restarts), (4, 1), "{report}");
-    assert!(report.violations.is_empty() && report.warnings.is_empty(), "{report}");
+    assert!(report.violations.is_empty() && report.measurements.warnings.is_empty(), "{report}");
 
     let genesis = Some(homes[0].directory.join("genesis.json"));
     let online = CheckArguments { genesis, histories: histories.to_vec(), endpoints, ..Default::default() };

@@ -18,7 +18,7 @@ use super::schedule::{Batch, ScheduleSummary};
 use super::signing::{Query, Request, RequestContent};
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
-const TICK: Duration = Duration::from_micros(500);
+const TICK: Duration = Duration::from_millis(1);
 /// Further requests fail at once. This also bounds the recorder's queue, which gets two events for each.
 const MAX_OUTSTANDING_REQUESTS: usize = 4_000_000;
 /// One confirmation in this many is looked up on a second node, which must give the same height.

@@ -39,6 +39,7 @@ use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
 /// Time to sign the first requests, when no start time is given.
 const START_DELAY: Duration = Duration::from_millis(300);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
+const RATE_PER_CLIENT_THREAD: u32 = 15_000;
 const MAX_DEFAULT_WARM_UP_S: u64 = 5;
 const PREFLIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -96,7 +97,7 @@ pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[Str
     let (mut sender, receiver) = oneshot::channel();
     thread::Builder::new().name("load-recorder".into()).spawn(move || {
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads((count_cores() / 4).clamp(2, 8))
+            .worker_threads(count_client_threads(&options))
             .thread_name("load-client")
             .enable_all()
             .build();
@@ -111,6 +112,12 @@ pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[Str
         sender.send(result).ok();
     })?;
     receiver.await.context("the load driver panicked")?
+}
+
+/// A thread more than necessary costs wake-ups. The rate of a trace is not known in advance.
+fn count_client_threads(options: &LoadOptions) -> usize {
+    let rate = if options.trace.is_some() { 4 * RATE_PER_CLIENT_THREAD } else { options.rate };
+    (rate.div_ceil(RATE_PER_CLIENT_THREAD) as usize).max(2).min(count_cores())
 }
 
 fn count_cores() -> usize {

@@ -19,7 +19,9 @@ const MAX_BATCH_RECORDS: usize = 64;
 const MAX_BATCH_SPAN_US: u64 = 100_000;
 /// The schedule thread blocks at this many signed or unsigned batches.
 const MAX_QUEUED_BATCHES: usize = 4096;
-const MAX_SIGNING_THREADS: usize = 8;
+const MAX_SIGNING_THREADS: usize = 16;
+const SIGNING_NICENESS: i32 = 5;
+const MAX_SMALL_MACHINE_CORES: usize = 4;
 /// Bounds the per-second tallies, and catches a trace whose `at_us` is an absolute time.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -62,6 +64,15 @@ fn contains_record(part: Part, region_count: u32, region: u32, account: u32) -> 
     }
 }
 
+/// On a small machine, signing a burst occupies every core, so it must yield to sending. On a large one
+/// that also runs the validators, a lower priority would starve it. See `journal/workload.md`.
+fn lower_signing_priority() {
+    // Only Linux applies `nice` to the calling thread alone. A failure costs only send lag.
+    if cfg!(target_os = "linux") && count_cores() <= MAX_SMALL_MACHINE_CORES {
+        rustix::process::nice(SIGNING_NICENESS).ok();
+    }
+}
+
 impl Schedule {
     pub fn new(
         options: &LoadOptions,
@@ -98,6 +109,7 @@ impl Schedule {
         for _ in 0..count_cores().min(MAX_SIGNING_THREADS) {
             let (jobs, signer) = (jobs.clone(), signer.clone());
             thread::Builder::new().name("load-signer".into()).spawn(move || {
+                lower_signing_priority();
                 for (records, reply) in jobs {
                     reply.send(records.iter().map(|record| signer.prepare_request(record)).collect()).ok();
                 }

@@ -19,6 +19,7 @@ pub use self::histogram::{Histogram, Percentiles};
 pub use self::nodes::*;
 use crate::{Shard, Violation};
 
+const MAX_EXPECTED_SEND_LAG_MS: f64 = 50.0;
 const MAX_START_DIFFERENCE: Duration = Duration::from_millis(500);
 
 /// Outcome counts. A request that is offered and has no outcome is unresolved.
@@ -82,7 +83,7 @@ pub struct Measurements {
     pub warnings: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClientFigures {
     #[serde(flatten)]
     pub counts: Counts,
@@ -209,11 +210,17 @@ impl Report {
         if offered != transaction_count {
             warnings.push(format!("this report covers {offered} of {transaction_count} transactions"));
         }
+        let total = total.to_figures();
+        if let Some(lag_ms) = total.send_lag_ms.p99.filter(|lag_ms| *lag_ms > MAX_EXPECTED_SEND_LAG_MS) {
+            warnings.push(format!(
+                "send lag p99 is {lag_ms:.0} ms: the driver lacks CPU, and latencies include that"
+            ));
+        }
         Self {
             validators: validator_count,
             duration_s,
             warm_up_s,
-            total: total.to_figures(),
+            total,
             confirmed_per_s: compute_ratio(
                 measurements.measured_confirmation_count as f64,
                 duration_s - warm_up_s as f64,
