@@ -67,6 +67,8 @@ pub enum Event {
         index: u32,
         is_valid: bool,
     },
+    /// Answers `ExecutionJob::FinishRestore`: a restart now resumes from this height or a later one.
+    RestoreSynced(Height),
 }
 
 #[derive(Clone, Debug)]

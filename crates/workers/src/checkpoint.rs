@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
     BlockReader, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult, discard_damage,
@@ -38,6 +39,7 @@ pub struct CheckpointWorker {
     /// Of the newest checkpoint. It never decreases, because block times increase.
     history_start: Height,
     active: Option<ActiveCheckpoint>,
+    event: Option<Event>,
 }
 
 impl CheckpointWorker {
@@ -48,7 +50,7 @@ impl CheckpointWorker {
         blocks: BlockReader,
         history_start: Height,
     ) -> Self {
-        Self { config, committed, checkpoints, blocks, history_start, active: None }
+        Self { config, committed, checkpoints, blocks, history_start, active: None, event: None }
     }
 
     /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
@@ -92,12 +94,18 @@ impl CheckpointWorker {
         Ok(Some(pause))
     }
 
+    /// Returns `Event::RestoreSynced` after the step that completed the checkpoint of a restored snapshot.
+    pub fn take_event(&mut self) -> Option<Event> {
+        self.event.take()
+    }
+
     fn finish_checkpoint(&mut self, active: ActiveCheckpoint) -> StorageResult<()> {
         let certified = CertifiedHeader::clone(&active.job.certified);
         let height = certified.header.height;
         self.history_start = self.find_history_start(&certified.header)?;
         let metadata = CheckpointMetadata { certified: Some(certified), history_start: self.history_start };
         self.checkpoints.finish_checkpoint(active.writer, &metadata)?;
+        self.event = active.job.restored_history_start.map(|_| Event::RestoreSynced(height));
         tracing::debug!(%height, history_start = %self.history_start, "wrote a checkpoint");
         self.config
             .retained_blocks

@@ -14,7 +14,6 @@ use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
 use super::{Engine, HeightState};
 use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
 
-const MANIFEST_PEER_COUNT: usize = 16;
 const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
 /// A restore that gains nothing for this long is abandoned, and its manifest's sources are avoided.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +28,8 @@ pub(super) struct SnapshotSync {
     /// When the stage ends: the next attempt, the choice of a manifest, or the end of a stuck restore.
     deadline: MonotonicTime,
     distrusted_peers: BTreeSet<ValidatorIndex>,
+    /// The height of a restored state whose checkpoint is not durable yet.
+    unsynced_height: Option<Height>,
 }
 
 #[derive(Default)]
@@ -72,6 +73,11 @@ impl SnapshotSync {
         }
     }
 
+    /// Whether a crash would undo a restore. A vote implies a durable parent, so none is cast meanwhile.
+    pub(super) fn is_restore_unsynced(&self) -> bool {
+        self.unsynced_height.is_some()
+    }
+
     /// Returns the first height of the history, once the history is being fetched.
     pub(super) fn get_history_start(&self) -> Option<Height> {
         self.get_complete_restore().map(|restore| restore.manifest.history_header.height)
@@ -108,7 +114,9 @@ impl Engine {
     }
 
     fn request_manifests(&mut self) {
-        let peers = self.peers.select_peers(MANIFEST_PEER_COUNT, |_| true);
+        // With fewer, liars could outnumber the honest offers and impose a history that starts at height 1.
+        let peer_count = 2 * self.committee.validators.get_fault_tolerance() + 1;
+        let peers = self.peers.select_peers(peer_count, |_| true);
         self.send_message(peers, Message::SyncRequest(SyncRequest::Manifest));
         self.set_snapshot_stage(Stage::CollectingManifests(BTreeMap::new()), MANIFEST_TIMEOUT);
     }
@@ -188,7 +196,7 @@ impl Engine {
             restore.open_chunks.remove(&index);
             self.snapshot_sync.deadline = self.now.monotonic + RESTORE_TIMEOUT;
         } else {
-            self.downloader.record_invalid_answer(sender);
+            self.downloader.record_invalid_answer(sender, self.now.monotonic);
         }
         self.advance_sync();
     }
@@ -214,6 +222,12 @@ impl Engine {
         self.retain_proposals(|_| false);
     }
 
+    pub(super) fn handle_restore_sync(&mut self, height: Height) {
+        if self.snapshot_sync.unsynced_height.take_if(|restored| *restored == height).is_some() {
+            self.start_voting();
+        }
+    }
+
     /// Installs the snapshot once its history is durable, and returns whether it did.
     pub(super) fn try_finish_restore(&mut self) -> bool {
         let height = self.chain.get_committed_height();
@@ -224,6 +238,7 @@ impl Engine {
             self.actions.push(Action::Execute(ExecutionJob::FinishRestore));
             self.increment_counter("restored_snapshots");
             self.executed_height = height;
+            self.snapshot_sync.unsynced_height = Some(height);
             self.set_snapshot_stage(Stage::Idle, RETRY_DELAY);
             self.start_height(self.now.monotonic);
         }

@@ -38,9 +38,10 @@ impl Engine {
         self.start_voting();
     }
 
-    /// Enables the round rules, unless the handshake is incomplete or the height is already decided.
+    /// Enables the round rules, unless the handshake or a restore is incomplete, or the height is decided.
     pub(super) fn start_voting(&mut self) {
         if self.recovery.is_complete(self.executed_height)
+            && !self.snapshot_sync.is_restore_unsynced()
             && self.get_certified_height() <= self.executed_height
         {
             self.push_input(Input::Start);
@@ -61,7 +62,10 @@ impl Engine {
         } else if !self.is_state_stale() {
             self.push_input(Input::Vote(signed));
             self.record_holder(signed);
-            self.answer_nil_precommit(signed);
+            // The answer counts against the signer's rate limit, which a relay must not use up.
+            if from == signed.signer {
+                self.answer_nil_precommit(signed);
+            }
         }
     }
 

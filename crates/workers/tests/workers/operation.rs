@@ -96,6 +96,10 @@ fn slow_checkpoint_holds_its_own_height_and_a_restore_replaces_one_in_progress()
     node.workers.checkpoint.run_step().unwrap();
     node.restore_from(&mut peer).unwrap();
     assert_eq!(node.get_checked_height(), 15);
+    assert!(
+        matches!(node.workers.checkpoint.take_event(), Some(jonquil_engine::Event::RestoreSynced(height)) if height.0 == 15)
+    );
+    assert!(peer.workers.checkpoint.take_event().is_none());
     assert_eq!(node.request_manifest(), peer.request_manifest());
     assert!(disk.list_file_sizes().iter().all(|(path, _)| !path.ends_with(".tmp")));
 }
