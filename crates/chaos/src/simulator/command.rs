@@ -17,6 +17,7 @@ use serde::Serialize;
 use super::plan::get_value_name;
 use super::simulation::add_count;
 use super::{Defect, Fault, RunOptions, RunReport, Violation, simulate_seed};
+use crate::behavior::Behavior;
 
 /// Fewer validators tolerate no fault.
 const MIN_VALIDATOR_COUNT: usize = 4;
@@ -37,6 +38,9 @@ pub struct SimulateArguments {
     /// Introduce a defect, which the checker should report.
     #[arg(long)]
     pub defect: Option<Defect>,
+    /// Make f validators run this behaviour in every seed; with --defect too-many-liars, half of them.
+    #[arg(long, value_name = "NAME", hide_possible_values = true)]
+    pub behavior: Option<Behavior>,
     /// Seeds that run at once [default: the number of cores].
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -106,6 +110,7 @@ impl SimulateArguments {
             validator_counts: self.validators.clone(),
             faults,
             defect: self.defect,
+            behavior: self.behavior,
             is_traced: self.trace,
         }
     }
@@ -116,6 +121,9 @@ impl SimulateArguments {
             format!("jonquil-chaos simulate --seeds {seed} --validators {min_count}..{max_count}");
         if let Some(defect) = &self.defect {
             command += &format!(" --defect {}", get_value_name(defect));
+        }
+        if let Some(behavior) = self.behavior {
+            command += &format!(" --behavior {behavior}");
         }
         if let Some(faults) = &self.faults {
             command +=

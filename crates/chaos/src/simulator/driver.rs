@@ -295,7 +295,7 @@ impl Simulation<'_> {
             }
             Worker::Checkpoint => process.workers.checkpoint.run_step().map(|next_pause| {
                 pause = next_pause;
-                Vec::new()
+                into_outcomes(process.workers.checkpoint.take_event())
             }),
         };
         let pause = pause.or(process.has_work(worker).then_some(Duration::ZERO));

@@ -1,7 +1,8 @@
 //! Draws the faults of a run one after another, and applies them.
 //!
 //! Any number of nodes may crash, pause or be cut off. Loss of fsynced data stays within `f`, together
-//! with the liars, as `docs/protocol.md` requires.
+//! with the liars, as `docs/protocol.md` requires. Only empty disks may exceed it: they are always
+//! detected, so they may cost progress but never safety.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,7 +37,7 @@ impl Simulation<'_> {
         for fault in faults {
             self.fault_counts[fault as usize] += u64::from(self.plan.has_fault(fault));
         }
-        if self.options.defect == Some(Defect::TooManyLiars) {
+        if self.options.defect == Some(Defect::TooManyLiars) && self.options.behavior.is_none() {
             let sides = self.network.sides.clone();
             self.add_partition(Fault::Partition, LinkEffect::Disconnect, sides, MonotonicTime(u64::MAX));
         }
@@ -223,7 +224,9 @@ impl Simulation<'_> {
             Fault::OldDisk => {
                 self.scheduler.schedule_at(until, Task::RollBack(index, node.disk.take_snapshot()))
             }
-            Fault::EmptyDisk => self.roll_back_disk(index, SimulatedDisk::new(), fault),
+            Fault::EmptyDisk | Fault::EmptyDiskBeyondBudget => {
+                self.roll_back_disk(index, SimulatedDisk::new(), fault)
+            }
             Fault::BitFlip => self.flip_bit(index),
             Fault::SlowDisk => node.slow_disk = slowdown,
             Fault::SlowExecution => node.slow_execution = slowdown,
@@ -249,12 +252,13 @@ impl Simulation<'_> {
     }
 
     /// Marks the disk of `node` as damaged and returns true, unless that would exceed `f`.
-    fn try_mark_damage(&mut self, node: NodeIndex) -> bool {
+    fn try_mark_damage(&mut self, node: NodeIndex, fault: Fault) -> bool {
         let damaged = self.nodes.iter().filter(|other| other.damage.is_some()).map(|other| other.validator);
         let mut impaired: BTreeSet<_> = damaged.chain(self.checker.faulty.iter().copied()).collect();
         impaired.insert(self.nodes[node].validator);
-        let is_allowed =
-            self.healing.is_none() && impaired.len() <= self.genesis.validators.get_fault_tolerance();
+        let is_allowed = self.healing.is_none()
+            && (impaired.len() <= self.genesis.validators.get_fault_tolerance()
+                || fault == Fault::EmptyDiskBeyondBudget);
         if is_allowed {
             self.nodes[node].damage = Some(Damage::default());
         }
@@ -262,7 +266,7 @@ impl Simulation<'_> {
     }
 
     pub fn roll_back_disk(&mut self, node: NodeIndex, old_disk: SimulatedDisk, fault: Fault) {
-        if self.try_mark_damage(node) {
+        if self.try_mark_damage(node, fault) {
             self.write_trace(format_args!("node {node} gets another disk: {fault:?}"));
             self.count_fault(fault);
             self.stop_process(node, true);
@@ -272,7 +276,7 @@ impl Simulation<'_> {
     }
 
     fn flip_bit(&mut self, node: NodeIndex) {
-        if !self.try_mark_damage(node) {
+        if !self.try_mark_damage(node, Fault::BitFlip) {
             return;
         }
         let rng = &mut self.scheduler.rng;

@@ -18,6 +18,8 @@ use super::{Fault, ViolationKind};
 /// The timeout grows with the number of validators, since `f` proposers in a row may be down.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS_TIMEOUT_PER_VALIDATOR: Duration = Duration::from_secs(1);
+/// How long safety is still checked when too few validators are intact to require progress.
+const SAFETY_ONLY_DURATION: Duration = Duration::from_secs(6);
 /// Heights to commit after the healing. Fewer could all have been voted on before it.
 const REQUIRED_HEIGHT_COUNT: u64 = 5;
 /// The skew that the clocks of the healed quorum keep.
@@ -25,8 +27,8 @@ const MAX_HEALED_SKEW_MICROS: i64 = 500_000;
 
 pub(super) struct Healing {
     started_at: MonotonicTime,
-    /// Every running honest node must commit this height.
-    target_height: Height,
+    /// The highest committed height at `started_at`.
+    height: Height,
     /// The honest validators that are certainly able to vote.
     pub quorum: Vec<NodeIndex>,
 }
@@ -38,11 +40,11 @@ impl Simulation<'_> {
         quorum.shuffle(&mut self.scheduler.rng);
         quorum.truncate(self.genesis.validators.get_quorum());
         let has_locked_restart = self.plan.has_fault(Fault::LockedRestart);
-        let is_exact = has_locked_restart || self.scheduler.rng.random_ratio(1, 4);
+        let is_exact = quorum.len() == self.genesis.validators.get_quorum()
+            && (has_locked_restart || self.scheduler.rng.random_ratio(1, 4));
         self.write_trace(format_args!("healing the quorum {quorum:?}, is_exact: {is_exact}"));
-        let target_height = self.checker.get_height() + REQUIRED_HEIGHT_COUNT;
-        self.healing =
-            Some(Healing { started_at: self.scheduler.now, target_height, quorum: quorum.clone() });
+        let height = self.checker.get_height();
+        self.healing = Some(Healing { started_at: self.scheduler.now, height, quorum: quorum.clone() });
         self.network.rules.clear();
         for index in 0..self.nodes.len() {
             self.heal_node(index, quorum.contains(&index), is_exact);
@@ -50,7 +52,7 @@ impl Simulation<'_> {
         if is_exact {
             self.count_effect("exact_quorum_healings");
         }
-        if has_locked_restart {
+        if has_locked_restart && is_exact {
             self.arm_locked_restart(&quorum);
         }
         self.scheduler.schedule_within(0..=0, Task::RefreshSessions);
@@ -77,7 +79,7 @@ impl Simulation<'_> {
     /// Some members of the exact quorum crash on their next lock, while all precommits are lost.
     fn arm_locked_restart(&mut self, quorum: &[NodeIndex]) {
         let (fault, everyone) = (Fault::LockedRestart, vec![true; self.nodes.len()]);
-        for &node in &quorum[..self.scheduler.rng.random_range(0..=quorum.len()).max(1).min(quorum.len())] {
+        for &node in &quorum[..self.scheduler.rng.random_range(1..=quorum.len())] {
             self.nodes[node].crash_trigger = Some(CrashTrigger::Precommit { fault, old_disk: None });
         }
         let (effect, until) =
@@ -93,17 +95,29 @@ impl Simulation<'_> {
 
     /// Returns the recovery time once the run has passed.
     pub fn check_progress(&mut self) -> Checked<Option<Duration>> {
-        let Some(Healing { started_at, target_height, .. }) = self.healing else { return Ok(None) };
-        let target_height =
-            self.clients.get_recovery_height(&self.checker).map(|height| height.max(target_height));
+        let Some(healing) = &self.healing else { return Ok(None) };
+        let elapsed = self.scheduler.now - healing.started_at;
+        if healing.quorum.len() < self.genesis.validators.get_quorum() && elapsed >= SAFETY_ONLY_DURATION {
+            self.count_effect("runs_without_progress_check");
+            return Ok(Some(Duration::ZERO));
+        }
+        let healed_height = healing.height;
+        let target_height = self.clients.get_recovery_height(&self.checker);
+        let target_height = target_height.map(|height| height.max(healed_height + REQUIRED_HEIGHT_COUNT));
         let has_recovered = |node: &Node| {
             node.get_running_process().is_some_and(|process| {
                 let height = process.workers.committed_state.read_committed().state.get_height();
+                let has_voted = self
+                    .checker
+                    .get_last_vote(node.validator)
+                    .is_some_and(|(height, ..)| height > healed_height);
+                // A node that learns of its rollback after the handshake stops signing until a restart.
+                let has_old_log = node.damage.as_ref().is_some_and(|damage| damage.witnesses.is_some());
                 process.protocol.get_phase() == NodePhase::Active
-                    && target_height.is_some_and(|it| it <= height)
+                    && target_height.is_some_and(|target| target <= height)
+                    && (has_voted || has_old_log)
             })
         };
-        let elapsed = self.scheduler.now - started_at;
         if self.nodes.iter().filter(|node| node.role == Role::Honest && !node.is_excluded).all(has_recovered)
         {
             self.check_stored_chain()?;
@@ -156,7 +170,11 @@ impl Simulation<'_> {
                 continue;
             };
             let (role, phase, height, round) = (node.role, status.phase, status.height, status.round);
-            let _ = write!(text, " [node {index}: {role:?}, {phase:?}, height {height}, round {round}]");
+            let vote_height = status.last_vote_height;
+            let _ = write!(
+                text,
+                " [node {index}: {role:?}, {phase:?}, height {height}, round {round}, voted at {vote_height}]"
+            );
         }
         text
     }

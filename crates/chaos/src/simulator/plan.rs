@@ -26,6 +26,8 @@ pub struct RunOptions {
     /// The kinds from which the seed draws its mix.
     pub faults: Vec<Fault>,
     pub defect: Option<Defect>,
+    /// Replaces the drawn roles: `f` validators run this behaviour, or half with `Defect::TooManyLiars`.
+    pub behavior: Option<Behavior>,
     /// Prints every event to the standard error stream. It does not change the run.
     pub is_traced: bool,
 }
@@ -60,6 +62,7 @@ pub enum Fault {
     OldDisk,
     OldDiskWhenLocked,
     EmptyDisk,
+    EmptyDiskBeyondBudget,
     BitFlip,
     FullDisk,
     IoError,
@@ -113,7 +116,14 @@ pub(super) fn get_value_name(value: &impl ValueEnum) -> String {
 
 impl RunOptions {
     pub fn new(seed: u64, validator_counts: RangeInclusive<usize>) -> Self {
-        Self { seed, validator_counts, faults: Fault::list_all(), defect: None, is_traced: false }
+        Self {
+            seed,
+            validator_counts,
+            faults: Fault::list_all(),
+            defect: None,
+            behavior: None,
+            is_traced: false,
+        }
     }
 }
 
@@ -136,7 +146,11 @@ impl Plan {
         if options.faults.len() > MAX_UNSAMPLED_FAULTS && !(has_retention && rng.random_ratio(1, 16)) {
             faults.retain(|fault| *fault != Fault::LargeState);
         }
-        let roles = draw_roles(validator_count, &faults, options.defect, rng);
+        // It waives the progress check, so few seeds have it.
+        if options.faults.len() > MAX_UNSAMPLED_FAULTS && rng.random_ratio(7, 8) {
+            faults.retain(|fault| *fault != Fault::EmptyDiskBeyondBudget);
+        }
+        let roles = draw_roles(validator_count, &faults, options, rng);
         let node_count = validator_count + roles.iter().filter(|role| **role == Role::Twins).count();
         let mut victims: Vec<_> = (0..node_count).collect();
         // With few victims the chain continues, and they fall behind it.
@@ -162,11 +176,13 @@ impl Plan {
     }
 }
 
-fn draw_roles(count: usize, faults: &[Fault], defect: Option<Defect>, rng: &mut ChaCha8Rng) -> Vec<Role> {
+fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8Rng) -> Vec<Role> {
     let fault_tolerance = (count - 1) / 3;
     let mut roles = vec![Role::Honest; count];
-    if defect == Some(Defect::TooManyLiars) {
-        roles[..count.div_ceil(2)].fill(Role::Twins);
+    if options.defect == Some(Defect::TooManyLiars) {
+        roles[..count.div_ceil(2)].fill(options.behavior.map_or(Role::Twins, Role::Liar));
+    } else if let Some(behavior) = options.behavior {
+        roles[..fault_tolerance].fill(Role::Liar(behavior));
     } else {
         let liar = Role::Liar(choose_item(rng, Behavior::value_variants()));
         let kinds = [(Fault::LyingValidators, liar), (Fault::Twins, Role::Twins)];
