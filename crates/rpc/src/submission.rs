@@ -141,10 +141,13 @@ impl Service {
             connection.wait_for_sequence(sequence).await;
         }
         let (reply, receiver) = oneshot::channel();
-        if self.backend.get_phase() == NodePhase::Active && !transactions.is_empty() {
+        let phase = self.backend.get_phase();
+        if phase == NodePhase::Active && !transactions.is_empty() {
             self.backend.submit_transactions(transactions, reply);
         } else {
-            let results = vec![Err(Refusal::ChainStalled); transactions.len()];
+            let refusal =
+                if phase == NodePhase::Syncing { Refusal::NodeBehind } else { Refusal::ChainStalled };
+            let results = vec![Err(refusal); transactions.len()];
             let _ = reply.send(Admission { height: *self.dispatched_height.borrow(), results });
         }
         if let Some(sequence) = sequence {

@@ -207,3 +207,14 @@ async fn closed_connections_do_not_count_toward_the_limit() {
         chain.build_client(&[node.get_endpoint()]).get_status().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_syncing_node_does_not_report_a_stalled_chain() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    node.backend.behavior.lock().phase = NodePhase::Syncing;
+    let parameters = json!({"transaction": encode_transaction(&chain.sign_transfer(1))});
+    let response = connection.call_method("sendTransaction", parameters).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind");
+}
