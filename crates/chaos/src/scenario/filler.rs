@@ -2,6 +2,7 @@
 //! are hard to tell apart by their short IDs.
 
 use std::collections::HashSet;
+use std::iter::{repeat_n, repeat_with};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,8 +27,10 @@ use super::connection::RawConnection;
 const POSTDATING: Duration = Duration::from_secs(115);
 /// Low enough that every validator verifies the gossip of the filler and drops none.
 pub const DEFAULT_FILL_RATE: u32 = 30_000;
-/// Transactions of one account, and of one call.
+/// Transactions in one call.
 const BATCH_SIZE: u32 = 250;
+/// Within an account's share of even a small, almost full mempool.
+const TRANSACTIONS_PER_ACCOUNT: usize = 10;
 /// Pads a transfer to the mean size of the built-in workload, 250 bytes.
 const MEMO_BYTES: usize = 86;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -108,11 +111,13 @@ fn get_prefix(transaction: &Transaction, prefix_bits: u32) -> u32 {
     u32::from_le_bytes(bytes) & (u32::MAX >> (32 - prefix_bits))
 }
 
-/// Each batch has its own account, because a post-dated transaction holds back its account's later ones.
+/// The accounts are new, because a post-dated transaction holds back its account's later ones.
 fn sign_postdated_batch(chain_id: ChainId, count: u32) -> Vec<Transaction> {
-    let (key, valid_from) = (SigningKey::generate_random(), Timestamp::read_system_clock() + POSTDATING);
+    let valid_from = Timestamp::read_system_clock() + POSTDATING;
     let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(30) };
-    (0..count).map(|_| sign_transfer(&key, chain_id, window)).collect()
+    let keys =
+        repeat_with(SigningKey::generate_random).flat_map(|key| repeat_n(key, TRANSACTIONS_PER_ACCOUNT));
+    keys.take(count as usize).map(|key| sign_transfer(&key, chain_id, window)).collect()
 }
 
 async fn send_until_accepted(connection: &RawConnection, mut batch: Vec<Transaction>) -> Result<()> {

@@ -12,10 +12,11 @@ mod scripts;
 
 use std::fmt;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use jonquil::LocalnetOptions;
 use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::filler::{FillArguments, run_fill};
 pub use self::node::{NodeArguments, run_node};
@@ -89,6 +90,8 @@ impl fmt::Display for Scenario {
 pub fn run_scenario(arguments: &ScenarioArguments) -> Result<()> {
     let report = jonquil::run_async(async {
         let mut run = Run::new(arguments)?;
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let execute_run = async {
             let script_result = scripts::run_script(&mut run).await;
             run.check_results(script_result).await
@@ -96,7 +99,8 @@ pub fn run_scenario(arguments: &ScenarioArguments) -> Result<()> {
         // Dropping `run` stops the validators and deletes a temporary data directory.
         tokio::select! {
             report = execute_run => report,
-            result = tokio::signal::ctrl_c() => result.map_err(Into::into).and(Err(anyhow::anyhow!("interrupted"))),
+            _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
         }
     })?;
     let options = &arguments.localnet.load;
