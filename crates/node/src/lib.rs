@@ -19,6 +19,7 @@ mod key_file;
 mod node;
 mod process;
 mod protocol;
+mod request_queue;
 mod threads;
 mod workers;
 
@@ -27,4 +28,4 @@ pub use home::*;
 pub use key_file::*;
 pub use node::Node;
 pub use process::*;
-pub use protocol::Protocol;
+pub use protocol::{Protocol, ResponseFilter};

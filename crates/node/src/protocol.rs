@@ -1,7 +1,9 @@
 //! What the engine thread drives.
 
-use jonquil_engine::{Action, Engine, Event};
+use jonquil_engine::{Action, Engine, Event, SyncResponse};
 use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now};
+
+pub type ResponseFilter = Box<dyn FnMut(SyncResponse) -> SyncResponse + Send>;
 
 /// The methods of [`Engine`]. A test binary implements it with a wrapper that rewrites the engine's
 /// events and actions, so that the node itself needs no fault switch.
@@ -11,6 +13,11 @@ pub trait Protocol: Send + 'static {
     fn get_next_deadline(&self) -> MonotonicTime;
     fn get_phase(&self) -> NodePhase;
     fn get_status(&self) -> EngineStatus;
+
+    /// Returns the function through which the serving thread passes its answers to `Action::Serve`.
+    fn create_response_filter(&self) -> ResponseFilter {
+        Box::new(|response| response)
+    }
 }
 
 impl Protocol for Engine {

@@ -5,25 +5,28 @@
 use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased};
-use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest, TransactionSource, Verifier};
+use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest, SyncResponse, TransactionSource, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_network::FrameSender;
 use jonquil_rpc::Feed;
 use jonquil_storage::EvidenceStore;
 use jonquil_types::{
-    BlockId, BlockRecord, Certificate, ChainId, Evidence, SigningState, Transaction, ValidatorIndex,
-    verify_transactions,
+    BlockId, BlockRecord, Certificate, ChainId, Evidence, SigningState, Transaction, TransactionVerifier,
+    ValidatorIndex,
 };
 use jonquil_workers::{
-    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, ServingWorker,
-    VoteLogWorker, Workers,
+    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, VoteLogWorker,
+    Workers,
 };
 
+use crate::ResponseFilter;
 use crate::engine_thread::queue_message;
 use crate::inbox::Inbox;
+use crate::request_queue::RequestQueue;
 use crate::threads::ThreadPriority::{Background, Normal};
 use crate::threads::ThreadSet;
 
@@ -51,10 +54,12 @@ pub(crate) struct WorkerQueues {
 /// Where the workers send their results, and what they verify with.
 pub(crate) struct WorkerContext {
     pub(crate) chain_id: ChainId,
+    pub(crate) transaction_verifier: TransactionVerifier,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) frame_sender: FrameSender,
     pub(crate) feed: Feed,
+    pub(crate) response_filter: ResponseFilter,
 }
 
 pub(crate) fn spawn_workers(
@@ -62,7 +67,15 @@ pub(crate) fn spawn_workers(
     workers: Workers<Exchange>,
     context: WorkerContext,
 ) -> Result<WorkerQueues> {
-    let WorkerContext { chain_id, inbox: shared_inbox, verifier, frame_sender, feed } = context;
+    let WorkerContext {
+        chain_id,
+        transaction_verifier,
+        inbox: shared_inbox,
+        verifier,
+        frame_sender,
+        feed,
+        mut response_filter,
+    } = context;
 
     let ((vote_log, states), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
     threads.spawn_thread("vote-log", Normal, move || run_vote_log(workers.vote_log, &states, &inbox))?;
@@ -71,8 +84,8 @@ pub(crate) fn spawn_workers(
     threads.spawn_thread("block-log", Normal, move || run_block_log(workers.block_log, &records, &inbox))?;
 
     // Normal priority, because it holds the lock of the state for which a commit waits.
-    let (checkpoints, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
-    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(workers.checkpoint, &jobs))?;
+    let ((checkpoints, jobs), inbox) = (bounded(MAX_QUEUED_CHECKPOINTS), shared_inbox.clone());
+    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(workers.checkpoint, &jobs, &inbox))?;
 
     let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
     threads.spawn_thread("execution", Normal, move || {
@@ -81,8 +94,14 @@ pub(crate) fn spawn_workers(
 
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
-    let block_verifier =
-        BlockVerifier { chain_id, verifier, inbox: shared_inbox, certificate_jobs, repair_jobs };
+    let block_verifier = BlockVerifier {
+        chain_id,
+        transaction_verifier,
+        verifier,
+        inbox: shared_inbox,
+        certificate_jobs,
+        repair_jobs,
+    };
     threads.spawn_thread("verify-block", Normal, move || {
         block_verifier.verify_until_closed();
         Ok(())
@@ -91,7 +110,9 @@ pub(crate) fn spawn_workers(
     let (sync_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (evidence, new_evidence) = bounded(MAX_QUEUED_SMALL_JOBS);
     threads.spawn_thread("serving", Background, move || {
-        run_serving(workers.serving, &requests, frame_sender, &workers.evidence, &new_evidence)
+        let mut worker = workers.serving;
+        let answer_request = |request| response_filter(worker.handle_request(request));
+        run_serving(answer_request, &requests, frame_sender, &workers.evidence, &new_evidence)
     })?;
     Ok(WorkerQueues { vote_log, block_log, execution, certificates, repairs, sync_requests, evidence })
 }
@@ -157,7 +178,11 @@ fn run_execution(
     Ok(())
 }
 
-fn run_checkpoints(mut worker: CheckpointWorker, jobs: &Receiver<CheckpointJob>) -> Result<()> {
+fn run_checkpoints(
+    mut worker: CheckpointWorker,
+    jobs: &Receiver<CheckpointJob>,
+    inbox: &Inbox,
+) -> Result<()> {
     let mut pause = None;
     loop {
         match pause.map_or_else(|| Ok(jobs.recv()?), |pause| jobs.recv_timeout(pause)) {
@@ -166,16 +191,20 @@ fn run_checkpoints(mut worker: CheckpointWorker, jobs: &Receiver<CheckpointJob>)
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         }
         pause = worker.run_step()?;
+        if let Some(event) = worker.take_event() {
+            inbox.push_event(event);
+        }
     }
 }
 
 fn run_serving(
-    mut worker: ServingWorker,
+    mut answer_request: impl FnMut(SyncRequest) -> SyncResponse,
     requests: &Receiver<(ValidatorIndex, SyncRequest)>,
     mut frame_sender: FrameSender,
     evidence_store: &EvidenceStore,
     new_evidence: &Receiver<Evidence>,
 ) -> Result<()> {
+    let mut queue = RequestQueue::default();
     loop {
         select_biased! {
             recv(new_evidence) -> evidence => {
@@ -185,8 +214,13 @@ fn run_serving(
                 }
             }
             recv(requests) -> request => {
-                let Ok((to, request)) = request else { return Ok(()) };
-                queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(worker.handle_request(request)));
+                let Ok((peer, request)) = request else { return Ok(()) };
+                queue.push_request(peer, request);
+            }
+            // Only once the channel is empty, so that it never fills with the requests of one peer.
+            default(if queue.is_empty() { Duration::MAX } else { Duration::ZERO }) => {
+                let Some((to, request)) = queue.pop_request() else { continue };
+                queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(answer_request(request)));
                 frame_sender.flush_frames();
             }
         }
@@ -197,6 +231,7 @@ fn run_serving(
 /// so they never queue behind submissions or gossip.
 struct BlockVerifier {
     chain_id: ChainId,
+    transaction_verifier: TransactionVerifier,
     verifier: Arc<Verifier>,
     inbox: Arc<Inbox>,
     certificate_jobs: Receiver<(BlockId, Certificate)>,
@@ -236,7 +271,7 @@ impl BlockVerifier {
         }
         let mut all_results = transactions.chunks(REPAIR_BATCH_SIGNATURES).flat_map(|batch| {
             self.certificate_jobs.try_iter().for_each(|job| self.verify_certificate(job));
-            verify_transactions(self.chain_id, batch.to_vec())
+            self.transaction_verifier.verify_transactions(self.chain_id, batch.to_vec())
         });
         for (source, transaction_count) in sources {
             let results = all_results.by_ref().take(transaction_count).collect();
