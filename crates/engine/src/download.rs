@@ -18,11 +18,17 @@ const UNAVAILABLE_BACKOFF: Duration = Duration::from_millis(100);
 const INITIAL_GROUP_LATENCY: Duration = Duration::from_millis(10);
 const INITIAL_REMOTE_LATENCY: Duration = Duration::from_millis(100);
 const MAX_LATENCY: Duration = Duration::from_secs(60);
+/// Liars can get honest peers penalized, so a penalty ends. The peer then ranks behind the responsive
+/// peers and ahead of those that time out.
+const PENALTY_DURATION: Duration = Duration::from_secs(5);
+const LATENCY_AFTER_PENALTY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 struct Source {
     /// The last response time, or a penalty.
     latency: Duration,
+    /// Set from a penalty until the next answer.
+    penalized_at: Option<MonotonicTime>,
     blocked_until: MonotonicTime,
     limiter: RateLimiter,
 }
@@ -31,6 +37,13 @@ struct PendingRequest {
     request: SyncRequest,
     peer: ValidatorIndex,
     sent_at: MonotonicTime,
+}
+
+impl Source {
+    fn get_latency(&self, now: MonotonicTime) -> Duration {
+        let has_penalty_ended = self.penalized_at.is_some_and(|time| now - time >= PENALTY_DURATION);
+        if has_penalty_ended { self.latency.min(LATENCY_AFTER_PENALTY) } else { self.latency }
+    }
 }
 
 pub(crate) struct Downloader {
@@ -43,7 +56,7 @@ pub(crate) struct Downloader {
 impl Downloader {
     pub(crate) fn new(topology: &Topology, own_index: ValidatorIndex) -> Self {
         let (blocked_until, limiter) = Default::default();
-        let source = Source { latency: INITIAL_REMOTE_LATENCY, blocked_until, limiter };
+        let source = Source { latency: INITIAL_REMOTE_LATENCY, penalized_at: None, blocked_until, limiter };
         let mut sources = vec![source; topology.get_validator_count()];
         for member in topology.get_group(own_index) {
             sources[member.to_usize()].latency = INITIAL_GROUP_LATENCY;
@@ -73,7 +86,9 @@ impl Downloader {
         let estimate_wait = |index: &usize| {
             let queued_count =
                 self.pending.iter().filter(|pending| pending.peer.to_usize() == *index).count();
-            self.sources[*index].latency * (queued_count as u32 + 1)
+            let source = &self.sources[*index];
+            // The oldest penalty wins a tie, so that repeated attempts reach every peer.
+            (source.get_latency(now) * (queued_count as u32 + 1), source.penalized_at)
         };
         let index = indexes.filter(is_available).min_by_key(estimate_wait)?;
         self.sources[index].limiter.try_acquire(REQUESTING_LIMIT, now);
@@ -96,7 +111,8 @@ impl Downloader {
         now: MonotonicTime,
     ) -> bool {
         let Some(pending) = self.take_request(request, peer) else { return false };
-        self.sources[peer.to_usize()].latency = (now - pending.sent_at).max(Duration::from_millis(1));
+        let source = &mut self.sources[peer.to_usize()];
+        (source.latency, source.penalized_at) = ((now - pending.sent_at).max(Duration::from_millis(1)), None);
         true
     }
 
@@ -108,17 +124,18 @@ impl Downloader {
     ) {
         if self.take_request(request, peer).is_some() {
             self.sources[peer.to_usize()].blocked_until = now + UNAVAILABLE_BACKOFF;
-            self.penalize_source(peer, UNAVAILABLE_BACKOFF);
+            self.penalize_source(peer, UNAVAILABLE_BACKOFF, now);
         }
     }
 
-    pub(crate) fn record_invalid_answer(&mut self, peer: ValidatorIndex) {
-        self.penalize_source(peer, MAX_LATENCY);
+    pub(crate) fn record_invalid_answer(&mut self, peer: ValidatorIndex, now: MonotonicTime) {
+        self.penalize_source(peer, MAX_LATENCY, now);
     }
 
-    fn penalize_source(&mut self, peer: ValidatorIndex, min_latency: Duration) {
-        let latency = &mut self.sources[peer.to_usize()].latency;
-        *latency = (*latency * 2).clamp(min_latency, MAX_LATENCY);
+    fn penalize_source(&mut self, peer: ValidatorIndex, min_latency: Duration, now: MonotonicTime) {
+        let source = &mut self.sources[peer.to_usize()];
+        source.latency = (source.latency * 2).clamp(min_latency, MAX_LATENCY);
+        source.penalized_at = Some(now);
     }
 
     /// Forgets the requests that timed out or whose peer is unreachable, so that they are assigned again.
@@ -129,6 +146,31 @@ impl Downloader {
         let mut peers: Vec<_> = self.pending.extract_if(.., is_expired).map(|pending| pending.peer).collect();
         peers.sort_unstable();
         peers.dedup();
-        peers.into_iter().for_each(|peer| self.penalize_source(peer, REQUEST_TIMEOUT));
+        peers.into_iter().for_each(|peer| self.penalize_source(peer, REQUEST_TIMEOUT, now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::build_genesis;
+    use jonquil_types::{Hash, Height};
+
+    use super::*;
+
+    /// A manifest with a false chunk count makes the chunks of every honest peer invalid.
+    #[test]
+    fn penalized_honest_peer_is_asked_again_while_others_stall() {
+        let topology = Topology::new(&build_genesis(0, 100, Duration::ZERO, Hash::default()).validators);
+        let (mut downloader, reachable) = (Downloader::new(&topology, ValidatorIndex(0)), [true; 100]);
+        let honest_peers = 34..100;
+        let mut now = MonotonicTime(0);
+        honest_peers.clone().for_each(|peer| downloader.record_invalid_answer(ValidatorIndex(peer), now));
+        let is_asked = (0..=33).any(|_| {
+            now = now + REQUEST_TIMEOUT;
+            downloader.expire_requests(&reachable, now);
+            let peer = downloader.assign_request(SyncRequest::Block(Height(1)), &reachable, now);
+            honest_peers.contains(&peer.expect("expected an available peer").0)
+        });
+        assert!(is_asked, "34 attempts went to the 33 stalling peers");
     }
 }

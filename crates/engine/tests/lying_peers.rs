@@ -1,0 +1,90 @@
+//! One engine against peers that misuse valid messages.
+
+use std::time::Duration;
+
+use jonquil_engine::{
+    Action, BootState, Engine, EngineConfig, Event, Message, Progress, SyncRequest, Verifier,
+};
+use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
+use jonquil_types::{
+    Ballot, BlockId, Certificate, Committee, Decision, Hash, Height, Now, Priority, Round, ValidatorIndex,
+    Vote,
+};
+
+/// Validator 0, connected to all others.
+struct Fixture {
+    engine: Engine,
+    committee: Committee,
+}
+
+impl Fixture {
+    fn new(validator_count: usize) -> Self {
+        let genesis = build_genesis(0, validator_count, Duration::from_millis(200), Hash::default());
+        let boot = BootState {
+            signing_state: Some(Default::default()),
+            recent_blocks: Vec::new(),
+            undecided_blocks: Vec::new(),
+            mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
+        };
+        let key = derive_validator_key(0, ValidatorIndex(0));
+        let mut engine =
+            Engine::new(EngineConfig::default(), &genesis, key, boot, 0, Now::default()).unwrap();
+        for peer in genesis.validators.iter_indexes().skip(1) {
+            engine.handle_event(Event::PeerConnected(peer), Now::default());
+        }
+        engine.drain_actions();
+        Self { engine, committee: genesis.to_committee() }
+    }
+
+    fn sign_certificate(&self, vote: Vote) -> Certificate {
+        sign_certificate(0, self.committee.chain_id, vote, self.committee.validators.iter_indexes().skip(1))
+    }
+
+    /// Returns what the engine sends in response.
+    fn deliver_message(&mut self, from: u16, message: Message) -> Vec<(Vec<ValidatorIndex>, Message)> {
+        let verifier = Verifier::new(self.committee.clone());
+        for event in verifier.verify_messages(vec![(ValidatorIndex(from), message)]) {
+            self.engine.handle_event(event, Now::default());
+        }
+        let to_send =
+            |action| if let Action::Send { to, message } = action { Some((to, message)) } else { None };
+        self.engine.drain_actions().into_iter().filter_map(to_send).collect()
+    }
+}
+
+#[test]
+fn relayed_nil_precommits_do_not_use_up_the_rate_limit_of_their_signer() {
+    let mut fixture = Fixture::new(4);
+    let prevote =
+        Vote { height: Height(1), round: Round(0), ballot: Ballot::Prevote(Some(BlockId([1; 32]))) };
+    fixture.deliver_message(1, Message::Certificate(fixture.sign_certificate(prevote)));
+
+    let nil_precommits = fixture.sign_certificate(Vote { ballot: Ballot::Precommit(None), ..prevote });
+    let signed = nil_precommits.iter_votes().find(|signed| signed.signer == ValidatorIndex(2)).unwrap();
+    fixture.deliver_message(3, Message::Votes(vec![signed; 8]));
+
+    let request = Message::CatchUpRequest(Progress { height: Height(1), ..Progress::default() });
+    let replies = fixture.deliver_message(2, request);
+    assert!(
+        matches!(replies[..], [(_, Message::Certificate(_))]),
+        "expected a certificate, found {replies:?}"
+    );
+}
+
+#[test]
+fn honest_peers_are_the_majority_of_those_asked_for_a_manifest() {
+    let mut fixture = Fixture::new(100);
+    let ballot =
+        Ballot::Precommit(Some(Decision { block_id: BlockId([1; 32]), result_hash: Hash::default() }));
+    let certificate = fixture.sign_certificate(Vote { height: Height(1_000_000), round: Round(0), ballot });
+    let sends = fixture.deliver_message(1, Message::Certificate(certificate));
+    let is_request = |message: &Message| matches!(message, Message::SyncRequest(SyncRequest::Manifest));
+    let (peers, _) =
+        sends.iter().find(|(_, message)| is_request(message)).expect("expected a manifest request");
+    assert!(
+        peers.len() > 2 * fixture.committee.validators.get_fault_tolerance(),
+        "asked {} peers",
+        peers.len()
+    );
+}
