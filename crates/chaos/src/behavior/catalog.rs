@@ -98,6 +98,8 @@ pub enum Behavior {
     ForgedFlood,
     /// Floods messages whose lengths and indexes are 0, at the limit or at the maximum.
     BoundaryFlood,
+    /// Requests every transaction of each proposal, and committed blocks, that it already has.
+    RequestFlood,
     /// Runs a seeded combination of the other behaviours that changes every few heights.
     Mixed,
 }

@@ -1,4 +1,4 @@
-//! Floods: messages for future rounds and heights, and fields at the edges of their ranges.
+//! Floods: messages for future rounds and heights, needless requests, and fields at the edges of their ranges.
 
 use std::sync::Arc;
 
@@ -51,6 +51,19 @@ impl LyingEngine {
             };
             self.inject_broadcast(message);
         }
+    }
+
+    pub(super) fn flood_requests(&mut self) {
+        for _ in 0..MESSAGES_PER_TICK {
+            let height = self.get_next_height() - self.rng.random_range(1..=8);
+            self.inject_broadcast(Message::SyncRequest(SyncRequest::Block(height)));
+        }
+        let Some(key) = self.last_proposal.as_ref().map(BlockKey::from_proposal) else { return };
+        let Some(block) = self.engine.find_block(key.block_id) else { return };
+        let build_request =
+            |index| FragmentRequest { index, slot_mask: u64::MAX, needs_ids: true, can_defer: true };
+        let fragments = (0..block.get_header().get_fragment_count() as u16).map(build_request).collect();
+        self.inject_broadcast(Message::Propagation(PropagationMessage::RepairRequest { key, fragments }));
     }
 
     fn generate_proposal(&mut self, height: Height, round: Round) -> Proposal {

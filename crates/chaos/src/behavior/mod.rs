@@ -254,6 +254,14 @@ impl LyingEngine {
     fn process_engine_actions(&mut self) {
         for action in self.engine.drain_actions() {
             match action {
+                // Singly, so that a retransmission is rewritten like the original.
+                Action::Send { to, message: Message::Votes(votes) }
+                    if votes.iter().all(|signed| signed.signer == self.own_index) =>
+                {
+                    for signed in votes {
+                        self.rewrite_message(Outgoing::new(to.clone(), Message::Votes(vec![signed])));
+                    }
+                }
                 Action::Send { to, message } => {
                     if !self.replace_own_proposal(&message) {
                         self.rewrite_message(Outgoing::new(to, message));
@@ -263,6 +271,7 @@ impl LyingEngine {
                     self.answer_submissions(token, height, results)
                 }
                 Action::Execute(ExecutionJob::Commit(ref certified)) => {
+                    self.corrupter.record_commit(certified);
                     self.last_commit = Some(certified.clone());
                     self.actions.push(action);
                     self.forger.discard_old_blocks(self.get_next_height());
@@ -297,6 +306,7 @@ impl LyingEngine {
             }
             Behavior::ForgedSync => self.send_forged_response(),
             Behavior::FutureFlood | Behavior::ForgedFlood => self.flood_future_messages(behavior),
+            Behavior::RequestFlood => self.flood_requests(),
             Behavior::BoundaryFlood => self.flood_boundary_messages(),
             _ => {}
         }

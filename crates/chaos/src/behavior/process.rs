@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use jonquil_engine::{Action, Event};
-use jonquil_node::{Protocol, initialize_logging, load_home, run_wrapped_node};
+use jonquil_node::{Protocol, ResponseFilter, initialize_logging, load_home, run_wrapped_node};
 use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, ValidatorIndex};
 
 use super::{Behavior, LyingEngine};
@@ -58,5 +58,10 @@ impl Protocol for LyingEngine {
 
     fn get_status(&self) -> EngineStatus {
         LyingEngine::get_status(self)
+    }
+
+    fn create_response_filter(&self) -> ResponseFilter {
+        let mut corrupter = self.corrupter.clone();
+        Box::new(move |response| corrupter.corrupt_response(response))
     }
 }

@@ -36,9 +36,8 @@ impl LyingEngine {
                 self.drop_honest_recipients(outgoing)
             }
             (Behavior::WrongRepair, message) if is_reply || is_forwarded => {
-                if self.corrupt_content(message) {
-                    self.record_fault();
-                }
+                let is_corrupted = self.corrupt_content(message);
+                is_corrupted.then(|| self.record_fault());
             }
             (Behavior::RepeatedRepair, _) if is_reply => {
                 let to = self.take_recipients(outgoing, |_| true);

@@ -1,7 +1,7 @@
 //! Peers that attract a validator that is behind, and then stall or serve forgeries.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use jonquil_engine::{Message, Progress, SnapshotManifest, SyncResponse};
 use jonquil_types::{Ballot, CertifiedBlock, Decision, Height, Round, ValidatorIndex, Vote};
@@ -15,6 +15,8 @@ use super::{Behavior, FaultCounter, LyingEngine, Outgoing, choose_item, derive_r
 #[derive(Clone)]
 pub(super) struct ResponseCorrupter {
     is_enabled: Arc<AtomicBool>,
+    /// The block at height 1, if this process committed it.
+    first_block: Arc<OnceLock<CertifiedBlock>>,
     fault_counter: FaultCounter,
     rng: ChaCha8Rng,
     last_chunk: Option<Vec<u8>>,
@@ -24,6 +26,7 @@ impl ResponseCorrupter {
     pub fn new(fault_counter: FaultCounter, seed: u64) -> Self {
         Self {
             is_enabled: Arc::default(),
+            first_block: Arc::default(),
             fault_counter,
             rng: derive_rng("responses", seed, 0),
             last_chunk: None,
@@ -32,6 +35,12 @@ impl ResponseCorrupter {
 
     pub fn set_enabled(&self, is_enabled: bool) {
         self.is_enabled.store(is_enabled, Ordering::Relaxed);
+    }
+
+    pub fn record_commit(&self, certified: &CertifiedBlock) {
+        if certified.block.get_height() == Height(1) {
+            self.first_block.get_or_init(|| certified.clone());
+        }
     }
 
     pub fn corrupt_response(&mut self, mut response: SyncResponse) -> SyncResponse {
@@ -61,8 +70,15 @@ impl ResponseCorrupter {
         response
     }
 
-    /// A false chunk count passes verification; a false state root does not.
+    /// A padded history and a false chunk count pass verification; a false state root does not.
     fn corrupt_manifest(&mut self, manifest: &mut SnapshotManifest) {
+        if let Some(first) = self.first_block.get().filter(|_| manifest.history_header.height > Height(1)) {
+            manifest.history_header = first.block.get_header().clone();
+            manifest.history_certificate = first.certificate.clone();
+            if self.rng.random() {
+                return;
+            }
+        }
         let count = manifest.chunk_count;
         manifest.chunk_count = choose_item(&mut self.rng, [count + 1, count + 1, count - 1, count]);
         if manifest.chunk_count == count {

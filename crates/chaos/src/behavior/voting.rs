@@ -88,7 +88,7 @@ impl LyingEngine {
             }
             (_, Message::Votes(votes)) => match votes[..] {
                 [signed] if signed.signer == self.own_index => self.rewrite_vote(behavior, signed, outgoing),
-                // A retransmission would undo the selective delivery.
+                // An answer to a catch-up request would undo the selective delivery.
                 _ if matches!(behavior, HiddenQuorum | HiddenCommit) => self.drop_honest_recipients(outgoing),
                 _ => {}
             },
@@ -119,7 +119,7 @@ impl LyingEngine {
                 self.show_vote_to(self.choose_target(vote).as_slice(), vote, outgoing);
             }
             (Behavior::LateRival | Behavior::OrphanProposal, _) => {
-                drop(self.propose_after_vote(behavior, vote))
+                self.propose_after_vote(behavior, vote);
             }
             _ => {}
         }
