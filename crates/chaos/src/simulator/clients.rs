@@ -145,7 +145,7 @@ impl Simulation<'_> {
                 self.submit_transactions(node, vec![rival]);
             }
             _ => {
-                let lifetime = Duration::from_millis(choose_item(rng, &[300, 3000, 100_000, 100_000]));
+                let lifetime = Duration::from_millis(choose_item(rng, &[300, 3000, 118_000, 118_000]));
                 let transactions =
                     (0..rng.random_range(1..=2)).map(|_| self.create_transaction(lifetime)).collect();
                 self.submit_transactions(node, transactions);

@@ -10,7 +10,7 @@ use jonquil_types::{
 };
 use jonquil_workers::{ExecutionOutcome, WorkerError};
 
-use super::node::{CrashTrigger, Process, Replica};
+use super::node::{CrashTrigger, Process, Replica, Slowdown};
 use super::plan::Role;
 use super::scheduler::{Input, NodeIndex, Worker};
 use super::simulation::Simulation;
@@ -178,8 +178,16 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    fn draw_step_delay(&mut self, slowdown: Slowdown, fault: Fault) -> Duration {
+        let is_slow = self.scheduler.now < slowdown.until;
+        self.fault_counts[fault as usize] += u64::from(is_slow);
+        self.scheduler.draw_delay(if is_slow { slowdown.max_delay } else { MAX_STEP_DELAY })
+    }
+
+    /// Delivers the result of a verification, which is as slow as the node's execution.
     fn schedule_event(&mut self, node: NodeIndex, event: Event) {
-        let time = self.scheduler.now + self.scheduler.draw_delay(MAX_STEP_DELAY);
+        let time =
+            self.scheduler.now + self.draw_step_delay(self.nodes[node].slow_execution, Fault::SlowExecution);
         self.schedule_input(node, time, Input::Event(Box::new(event)));
     }
 
@@ -239,7 +247,6 @@ impl Simulation<'_> {
         let is_logged =
             durable.signing_state.votes.iter().any(|it| it.vote.get_position() >= vote.get_position());
         require!(is_logged, NotDurable, "node {node} sent {vote:?} before the fsync of its vote log");
-        // A restarted node repeats the votes of its log, whose prerequisites an earlier process wrote.
         let has_parent = durable.commit_height + 1 >= vote.height;
         require!(has_parent, NotDurable, "node {node} sent {vote:?} before the fsync of the previous commit");
         if let Ballot::Precommit(Some(decision)) = vote.ballot {
@@ -269,15 +276,10 @@ impl Simulation<'_> {
         if std::mem::replace(&mut self.get_process_mut(node).busy_workers[worker as usize], true) {
             return;
         }
-        let (slowdown, fault) = match worker {
-            Worker::Execution => (self.nodes[node].slow_execution, Fault::SlowExecution),
-            _ => (self.nodes[node].slow_disk, Fault::SlowDisk),
+        let delay = match worker {
+            Worker::Execution => self.draw_step_delay(self.nodes[node].slow_execution, Fault::SlowExecution),
+            _ => self.draw_step_delay(self.nodes[node].slow_disk, Fault::SlowDisk),
         };
-        let is_slow = self.scheduler.now < slowdown.until;
-        if is_slow {
-            self.count_fault(fault);
-        }
-        let delay = self.scheduler.draw_delay(if is_slow { slowdown.max_delay } else { MAX_STEP_DELAY });
         self.schedule_input(node, self.scheduler.now + pause + delay, Input::Work(worker));
     }
 

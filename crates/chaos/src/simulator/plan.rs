@@ -164,7 +164,7 @@ impl Plan {
             block_interval: Duration::from_millis(choose_item(rng, &[100, 200, 200, 400])),
             engine: draw_engine_config(&faults, rng),
             storage: draw_storage_config(has_retention, rng),
-            injection_count: rng.random_range(4..=24),
+            injection_count: rng.random_range(4..=24) * if rng.random_ratio(1, 16) { 5 } else { 1 },
             injection_gap: Duration::from_millis(choose_item(rng, &[300, 800, 1500])),
             jitter: Duration::from_millis(choose_item(rng, &[1, 5, 40])),
             faults,

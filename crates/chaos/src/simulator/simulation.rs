@@ -21,7 +21,7 @@ use super::network::Network;
 use super::node::Node;
 use super::plan::{Plan, Role, get_value_name};
 use super::scheduler::{Input, NodeIndex, Scheduler, Task};
-use super::violation::Checked;
+use super::violation::{Checked, require};
 use super::{Fault, RunOptions, Violation, ViolationKind};
 
 /// The true wall-clock time at the start of every run.
@@ -149,8 +149,17 @@ impl<'a> Simulation<'a> {
         }
     }
 
+    /// Validators must agree on validity, also after a restart or a snapshot has rebuilt a replay set.
+    fn check_rejections(&self) -> Checked {
+        let has_liar = self.plan.roles.iter().any(|role| matches!(role, Role::Liar(_)));
+        let count = self.effects.get("invalid_blocks").copied().unwrap_or(0);
+        require!(has_liar || count == 0, HonestBlockRejected, "invalid_blocks is {count}");
+        Ok(())
+    }
+
     fn into_report(mut self, result: Checked<Duration>) -> RunReport {
         (0..self.nodes.len()).for_each(|node| self.collect_counters(node));
+        let result = result.and_then(|recovery_time| self.check_rejections().map(|()| recovery_time));
         self.trace_hasher.write_u64(self.scheduler.get_task_count());
         let seconds = (self.scheduler.now - MonotonicTime(0)).as_secs_f64();
         let add_time = |violation: Violation| Violation {

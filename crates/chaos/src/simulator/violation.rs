@@ -12,6 +12,8 @@ pub enum ViolationKind {
     InvalidCertificate,
     /// A committed block has a wrong parent, a time that does not advance, or an invalid transaction.
     InvalidBlock,
+    /// An honest validator rejected a block as invalid in a run without liars.
+    HonestBlockRejected,
     DuplicateTransaction,
     LostTransaction,
     AssetTotalChanged,
