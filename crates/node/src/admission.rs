@@ -19,6 +19,9 @@ use crate::inbox::{Inbox, Input, Lane};
 /// Signatures that a batch takes from submissions, and again from gossip. Larger batches gain
 /// little. The separate share keeps a flood of submissions from turning every block into a repair.
 const BATCH_SIGNATURES: usize = 256;
+/// A signature costs a third as much in a batch of 100 as in one of 2, so a thread that took a small
+/// batch lets jobs accumulate until this long after it.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// Charged on top of each transaction's size, so that the byte limits also bound the work.
 const TRANSACTION_OVERHEAD_BYTES: usize = 256;
 /// About 16,000 typical transactions: under a second of work. Further submissions are refused.
@@ -188,6 +191,8 @@ impl AdmissionVerifier {
     /// The body of each verification thread.
     pub(crate) fn verify_until_closed(&self) {
         while let Some((batch_number, jobs)) = self.wait_for_batch() {
+            let is_small = jobs.iter().map(|job| job.transactions.len()).sum::<usize>() < BATCH_SIGNATURES;
+            let next_batch_at = Instant::now() + if is_small { MIN_BATCH_INTERVAL } else { Duration::ZERO };
             let inputs = self.verify_batch(jobs);
             let mut delivered_count = self.delivered_batch_count.lock();
             self.batch_delivered.wait_while(&mut delivered_count, |count| *count != batch_number);
@@ -195,6 +200,8 @@ impl AdmissionVerifier {
             self.inbox.push_inputs(inputs.into_iter().map(|input| (Lane::Admission, input)));
             *delivered_count += 1;
             self.batch_delivered.notify_all();
+            drop(delivered_count);
+            std::thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
         }
     }
 

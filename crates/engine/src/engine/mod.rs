@@ -163,7 +163,7 @@ impl Engine {
         let own_index = committee.validators.find_index(public_key).ok_or(NotAValidator(public_key))?;
         let topology = Arc::new(Topology::new(&committee.validators));
         let BootState { signing_state, recent_blocks, undecided_blocks, mut mempool } = boot;
-        mempool.set_own_index(own_index);
+        mempool.set_local_origin(own_index, config.gossip.tick);
         let recovery = Recovery::new(seed, now.monotonic);
         let signing_state =
             signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });

@@ -123,7 +123,6 @@ impl Engine {
         candidate.verdict = Verdict::Valid { fresh_round: is_timely.then_some(block.get_header().round) };
         self.report_status(block_id);
         self.start_execution(block_id);
-        self.store_body(block_id);
     }
 
     pub(super) fn reject_candidate(&mut self, height: Height, block_id: BlockId) {

@@ -184,6 +184,10 @@ impl Engine {
                 self.record_vote_time(signed.vote);
                 self.broadcast_message(Message::Votes(vec![signed]));
                 self.handle_vote(self.own_index, signed);
+                // Only now, so that the prevote's fsync does not queue behind the body on the disk.
+                if let Ballot::Prevote(Some(block_id)) = signed.vote.ballot {
+                    self.store_body(block_id);
+                }
             }
             SignedMessage::Proposal(signed, encoded, block) => {
                 self.send_own_proposal(signed, *encoded, block)

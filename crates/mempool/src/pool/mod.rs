@@ -61,7 +61,7 @@ impl Default for MempoolConfig {
         Self {
             max_transaction_count: 1_300_000,
             max_bytes: 384 << 20,
-            min_age: Duration::from_millis(20),
+            min_age: Duration::from_millis(5),
             max_extra_age: Duration::from_millis(100),
             max_valid_from_lead: Duration::from_secs(120),
             prefix_bits: 32,
@@ -106,6 +106,7 @@ pub struct Mempool {
     classify: fn(&[u8]) -> Priority,
     seed: u64,
     own_index: Option<ValidatorIndex>,
+    gossip_tick: Duration,
     queues: AccountQueues,
     prefix_index: SlotIndex,
     nonce_index: SlotIndex,
@@ -122,6 +123,7 @@ impl Mempool {
             classify,
             seed,
             own_index: None,
+            gossip_tick: Duration::ZERO,
             queues: AccountQueues::new(seed),
             prefix_index: SlotIndex::new(seed),
             nonce_index: SlotIndex::new(seed),
@@ -133,9 +135,10 @@ impl Mempool {
         }
     }
 
-    /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip.
-    pub fn set_own_index(&mut self, own_index: ValidatorIndex) {
-        self.own_index = Some(own_index);
+    /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip,
+    /// and its transactions wait up to `gossip_tick` before they start to spread.
+    pub fn set_local_origin(&mut self, own_index: ValidatorIndex, gossip_tick: Duration) {
+        (self.own_index, self.gossip_tick) = (Some(own_index), gossip_tick);
     }
 
     pub fn get_transaction_count(&self) -> usize {

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::iter;
+use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
@@ -139,10 +140,14 @@ impl Selection<'_> {
     }
 
     fn has_min_age(&self, entry: &Entry) -> bool {
-        let Mempool { config, origins, own_index, .. } = self.mempool;
+        let Mempool { config, origins, own_index, gossip_tick, .. } = self.mempool;
         // A local transaction first waits for the gossip tick, which a gossiped one has behind it.
-        let min_age = config.min_age.saturating_mul(if *own_index == Some(entry.origin) { 2 } else { 1 });
-        entry.arrived_at + min_age + origins.get_origin(entry.origin).get_extra_age(self.now) <= self.now
+        let tick_wait = if *own_index == Some(entry.origin) { *gossip_tick } else { Duration::ZERO };
+        entry.arrived_at
+            + config.min_age
+            + tick_wait
+            + origins.get_origin(entry.origin).get_extra_age(self.now)
+            <= self.now
     }
 }
 

@@ -182,8 +182,8 @@ fn assert_account_prefixes(selected: &[Transaction], pending: &[Transaction], ti
 
 #[test]
 fn configuration_has_defaults_and_rejects_unknown_keys() {
-    let config: MempoolConfig = toml::from_str("min_age = \"5ms\"").unwrap();
-    assert_eq!(config, MempoolConfig { min_age: std::time::Duration::from_millis(5), ..Default::default() });
+    let config: MempoolConfig = toml::from_str("min_age = \"7ms\"").unwrap();
+    assert_eq!(config, MempoolConfig { min_age: std::time::Duration::from_millis(7), ..Default::default() });
     assert!(toml::from_str::<MempoolConfig>("max_age = 1").unwrap_err().to_string().contains("max_age"));
     assert!(toml::from_str::<GossipConfig>("tik = 1").unwrap_err().to_string().contains("tik"));
 }

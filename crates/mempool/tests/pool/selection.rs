@@ -10,10 +10,10 @@ fn min_age_grows_with_misses_within_a_limit_and_decays() {
     let missed = sign_payload(1, 1, NORMAL);
     fixture.insert_new(&missed);
     fixture.try_insert(&sign_payload(2, 2, NORMAL), OWN_INDEX).unwrap();
-    assert_eq!([19, 20, 39, 40].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1, 2]);
+    assert_eq!([4, 5, 24, 25].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1, 2]);
     (40..3000).for_each(|time_ms| fixture.mempool.record_miss(&missed.get_id(), build_now(time_ms)));
     fixture.commit_next_block(9);
-    for (start_ms, expected_age_ms) in [(3000, 120), (53_000, 70), (110_000, 20)] {
+    for (start_ms, expected_age_ms) in [(3000, 105), (53_000, 55), (110_000, 5)] {
         fixture.time_ms = start_ms;
         let window_ms = start_ms..start_ms + 1000;
         fixture.insert_new(&sign_with_window(1, start_ms, NORMAL, window_ms.clone()));
