@@ -104,7 +104,7 @@ impl Jonquil {
                     record.effects.push(Effect::Vote(vote));
                 }
                 Output::ScheduleTimeout(step, round) => {
-                    drop(record.scheduled_timeouts.insert((round.0, step)))
+                    record.scheduled_timeouts.insert((round.0, step));
                 }
                 Output::Decided(certificate) => record.decision = read_certified_block(&certificate),
                 Output::ValidBlock(_) | Output::Equivocation(_) => {}
