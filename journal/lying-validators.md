@@ -1,0 +1,67 @@
+# Lying validators
+
+## Problem
+
+Fault tests need validators that lie, in the simulator and as real processes, without a fault switch in
+the node. They must be strong enough that a pass means something.
+
+## Decisions
+
+**A wrapper around the production engine.** A separate implementation would drift from the protocol, and
+switches inside the engine would ship. The wrapper needs four things from the product, none of which can
+make a node lie: `Engine::find_block`, `Engine::get_schedule`, `Engine::import_own_vote` and
+`Protocol::create_response_filter`.
+
+**Importing forged votes.** An engine that sees a vote of its key that it did not sign stops signing, which
+would turn each liar into a silent node after its first lie. The wrapper removes such votes from incoming
+messages, but cannot remove one from a certificate of exactly a quorum. `import_own_vote` records it
+instead; it can only make the engine sign less.
+
+**No channel between accomplices.** They share a seed and the list of liars, and derive targets from the
+height and round. For `split-brain`, each liar signs whatever an honest validator voted and sends it back
+to that validator. That needs no execution of the second block, and works between processes.
+
+**Splitting the honest prevotes with an invalid rival.** `hidden-quorum` needs a round in which only the
+liars can complete the quorum. Withholding the proposal from some validators does not give one, because
+they pull it from the voters. An invalid block that arrives first makes them prevote nil.
+
+## Results
+
+Development build on a shared, noisy machine; times are virtual unless stated.
+
+| Run | Result |
+|---|---|
+| 48 behaviours, 300 seeds each, 4 to 16 validators, `f` liars, with the other faults | No violation or stall; every behaviour fired; slowest recovery 10.1 s (`stalled-sync`) |
+| 7 behaviours, 8 seeds each, 64 validators | No violation or stall; slowest recovery 9.6 s (`stalled-sync`) |
+| `split-brain`, 2 liars of 4, no partition | The checker fails 89 of 100 seeds |
+| `split-brain`, 4 liars of 7, no partition | The checker fails 76 of 100 seeds |
+| 10 processes, of which one each `mixed`, `request-flood` and `forged-sync`; 300 tx/s for 15 s | 4,500 of 4,500 confirmed; p99 1,050 ms of real time |
+
+The seeds that do not fork were not analysed. Two behaviours cannot take effect in the smallest networks:
+with 4 validators nothing is relayed, and in groups of fewer than three all shards are equal, so a shard
+is valid under its neighbour's index. The test for `wrong-index` therefore also uses 16 validators.
+
+## Defects found
+
+All four came from reading the code, not from a simulated run: they need many liars, a long chain or real
+threads. The first three have a test that failed before the fix; the fourth has a test of the new queue.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A node never syncs: 1,000 consecutive attempts went to 33 stalling peers | A manifest with a false chunk count makes honest chunks invalid, which gave the honest peers the maximum penalty. Penalties never ended, and ties went to the lowest offset | A penalty ends after 5 s, and the oldest penalty wins a tie |
+| Liars can make a restoring node fetch the chain from height 1 | It asked 16 consecutive validators for manifests, all of which can lie, and a padded history verifies | It asks `2f + 1` |
+| A validator's catch-up request goes unanswered | A liar that relayed its nil precommit several times used up its rate limit | Only the signer's own copy is answered |
+| One peer can starve the sync requests of all others | One first-in, first-out queue, and a rate limit that counts requests, not bytes | Peers take turns, with 32 requests each |
+
+## Open weaknesses
+
+These are from reading the code, and are not measured.
+
+- Validly signed votes have no rate limit. One read of 16 KiB per peer bounds a pass, but 33 liars that
+  saturate their links add about 5,000 signatures to each pass of the consensus network thread.
+- A peer may draw 16 MB/s of repair replies and 250 blocks a second, so `f` liars can fill an uplink.
+- One liar's repair requests count as misses, which adds up to `max_extra_age` (100 ms) to inclusion.
+- A proposer that is late or empty but never fails a round keeps its turn.
+- A relay can name any origin, so it can use up that origin's share of its group's mempools and
+  verification queues.
+- When the honest peers offer two different checkpoints, `f` equal false manifests can be the largest group.
