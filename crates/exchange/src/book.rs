@@ -32,13 +32,31 @@ struct Taker {
 
 impl Ledger<'_, '_> {
     /// Returns the best level of the opposite side, if an order at `limit` crosses it.
-    pub fn find_crossing_level(&self, limit: LevelId) -> Option<(LevelId, Level)> {
+    pub fn find_crossing_level(&mut self, limit: LevelId) -> Option<(LevelId, Level)> {
         let side = limit.side.get_opposite();
-        let prefix = build_level_prefix(limit.market, side);
-        let (key, value) = self.0.iter_from(&prefix).next().filter(|(key, _)| key.starts_with(&prefix))?;
-        let price = decode_level_price(side, key).expect(SCHEMA_INVARIANT);
-        (convert_price_rank(side, price) <= convert_price_rank(side, limit.price))
-            .then(|| (LevelId { side, price, ..limit }, decode_value(value).expect(SCHEMA_INVARIANT)))
+        let limit_rank = convert_price_rank(side, limit.price);
+        let min_rank = *self.get_min_price_rank_mut(limit.market, side);
+        if min_rank > limit_rank {
+            return None;
+        }
+        let best =
+            self.find_first_level(LevelId { side, price: convert_price_rank(side, min_rank), ..limit });
+        let best_rank = best.map_or(u64::MAX, |(level_id, _)| convert_price_rank(side, level_id.price));
+        *self.get_min_price_rank_mut(limit.market, side) = best_rank;
+        best.filter(|_| best_rank <= limit_rank)
+    }
+
+    /// Returns the best level of the market and side of `start` whose price is not better than that of `start`.
+    fn find_first_level(&self, start: LevelId) -> Option<(LevelId, Level)> {
+        let start_key = start.build_level_key();
+        if let Some(level) = self.get_entry(&start_key) {
+            return Some((start, level));
+        }
+        let prefix = build_level_prefix(start.market, start.side);
+        let (key, value) =
+            self.overlay.iter_from(&start_key).next().filter(|(key, _)| key.starts_with(&prefix))?;
+        let price = decode_level_price(start.side, key).expect(SCHEMA_INVARIANT);
+        Some((LevelId { price, ..start }, decode_value(value).expect(SCHEMA_INVARIANT)))
     }
 
     /// Matches `order`, then rests or drops the unfilled quantity.
@@ -134,6 +152,8 @@ impl Ledger<'_, '_> {
     fn insert_order(&mut self, order: NewOrder) {
         let NewOrder { owner, order_id, level: level_id, quantity, time_in_force } = order;
         let level: Level = self.get_entry(&level_id.build_level_key()).unwrap_or_default();
+        let min_rank = self.get_min_price_rank_mut(level_id.market, level_id.side);
+        *min_rank = convert_price_rank(level_id.side, level_id.price).min(*min_rank);
         let sequence = level.next_sequence;
         let order = Order { level: level_id, sequence, quantity, time_in_force };
         self.put_entry(&build_order_key(owner, order_id), &order);
@@ -150,14 +170,14 @@ impl Ledger<'_, '_> {
             self.put_entry(&order_key, &Order { quantity: order.quantity - quantity, ..order });
         } else {
             level.order_count -= 1;
-            self.0.delete_value(&order_key);
-            self.0.delete_value(&order.level.build_queue_key(order.sequence));
+            self.overlay.delete_value(&order_key);
+            self.overlay.delete_value(&order.level.build_queue_key(order.sequence));
         }
     }
 
     fn put_level(&mut self, level_id: LevelId, level: Level) {
         if level.order_count == 0 {
-            self.0.delete_value(&level_id.build_level_key());
+            self.overlay.delete_value(&level_id.build_level_key());
         } else {
             self.put_entry(&level_id.build_level_key(), &level);
         }

@@ -1,7 +1,7 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
 use jonquil_state::{Application, OverlayBuilder};
-use jonquil_types::{Address, Block, Priority, Receipts};
+use jonquil_types::{Address, Block, Priority, Receipts, Transaction};
 
 use crate::book::NewOrder;
 use crate::ledger::Ledger;
@@ -22,14 +22,20 @@ impl Application for Exchange {
     /// # Panics
     /// If the block has a transaction and the state does not descend from [`crate::build_genesis_state`].
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
-        let parameters: Option<Parameters> = Ledger(overlay).get_entry(PARAMETERS_KEY);
+        let mut ledger = Ledger::new(overlay);
+        let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
         let mut receipts = Receipts::default();
-        for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
+        let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
+        while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
-            Ledger(overlay).prefetch_transactions(batch);
-            for transaction in batch {
-                let (signer, payload) = (transaction.get_signer(), transaction.get_payload());
-                receipts.push_receipt(&execute_transaction(overlay, parameters, signer, payload));
+            batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
+            let requests: Vec<Request> = batch
+                .iter()
+                .map(|transaction| Request::new(transaction.get_signer(), transaction.get_payload()))
+                .collect();
+            ledger.prefetch_requests(&requests);
+            for request in &requests {
+                receipts.push_receipt(&execute_request(&mut ledger, parameters, request));
             }
         }
         receipts
@@ -43,12 +49,31 @@ pub fn execute_transaction(
     signer: Address,
     payload: &[u8],
 ) -> Receipt {
-    let mut context = TransactionContext { ledger: Ledger(overlay), parameters, signer };
-    context.execute_payload(payload).unwrap_or_else(|reason| Receipt::Failure { reason })
+    execute_request(&mut Ledger::new(overlay), parameters, &Request::new(signer, payload))
 }
 
-struct TransactionContext<'a, 'state> {
-    ledger: Ledger<'a, 'state>,
+/// A transaction with its payload decoded.
+pub(crate) struct Request {
+    pub signer: Address,
+    pub operation: Result<Operation, FailureReason>,
+}
+
+impl Request {
+    fn new(signer: Address, payload: &[u8]) -> Self {
+        Self {
+            signer,
+            operation: decode_payload(payload).map(|(operation, _)| operation).map_err(Into::into),
+        }
+    }
+}
+
+fn execute_request(ledger: &mut Ledger<'_, '_>, parameters: &Parameters, request: &Request) -> Receipt {
+    let mut context = TransactionContext { ledger, parameters, signer: request.signer };
+    context.execute_operation(request.operation).unwrap_or_else(|reason| Receipt::Failure { reason })
+}
+
+struct TransactionContext<'a, 'overlay, 'state> {
+    ledger: &'a mut Ledger<'overlay, 'state>,
     parameters: &'a Parameters,
     signer: Address,
 }
@@ -57,14 +82,17 @@ fn require_condition(condition: bool, reason: FailureReason) -> Result<(), Failu
     if condition { Ok(()) } else { Err(reason) }
 }
 
-impl TransactionContext<'_, '_> {
-    fn execute_payload(&mut self, payload: &[u8]) -> Result<Receipt, FailureReason> {
+impl TransactionContext<'_, '_, '_> {
+    fn execute_operation(
+        &mut self,
+        operation: Result<Operation, FailureReason>,
+    ) -> Result<Receipt, FailureReason> {
         let (owner, Parameters { fee, fee_account, .. }) = (self.signer, *self.parameters);
         if fee > 0 {
             let result = self.ledger.transfer_amount(owner, fee_account, QUOTE_ASSET, fee);
             result.map_err(|_| FailureReason::InsufficientFee)?;
         }
-        let (operation, _) = decode_payload(payload)?;
+        let operation = operation?;
         let is_market_known = |market| market < self.parameters.market_count;
         require_condition(operation.get_market().is_none_or(is_market_known), FailureReason::UnknownMarket)?;
         match operation {
@@ -104,7 +132,7 @@ impl TransactionContext<'_, '_> {
     /// Checks `order` as if `replaced` were already cancelled. The full hold at the limit price must be
     /// free, so no fill can be unfunded.
     fn check_order(
-        &self,
+        &mut self,
         order: NewOrder,
         replaced: Option<(OrderId, Order)>,
         force_post_only: bool,
@@ -113,7 +141,7 @@ impl TransactionContext<'_, '_> {
         require_condition(level.price > 0 && quantity > 0, FailureReason::ZeroAmount)?;
         level.price.checked_mul(quantity).ok_or(FailureReason::Overflow)?;
         let is_id_available = replaced.is_some_and(|(replaced_id, _)| replaced_id == order_id)
-            || self.ledger.0.get_value(&build_order_key(owner, order_id)).is_none();
+            || self.ledger.overlay.get_value(&build_order_key(owner, order_id)).is_none();
         require_condition(is_id_available, FailureReason::DuplicateOrderId)?;
         let (asset, hold) = level.compute_hold(quantity);
         let released = replaced.map_or(0, |(_, old)| old.level.compute_hold(old.quantity).1);

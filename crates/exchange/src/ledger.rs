@@ -6,28 +6,47 @@ use jonquil_state::OverlayBuilder;
 use jonquil_types::Address;
 
 use crate::schema::{Balance, build_balance_key, decode_value, encode_inline};
-use crate::{AssetId, FailureReason};
+use crate::{AssetId, FailureReason, MarketId, Side};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
-pub struct Ledger<'a, 'state>(pub &'a mut OverlayBuilder<'state>);
+pub struct Ledger<'a, 'state> {
+    pub overlay: &'a mut OverlayBuilder<'state>,
+    /// By market and side: no level has a lower price rank. It saves the search for the best level of most
+    /// orders, and affects no result.
+    min_price_ranks: Vec<[u64; 2]>,
+}
 
-impl Ledger<'_, '_> {
+fn decode_balance(bytes: Option<&[u8]>) -> Balance {
+    bytes.map(|bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
+}
+
+impl<'a, 'state> Ledger<'a, 'state> {
+    pub fn new(overlay: &'a mut OverlayBuilder<'state>) -> Self {
+        Self { overlay, min_price_ranks: Vec::new() }
+    }
+
+    pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {
+        if self.min_price_ranks.len() <= market.into() {
+            self.min_price_ranks.resize(usize::from(market) + 1, [0; 2]);
+        }
+        &mut self.min_price_ranks[usize::from(market)][side as usize]
+    }
+
     pub fn get_entry<T: BorshDeserialize>(&self, key: &[u8]) -> Option<T> {
-        self.0.get_value(key).map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT))
+        self.overlay.get_value(key).map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT))
     }
 
     pub fn put_entry(&mut self, key: &[u8], value: &impl BorshSerialize) {
-        self.0.put_value(key, &encode_inline(value));
+        self.overlay.put_value(key, &encode_inline(value));
     }
 
     pub fn get_balance(&self, address: Address, asset: AssetId) -> Balance {
-        let bytes = self.0.get_value(&build_balance_key(address, asset));
-        bytes.map(|bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
+        decode_balance(self.overlay.get_value(&build_balance_key(address, asset)))
     }
 
     pub fn put_balance(&mut self, address: Address, asset: AssetId, balance: Balance) {
-        self.0.put_value(&build_balance_key(address, asset), &balance.encode_value());
+        self.overlay.put_value(&build_balance_key(address, asset), &balance.encode_value());
     }
 
     /// Adds `credit` to a balance and subtracts `debit`, which the caller has checked that it covers.
@@ -39,10 +58,12 @@ impl Ledger<'_, '_> {
             let changed = amount.checked_add(credit).and_then(|amount| amount.checked_sub(debit));
             changed.expect("debits are covered and the total of an asset is far below 2^128")
         };
-        let Balance { free, held } = self.get_balance(address, asset);
-        let free = change_amount(free, credit.free, debit.free);
-        let held = change_amount(held, credit.held, debit.held);
-        self.put_balance(address, asset, Balance { free, held });
+        self.overlay.update_value(&build_balance_key(address, asset), |bytes| {
+            let Balance { free, held } = decode_balance(bytes);
+            let free = change_amount(free, credit.free, debit.free);
+            let held = change_amount(held, credit.held, debit.held);
+            Some(Balance { free, held }.encode_value())
+        });
     }
 
     pub fn credit_free(&mut self, address: Address, asset: AssetId, amount: u128) {

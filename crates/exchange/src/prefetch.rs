@@ -1,24 +1,22 @@
 //! Predicts the keys that transactions read, so that their cache misses overlap. A prediction affects
 //! only the speed; see `journal/exchange-layout.md`.
 
-use jonquil_types::Transaction;
-
+use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
     LevelId, Order, QueueEntry, build_balance_key, build_order_key, concatenate_parts, decode_value,
 };
-use crate::{Operation, QUOTE_ASSET, decode_payload};
+use crate::{Operation, QUOTE_ASSET};
 
 /// Transactions, or resting orders of a sweep, that are prefetched together.
 pub const PREFETCH_BATCH_LENGTH: usize = 64;
 
 impl Ledger<'_, '_> {
     /// The first pass loads the keys that the payloads name, and the second those that their orders name.
-    pub fn prefetch_transactions(&self, transactions: &[Transaction]) {
-        let (mut keys, mut open_orders) = (Vec::with_capacity(4 * transactions.len()), Vec::new());
-        for transaction in transactions {
-            let Ok((operation, _)) = decode_payload(transaction.get_payload()) else { continue };
-            let signer = transaction.get_signer();
+    pub fn prefetch_requests(&mut self, requests: &[Request]) {
+        let (mut keys, mut open_orders) = (Vec::with_capacity(4 * requests.len()), Vec::new());
+        for &Request { signer, operation } in requests {
+            let Ok(operation) = operation else { continue };
             match operation {
                 Operation::Transfer { to, asset, .. } => {
                     keys.extend([build_balance_key(signer, asset), build_balance_key(to, asset)]);
@@ -39,7 +37,7 @@ impl Ledger<'_, '_> {
                 }
             }
         }
-        self.0.prefetch_keys(keys.drain(..));
+        self.overlay.prefetch_keys(keys.drain(..));
         for (owner, order_id, new_price) in open_orders {
             if let Some(Order { level, sequence, .. }) = self.get_entry(&build_order_key(owner, order_id)) {
                 let balance_key = build_balance_key(owner, level.compute_hold(0).0);
@@ -47,13 +45,13 @@ impl Ledger<'_, '_> {
                 keys.extend(new_price.map(|price| LevelId { price, ..level }.build_level_key()));
             }
         }
-        self.0.prefetch_keys(keys);
+        self.overlay.prefetch_keys(keys);
     }
 
     /// Returns the first `count` entries of a level that has that many, and prefetches what filling them reads.
-    pub fn read_queue(&self, level_id: LevelId, count: usize) -> Vec<QueueEntry> {
+    pub fn read_queue(&mut self, level_id: LevelId, count: usize) -> Vec<QueueEntry> {
         let (mut entries, mut keys) = (Vec::with_capacity(count), Vec::with_capacity(4 * count));
-        for (queue_key, value) in self.0.iter_from(&level_id.build_queue_key(0)).take(count) {
+        for (queue_key, value) in self.overlay.iter_from(&level_id.build_queue_key(0)).take(count) {
             let entry: QueueEntry = decode_value(value).expect(SCHEMA_INVARIANT);
             keys.extend([
                 concatenate_parts(&[queue_key]),
@@ -63,7 +61,7 @@ impl Ledger<'_, '_> {
             ]);
             entries.push(entry);
         }
-        self.0.prefetch_keys(keys);
+        self.overlay.prefetch_keys(keys);
         entries
     }
 }

@@ -2,132 +2,130 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::ops::{Bound, Range};
 
 use hashbrown::HashMap;
 
-use crate::record::{InlineKey, SENTINEL, Slot, append_bytes, is_within_limits, to_inline_key};
+use crate::entry_cache::{EntryCache, EntryIndex};
+use crate::record::{OrderedKey, SENTINEL, Slot, is_within_limits};
 use crate::state::State;
 
 /// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
 pub struct OverlayBuilder<'a> {
     pub(crate) state: &'a State,
-    /// Changes to committed entries.
-    pub(crate) changes: HashMap<Slot, Change>,
-    /// Entries that have no slot yet, including keys that were deleted and then written again.
-    pub(crate) insertions: BTreeMap<InlineKey, Range<usize>>,
-    /// The bytes of the written values; `changes` and `insertions` hold ranges of it.
-    values: Vec<u8>,
-}
-
-pub(crate) enum Change {
-    Updated(Range<usize>),
-    /// Every committed entry between this one and `skip_to` is deleted too.
-    Deleted {
-        skip_to: Cell<Slot>,
-    },
+    pub(crate) cache: EntryCache<'a>,
+    /// The entries that iteration does not find in the key list: new keys, and deleted keys that were
+    /// written again.
+    pub(crate) insertions: BTreeMap<OrderedKey, EntryIndex>,
+    /// Maps each slot whose key was ever deleted to a later slot. Iteration skips all slots in between.
+    skip_links: HashMap<Slot, Cell<Slot>>,
 }
 
 impl<'a> OverlayBuilder<'a> {
     pub fn new(state: &'a State) -> Self {
-        Self { state, changes: HashMap::new(), insertions: BTreeMap::new(), values: Vec::new() }
+        Self::with_capacity(state, 0)
+    }
+
+    pub(crate) fn with_capacity(state: &'a State, key_count: usize) -> Self {
+        let cache = EntryCache::with_capacity(state, key_count);
+        Self { state, cache, insertions: BTreeMap::new(), skip_links: HashMap::with_capacity(key_count / 4) }
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
-        let committed = self.state.find_slot(key).and_then(|slot| self.get_slot_value(slot));
-        committed.or_else(|| self.insertions.get(key).map(|range| self.get_written_value(range)))
+        match self.cache.find_entry(key) {
+            Some(entry) => self.cache.get_present_value(entry),
+            None => self.state.get_value(key),
+        }
     }
 
     /// A hint that `keys` are about to be read or written; it has no effect on any result. A lookup
     /// in a large state is a chain of cache misses, and a batch of a few hundred keys overlaps them.
-    pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-        self.state.index.prefetch_keys(&self.state.records, keys.into_iter());
+    pub fn prefetch_keys(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+        self.cache.load_entries(keys.into_iter());
     }
 
     /// # Panics
     /// If `key` is empty or longer than [`MAX_KEY_BYTES`](crate::MAX_KEY_BYTES), or `value` is longer
     /// than [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES). The application's schema must rule that out.
     pub fn put_value(&mut self, key: &[u8], value: &[u8]) {
-        assert!(
-            is_within_limits(key, value),
-            "a {}-byte key or a {}-byte value is outside the size limits",
-            key.len(),
-            value.len()
-        );
-        let range = append_bytes(&mut self.values, |values| values.extend_from_slice(value));
-        if let Some(slot) = self.find_live_slot(key) {
-            self.changes.insert(slot, Change::Updated(range));
-        } else {
-            self.insertions.insert(to_inline_key(key), range);
-        }
+        self.update_value(key, |_| Some(value));
     }
 
     /// Does nothing if `key` is absent.
     pub fn delete_value(&mut self, key: &[u8]) {
-        if let Some(slot) = self.find_live_slot(key) {
-            let skip_to = Cell::new(self.state.records.get_record(slot).next);
-            self.changes.insert(slot, Change::Deleted { skip_to });
+        if is_within_limits(key, &[]) {
+            self.update_value(key, |_| None::<&[u8]>);
+        }
+    }
+
+    /// Replaces the value of `key` with the result of `update`, in one lookup. `None` means absent.
+    ///
+    /// # Panics
+    /// As [`Self::put_value`] does.
+    pub fn update_value<V: AsRef<[u8]>>(
+        &mut self,
+        key: &[u8],
+        update: impl FnOnce(Option<&[u8]>) -> Option<V>,
+    ) {
+        assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
+        let index = self.cache.load_entry(key);
+        match &update(self.cache.get_present_value(self.cache.get_entry(index))) {
+            Some(value) => self.write_entry(key, index, value.as_ref()),
+            None => self.delete_entry(key, index),
+        }
+    }
+
+    fn write_entry(&mut self, key: &[u8], index: EntryIndex, value: &[u8]) {
+        assert!(is_within_limits(key, value), "a {}-byte value is outside the size limits", value.len());
+        if !self.cache.replace_value(index, Some(value)) {
+            self.insertions.insert(OrderedKey::new(key), index);
+        }
+    }
+
+    fn delete_entry(&mut self, key: &[u8], index: EntryIndex) {
+        if !self.cache.replace_value(index, None) {
+            return;
+        }
+        if let Some(slot) = self.cache.get_entry(index).slot
+            && let hashbrown::hash_map::Entry::Vacant(skip_link) = self.skip_links.entry(slot)
+        {
+            skip_link.insert(Cell::new(self.state.records.get_record(slot).next));
         } else {
-            self.insertions.remove(key);
+            self.insertions.remove(&OrderedKey::new(key));
         }
     }
 
     /// Returns the entries whose keys are at least `start`, in ascending order. A run of deleted
     /// entries is skipped in amortized logarithmic time, so a sweep may seek again after each deletion.
     pub fn iter_from<'b>(&'b self, start: &[u8]) -> impl Iterator<Item = (&'b [u8], &'b [u8])> + use<'a, 'b> {
-        let records = &self.state.records;
+        let (records, cache) = (&self.state.records, &self.cache);
         let mut slot = records.get_record(self.state.find_predecessor(start)).next;
-        let mut insertions =
-            self.insertions.range::<[u8], _>((Bound::Included(start), Bound::Unbounded)).peekable();
+        let insertions = self.insertions.range(OrderedKey::new(start)..);
+        let mut insertions = insertions.map(|(_, &index)| cache.get_entry(index)).peekable();
         std::iter::from_fn(move || {
             slot = self.skip_deleted(slot);
             let committed = (slot != SENTINEL).then(|| records.get_record(slot));
             let insertion =
-                insertions.next_if(|(key, _)| committed.is_none_or(|record| key.as_slice() < record.key));
-            if let Some((key, range)) = insertion {
-                return Some((key.as_slice(), self.get_written_value(range)));
+                insertions.next_if(|entry| committed.is_none_or(|record| cache.get_key(entry) < record.key));
+            if let Some(entry) = insertion {
+                return Some((cache.get_key(entry), cache.get_value(entry)));
             }
             let record = committed?;
-            Some((record.key, self.get_slot_value(std::mem::replace(&mut slot, record.next))?))
+            slot = record.next;
+            Some((
+                record.key,
+                cache.find_entry(record.key).map_or(record.value, |entry| cache.get_value(entry)),
+            ))
         })
     }
 
-    pub(crate) fn get_written_value(&self, range: &Range<usize>) -> &[u8] {
-        &self.values[range.clone()]
-    }
-
-    /// Returns the current value of the committed entry in `slot`, unless it is deleted.
-    pub(crate) fn get_slot_value(&self, slot: Slot) -> Option<&[u8]> {
-        match self.changes.get(&slot) {
-            None => Some(self.state.records.get_record(slot).value),
-            Some(Change::Updated(range)) => Some(self.get_written_value(range)),
-            Some(Change::Deleted { .. }) => None,
-        }
-    }
-
-    pub(crate) fn is_deleted(&self, slot: Slot) -> bool {
-        self.get_skip_link(slot).is_some()
-    }
-
-    fn find_live_slot(&self, key: &[u8]) -> Option<Slot> {
-        self.state.find_slot(key).filter(|&slot| !self.is_deleted(slot))
-    }
-
-    fn get_skip_link(&self, slot: Slot) -> Option<&Cell<Slot>> {
-        match self.changes.get(&slot)? {
-            Change::Deleted { skip_to } => Some(skip_to),
-            Change::Updated(_) => None,
-        }
-    }
-
-    /// Returns the first slot in key order, from `first` on, that is not deleted; compresses the path.
+    /// Returns the first slot in key order, from `first` on, that has no skip link; compresses the path.
     fn skip_deleted(&self, first: Slot) -> Slot {
         let mut live_slot = first;
-        while let Some(link) = self.get_skip_link(live_slot) {
+        while let Some(link) = self.skip_links.get(&live_slot) {
             live_slot = link.get();
         }
         let mut slot = first;
-        while let Some(link) = self.get_skip_link(slot) {
+        while let Some(link) = self.skip_links.get(&slot) {
             slot = link.replace(live_slot);
         }
         live_slot

@@ -1,17 +1,24 @@
-//! Turns the writes of a block into new records and tree nodes, without changing the state.
+//! Turns the writes of a block into new leaves and tree nodes, without changing the state.
 //!
 //! Slot allocation is part of the protocol. Deleted slots are pushed on the free list in descending
-//! order. Then each inserted key, in ascending order, pops a slot, or appends one if the list is empty.
+//! order. Then each new key, in ascending order, pops a slot, or appends one if the list is empty.
+//! Only the net effect of a block counts: a key that it deletes and writes again keeps its slot.
 
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use jonquil_types::{Hash, hash_parts};
+use jonquil_types::{Hash, hash_messages};
 
-use crate::builder::{Change, OverlayBuilder};
-use crate::record::{Record, SENTINEL, Slot, append_bytes};
+use crate::builder::OverlayBuilder;
+use crate::entry_cache::{Entry, Status};
+use crate::index::{KeyHash, Link};
+use crate::pages::PREFETCH_BATCH_LENGTH;
+use crate::record::{Record, SENTINEL, Slot};
 use crate::state::State;
 use crate::tree::{LEAF_SLOTS, Layout, Node};
+
+/// A typical leaf; it sizes the byte buffer.
+const EXPECTED_LEAF_BYTES: usize = 256;
 
 /// Everything that `State::apply` copies.
 pub(crate) struct Delta {
@@ -19,157 +26,214 @@ pub(crate) struct Delta {
     pub root: Hash,
     /// The changed nodes of each level.
     pub nodes: Vec<Vec<Node>>,
-    pub deleted_slots: Vec<Slot>,
-    pub inserted_slots: Vec<Slot>,
-    /// The changed links of the key list, as `(slot, next)`.
-    pub links: Vec<(Slot, Slot)>,
-    /// The changed records in ascending order of slot, as ranges of `leaf_bytes`.
-    records: Vec<(Slot, Range<usize>)>,
-    leaf_bytes: Vec<u8>,
+    pub deleted_keys: Vec<(KeyHash, Slot)>,
+    pub inserted_keys: Vec<(KeyHash, Slot)>,
+    /// The new links of the key list. For one `next`, the last is final.
+    pub links: Vec<Link>,
+    /// In ascending order.
+    pub changed_slots: Vec<Slot>,
+    /// The slots of each changed leaf in ascending order, and the range of its records in `leaf_bytes`.
+    pub leaves: Vec<(Range<Slot>, Range<usize>)>,
+    pub leaf_bytes: Vec<u8>,
 }
 
-/// The records that a block changes, while their links are being resolved.
+/// A change to one record. The patches of a slot apply in the order of their creation.
+#[derive(Clone, Copy)]
+enum Patch<'a> {
+    Entry(&'a Entry),
+    Next(Slot),
+    Free { next_free_slot: Slot },
+}
+
+/// A delta whose links are being resolved.
 struct Draft<'a> {
-    state: &'a State,
-    layout: Layout,
-    records: HashMap<Slot, Record<'a>>,
-    relinked_slots: Vec<Slot>,
+    builder: &'a OverlayBuilder<'a>,
+    delta: Delta,
+    patches: Vec<Patch<'a>>,
+    /// `slot << 32 | index in patches`, which sorts faster than a tuple.
+    patch_keys: Vec<u64>,
+}
+
+fn get_patch_slot(patch_key: u64) -> Slot {
+    (patch_key >> 32) as Slot
 }
 
 impl<'a> Draft<'a> {
-    fn get_record(&self, slot: Slot) -> Record<'a> {
-        self.records.get(&slot).copied().unwrap_or_else(|| self.state.records.get_record(slot))
+    fn push_patch(&mut self, slot: Slot, patch: Patch<'a>) {
+        self.patch_keys.push(u64::from(slot) << 32 | self.patches.len() as u64);
+        self.patches.push(patch);
     }
 
-    /// Links `slot` to `next` and returns its former successor.
-    fn replace_link(&mut self, slot: Slot, next: Slot) -> Slot {
-        self.relinked_slots.push(slot);
-        let record = self.records.entry(slot).or_insert_with(|| self.state.records.get_record(slot));
-        std::mem::replace(&mut record.next, next)
+    fn push_link(&mut self, link: Link) {
+        self.push_patch(link.previous, Patch::Next(link.next));
+        self.delta.links.push(link);
     }
 
-    /// Unlinks and frees `deleted_slots`. Returns, for each, the nearest entry before it that remains.
-    fn delete_entries(&mut self, builder: &OverlayBuilder, deleted_slots: &[Slot]) -> HashMap<Slot, Slot> {
-        let mut live_predecessors = HashMap::with_capacity(deleted_slots.len());
-        for &slot in deleted_slots.iter().rev() {
-            self.records.insert(slot, Record::new_keyless(self.layout.first_free_slot));
-            self.layout.first_free_slot = slot;
-            let previous = self.state.index.get_previous(slot);
-            if builder.is_deleted(previous) {
+    /// Patches the committed entries that were written, and lists those that were deleted.
+    fn collect_changes(&mut self) {
+        for entry in self.builder.cache.get_entries() {
+            match (entry.slot, entry.status) {
+                (Some(slot), Status::Written) => self.push_patch(slot, Patch::Entry(entry)),
+                (Some(slot), Status::Absent) => self.delta.deleted_keys.push((entry.hash, slot)),
+                _ => {}
+            }
+        }
+        self.delta.deleted_keys.sort_unstable_by_key(|(_, slot)| *slot);
+    }
+
+    /// Returns, for each deleted slot, the link between the remaining entries before and after it.
+    fn unlink_deletions(&mut self) -> HashMap<Slot, Link> {
+        let State { index, records, .. } = self.builder.state;
+        let slots: Vec<Slot> = self.delta.deleted_keys.iter().map(|(_, slot)| *slot).collect();
+        slots.iter().for_each(|&slot| index.prefetch_previous(slot));
+        records.prefetch_runs(slots.iter().map(|&slot| slot..slot + 1));
+        let get_neighbors =
+            |slot| Link { previous: index.get_previous(slot), next: records.get_record(slot).next };
+        let mut links: HashMap<Slot, Link> = slots.iter().map(|&slot| (slot, get_neighbors(slot))).collect();
+        let mut run = Vec::new();
+        for slot in slots {
+            let previous = index.get_previous(slot);
+            if links.contains_key(&previous) {
                 continue;
             }
             let mut next = slot;
-            while builder.is_deleted(next) {
-                live_predecessors.insert(next, previous);
-                next = self.state.records.get_record(next).next;
+            while let Some(neighbors) = links.get(&next) {
+                run.push(std::mem::replace(&mut next, neighbors.next));
             }
-            self.replace_link(previous, next);
+            let link = Link { previous, next };
+            links.extend(run.drain(..).map(|slot| (slot, link)));
+            self.push_link(link);
         }
-        live_predecessors
+        links
     }
 
     fn allocate_slot(&mut self) -> Slot {
-        let Layout { slot_count, first_free_slot } = self.layout;
-        if first_free_slot == SENTINEL {
-            self.layout.slot_count = slot_count.checked_add(1).expect("memory holds fewer than 2^32 slots");
-            return slot_count;
+        let layout = &mut self.delta.layout;
+        if let Some(&(_, slot)) = self.delta.deleted_keys.get(self.delta.inserted_keys.len()) {
+            slot
+        } else if layout.first_free_slot != SENTINEL {
+            let next_free_slot = self.builder.state.records.get_record(layout.first_free_slot).next;
+            std::mem::replace(&mut layout.first_free_slot, next_free_slot)
+        } else {
+            let slot_count = layout.slot_count.checked_add(1).expect("memory holds fewer than 2^32 slots");
+            std::mem::replace(&mut layout.slot_count, slot_count)
         }
-        self.layout.first_free_slot = self.get_record(first_free_slot).next;
-        first_free_slot
     }
 
-    /// Links the insertions of `builder` into the key list and returns their slots.
-    fn insert_entries(
-        &mut self,
-        builder: &'a OverlayBuilder,
-        live_predecessors: &HashMap<Slot, Slot>,
-    ) -> Vec<Slot> {
-        let mut inserted_slots: Vec<Slot> = Vec::with_capacity(builder.insertions.len());
-        for (key, range) in &builder.insertions {
-            // A key that follows the previous insertion directly needs no search.
-            let adjacent_slot = inserted_slots.last().copied().filter(|&last| {
-                let next = self.get_record(last).next;
-                next == SENTINEL || key.as_slice() < self.state.records.get_record(next).key
-            });
-            let predecessor = adjacent_slot.unwrap_or_else(|| {
-                let committed = self.state.find_predecessor(key);
-                live_predecessors.get(&committed).copied().unwrap_or(committed)
-            });
-            let slot = self.allocate_slot();
-            let next = self.replace_link(predecessor, slot);
-            self.records.insert(slot, Record { key, value: builder.get_written_value(range), next });
-            self.relinked_slots.push(slot);
-            inserted_slots.push(slot);
+    /// Gives each new key a slot and links it into the key list.
+    fn link_insertions(&mut self, deletion_links: &HashMap<Slot, Link>) {
+        let OverlayBuilder { state, cache, insertions, .. } = self.builder;
+        let entries = insertions.values().map(|&index| cache.get_entry(index));
+        let entries: Vec<&Entry> = entries.filter(|entry| entry.slot.is_none()).collect();
+        let keys: Vec<&[u8]> = entries.iter().map(|entry| cache.get_key(entry)).collect();
+        let mut links = state.index.find_links(&state.records, &keys);
+        for link in &mut links {
+            *link = *deletion_links.get(&link.previous).or(deletion_links.get(&link.next)).unwrap_or(link);
         }
-        inserted_slots
+        let mut entries = entries.into_iter();
+        for equal_links in links.chunk_by(Link::eq) {
+            let Link { mut previous, next } = equal_links[0];
+            for entry in entries.by_ref().take(equal_links.len()) {
+                let slot = self.allocate_slot();
+                self.delta.inserted_keys.push((entry.hash, slot));
+                self.push_patch(slot, Patch::Entry(entry));
+                self.push_link(Link { previous, next: slot });
+                previous = slot;
+            }
+            self.push_link(Link { previous, next });
+        }
+    }
+
+    /// Pushes the deleted slots that no new key has taken on the free list.
+    fn free_slots(&mut self) {
+        for index in (self.delta.inserted_keys.len()..self.delta.deleted_keys.len()).rev() {
+            let (_, slot) = self.delta.deleted_keys[index];
+            let next_free_slot = std::mem::replace(&mut self.delta.layout.first_free_slot, slot);
+            self.push_patch(slot, Patch::Free { next_free_slot });
+        }
+    }
+
+    fn patch_record(&self, record: Record<'a>, patch_key: u64) -> Record<'a> {
+        let cache = &self.builder.cache;
+        match self.patches[patch_key as u32 as usize] {
+            Patch::Entry(entry) => {
+                Record { key: cache.get_key(entry), value: cache.get_value(entry), ..record }
+            }
+            Patch::Next(next) => Record { next, ..record },
+            Patch::Free { next_free_slot } => Record::new_keyless(next_free_slot),
+        }
+    }
+
+    /// Appends the records of the leaf with `slots` to `leaf_bytes`. `patch_keys` are those of that leaf.
+    fn encode_leaf(&mut self, slots: Range<Slot>, patch_keys: &[u64]) {
+        let records = &self.builder.state.records;
+        let (start, mut next_slot) = (self.delta.leaf_bytes.len(), slots.start);
+        for slot_keys in patch_keys.chunk_by(|&left, &right| get_patch_slot(left) == get_patch_slot(right)) {
+            let slot = get_patch_slot(slot_keys[0]);
+            let is_committed = slot < records.get_slot_count();
+            let record = if is_committed { records.get_record(slot) } else { Record::new_keyless(SENTINEL) };
+            let record = slot_keys.iter().fold(record, |record, &key| self.patch_record(record, key));
+            self.delta.leaf_bytes.extend_from_slice(records.get_encoded_run(next_slot..slot));
+            record.encode_into(&mut self.delta.leaf_bytes);
+            self.delta.changed_slots.push(slot);
+            next_slot = slot + 1;
+        }
+        self.delta.leaf_bytes.extend_from_slice(records.get_encoded_run(next_slot..slots.end));
+        self.delta.leaves.push((slots, start..self.delta.leaf_bytes.len()));
+    }
+
+    fn encode_leaves(&mut self) {
+        let mut patch_keys = std::mem::take(&mut self.patch_keys);
+        patch_keys.sort_unstable();
+        let get_leaf_index = |patch_key| get_patch_slot(patch_key) / LEAF_SLOTS;
+        let leaves: Vec<(Range<Slot>, &[u64])> = patch_keys
+            .chunk_by(|&left, &right| get_leaf_index(left) == get_leaf_index(right))
+            .map(|keys| (self.delta.layout.get_slots(get_leaf_index(keys[0]), LEAF_SLOTS), keys))
+            .collect();
+        self.delta.changed_slots.reserve(patch_keys.len());
+        self.delta.leaves.reserve(leaves.len());
+        self.delta.leaf_bytes.reserve(leaves.len() * EXPECTED_LEAF_BYTES);
+        for batch in leaves.chunks(PREFETCH_BATCH_LENGTH) {
+            self.builder.state.records.prefetch_runs(batch.iter().map(|(slots, _)| slots.clone()));
+            batch.iter().for_each(|(slots, keys)| self.encode_leaf(slots.clone(), keys));
+        }
     }
 }
 
 impl Delta {
     pub fn from_builder(builder: &OverlayBuilder) -> Self {
         let state = builder.state;
-        let records = HashMap::with_capacity(builder.changes.len() + 2 * builder.insertions.len());
-        let mut draft = Draft { state, layout: state.layout, records, relinked_slots: Vec::new() };
-        let mut deleted_slots = Vec::new();
-        for (&slot, change) in &builder.changes {
-            if let Change::Updated(range) = change {
-                let value = builder.get_written_value(range);
-                draft.records.insert(slot, Record { value, ..state.records.get_record(slot) });
-            } else {
-                deleted_slots.push(slot);
-            }
-        }
-        deleted_slots.sort_unstable();
-        let live_predecessors = draft.delete_entries(builder, &deleted_slots);
-        let inserted_slots = draft.insert_entries(builder, &live_predecessors);
-        let mut delta = Self {
-            layout: draft.layout,
+        let insertion_count = builder.insertions.len();
+        let delta = Self {
+            layout: state.layout,
             root: state.get_root(),
             nodes: Vec::new(),
-            deleted_slots,
-            inserted_slots,
-            links: draft.relinked_slots.iter().map(|&slot| (slot, draft.get_record(slot).next)).collect(),
-            records: Vec::with_capacity(draft.records.len()),
+            deleted_keys: Vec::with_capacity(insertion_count),
+            inserted_keys: Vec::with_capacity(insertion_count),
+            links: Vec::with_capacity(3 * insertion_count),
+            changed_slots: Vec::new(),
+            leaves: Vec::new(),
             leaf_bytes: Vec::new(),
         };
-        if !draft.records.is_empty() {
-            let leaves = delta.encode_leaves(&draft);
-            delta.hash_nodes(state, leaves);
+        let patch_count = builder.cache.get_entries().len() + 2 * insertion_count;
+        let (patches, patch_keys) = (Vec::with_capacity(patch_count), Vec::with_capacity(patch_count));
+        let mut draft = Draft { builder, delta, patches, patch_keys };
+        draft.collect_changes();
+        let deletion_links = draft.unlink_deletions();
+        draft.link_insertions(&deletion_links);
+        draft.free_slots();
+        draft.encode_leaves();
+        let mut delta = draft.delta;
+        if !delta.leaves.is_empty() {
+            delta.hash_nodes(state);
         }
         delta
     }
 
-    pub fn iter_records(&self) -> impl Iterator<Item = (Slot, &[u8])> {
-        self.records.iter().map(|(slot, range)| (*slot, &self.leaf_bytes[range.clone()]))
-    }
-
-    /// Encodes each changed leaf into `leaf_bytes`, and returns its index and its range there.
-    fn encode_leaves(&mut self, draft: &Draft) -> Vec<(u32, Range<usize>)> {
-        let mut changed: Vec<(Slot, &Record)> =
-            draft.records.iter().map(|(slot, record)| (*slot, record)).collect();
-        changed.sort_unstable_by_key(|(slot, _)| *slot);
-        let mut leaves = Vec::with_capacity(changed.len());
-        for leaf_changes in changed.chunk_by(|left, right| left.0 / LEAF_SLOTS == right.0 / LEAF_SLOTS) {
-            let (leaf_index, start) = (leaf_changes[0].0 / LEAF_SLOTS, self.leaf_bytes.len());
-            for slot in self.layout.get_slots(leaf_index, LEAF_SLOTS) {
-                if let Some((_, record)) = leaf_changes.iter().find(|change| change.0 == slot) {
-                    self.records
-                        .push((slot, append_bytes(&mut self.leaf_bytes, |bytes| record.encode_into(bytes))));
-                } else {
-                    self.leaf_bytes.extend_from_slice(draft.state.records.get_encoded(slot));
-                }
-            }
-            leaves.push((leaf_index, start..self.leaf_bytes.len()));
-        }
-        leaves
-    }
-
-    fn hash_nodes(&mut self, state: &State, leaves: Vec<(u32, Range<usize>)>) {
-        let leaves = leaves.into_iter().map(|(index, range)| (index, hash_parts(&[&self.leaf_bytes[range]])));
-        let top_level = self.layout.get_top_level();
-        let get_sibling = |level, index| Some(state.tree.get_node(level, index));
-        let nodes = self.layout.compute_ancestors(0..top_level, leaves.collect(), get_sibling);
-        self.nodes = nodes.expect("the changed leaves are ascending and in range");
-        self.root = self.layout.compute_root(self.nodes[top_level][0].1);
+    fn hash_nodes(&mut self, state: &State) {
+        let hashes = hash_messages(self.leaves.iter().map(|(_, range)| &self.leaf_bytes[range.clone()]));
+        let leaves = self.leaves.iter().map(|(slots, _)| slots.start / LEAF_SLOTS).zip(hashes);
+        self.nodes = state.tree.compute_changed_nodes(self.layout, leaves.collect());
+        self.root = self.layout.compute_root(self.nodes[self.layout.get_top_level()][0].1);
     }
 }

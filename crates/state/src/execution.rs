@@ -12,6 +12,9 @@ use crate::builder::OverlayBuilder;
 use crate::delta::Delta;
 use crate::state::State;
 
+/// Sizes the overlay's buffers, so that a typical block does not resize them.
+const EXPECTED_KEYS_PER_TRANSACTION: usize = 4;
+
 /// The replicated state machine. All of its state, parameters included, is in the map.
 pub trait Application {
     /// Returns the priority of a transaction with `payload`, which is untrusted.
@@ -57,7 +60,8 @@ pub fn execute_block<A: Application>(
 ) -> Result<(Overlay, Arc<ExecutionOutput>), ParentMismatch> {
     let (height, parent_id) = (block.get_height(), block.get_header().parent_id);
     state.check_parent(height, parent_id)?;
-    let mut builder = OverlayBuilder::new(state);
+    let mut builder =
+        OverlayBuilder::with_capacity(state, EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len());
     let receipts = A::execute_block(block, &mut builder);
     let delta = Delta::from_builder(&builder);
     let receipt_tree = Arc::new(receipts.build_tree(block));

@@ -6,37 +6,57 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher, RandomState};
-use std::ops::Bound;
+use std::ops::Range;
+use std::sync::LazyLock;
 
-use hashbrown::HashTable;
-
-use crate::pages::{PagedArray, RecordArray, prefetch_bytes};
-use crate::record::{InlineKey, SENTINEL, Slot, to_inline_key};
+use crate::pages::{PagedArray, RecordArray, iter_with_lookahead};
+use crate::record::{OrderedKey, SENTINEL, Slot};
+use crate::slot_table::SlotTable;
 
 /// Shards resize one at a time, about 12,000 entries each in a state of 3 million.
 const SHARD_COUNT: usize = 256;
 /// One key in this many is in the B-tree.
 const SAMPLE_INTERVAL: u8 = 8;
+/// A batch of searches steps over at most this many samples before it descends the B-tree again.
+const MAX_SAMPLE_STEPS: usize = 16;
+
+/// One per process: an overlay carries key hashes, and applies to any state with its parent root.
+static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 #[derive(Clone)]
 pub(crate) struct KeyIndex {
-    hasher: RandomState,
-    /// Elements are `(fingerprint, slot)`, so that resizing reads no record.
-    shards: Vec<HashTable<(u32, Slot)>>,
-    samples: BTreeMap<InlineKey, Slot>,
+    shards: Vec<SlotTable>,
+    samples: BTreeMap<OrderedKey, Slot>,
     previous_slots: PagedArray<Slot>,
 }
 
 /// Independent parts of the hash of a key.
-struct KeyHash {
-    shard: usize,
+#[derive(Clone, Copy)]
+pub(crate) struct KeyHash {
     fingerprint: u32,
+    shard: u8,
     is_sampled: bool,
 }
 
-/// The table takes its bucket from the low bits and its tag from the high bits.
-fn widen_fingerprint(fingerprint: u32) -> u64 {
-    u64::from(fingerprint) << 32 | u64::from(fingerprint)
+/// Two slots that are adjacent in the key list.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Link {
+    pub previous: Slot,
+    pub next: Slot,
+}
+
+/// A traversal of the key list from one sample, for the keys that follow that sample.
+struct Search {
+    link: Link,
+    key_indexes: Range<usize>,
+}
+
+pub(crate) fn hash_key(key: &[u8]) -> KeyHash {
+    let mut hasher = KEY_HASHER.build_hasher();
+    hasher.write(key);
+    let [shard, sample, _, _, fingerprint @ ..] = hasher.finish().to_le_bytes();
+    let is_sampled = sample.is_multiple_of(SAMPLE_INTERVAL);
+    KeyHash { fingerprint: u32::from_le_bytes(fingerprint), shard, is_sampled }
 }
 
 impl KeyIndex {
@@ -45,12 +65,11 @@ impl KeyIndex {
     pub fn from_records(records: &RecordArray) -> Option<Self> {
         let shard_capacity = records.get_slot_count() as usize / SHARD_COUNT;
         let mut index = Self {
-            hasher: RandomState::new(),
-            shards: (0..SHARD_COUNT).map(|_| HashTable::with_capacity(shard_capacity)).collect(),
+            shards: (0..SHARD_COUNT).map(|_| SlotTable::with_capacity(shard_capacity)).collect(),
             samples: BTreeMap::new(),
             previous_slots: PagedArray::default(),
         };
-        let mut samples = Vec::new();
+        let (mut samples, mut hashes) = (Vec::new(), Vec::new());
         let (mut slot, mut record) = (SENTINEL, records.get_record(SENTINEL));
         while record.next != SENTINEL {
             let next_record =
@@ -60,60 +79,47 @@ impl KeyIndex {
             }
             index.set_previous(record.next, slot);
             (slot, record) = (record.next, next_record);
-            if index.insert_fingerprint(record.key, slot).is_sampled {
-                samples.push((to_inline_key(record.key), slot));
+            let hash = hash_key(record.key);
+            hashes.push((hash, slot));
+            if hash.is_sampled {
+                samples.push((OrderedKey::new(record.key), slot));
             }
         }
+        index.update_tables(&hashes, SlotTable::insert_slot);
         // Bulk loading fills the B-tree's nodes; ascending insertion would leave them half empty.
         index.samples = samples.into_iter().collect();
         Some(index)
     }
 
-    fn hash_key(&self, key: &[u8]) -> KeyHash {
-        let mut hasher = self.hasher.build_hasher();
-        hasher.write(key);
-        let [shard, sample, _, _, fingerprint @ ..] = hasher.finish().to_le_bytes();
-        KeyHash {
-            shard: usize::from(shard) % SHARD_COUNT,
-            fingerprint: u32::from_le_bytes(fingerprint),
-            is_sampled: sample.is_multiple_of(SAMPLE_INTERVAL),
-        }
-    }
-
-    fn insert_fingerprint(&mut self, key: &[u8], slot: Slot) -> KeyHash {
-        let hash @ KeyHash { shard, fingerprint, .. } = self.hash_key(key);
-        self.shards[shard].insert_unique(widen_fingerprint(fingerprint), (fingerprint, slot), |element| {
-            widen_fingerprint(element.0)
-        });
-        hash
+    fn get_table(&self, hash: KeyHash) -> &SlotTable {
+        &self.shards[usize::from(hash.shard)]
     }
 
     pub fn get_entry_count(&self) -> usize {
-        self.shards.iter().map(HashTable::len).sum()
+        self.shards.iter().map(SlotTable::get_element_count).sum()
     }
 
-    pub fn find_slot(&self, records: &RecordArray, key: &[u8]) -> Option<Slot> {
-        let KeyHash { shard, fingerprint, .. } = self.hash_key(key);
-        let has_key =
-            |element: &(u32, Slot)| element.0 == fingerprint && records.get_record(element.1).key == key;
-        self.shards[shard].find(widen_fingerprint(fingerprint), has_key).map(|element| element.1)
+    /// `hash` is the hash of `key`.
+    pub fn find_slot(&self, records: &RecordArray, key: &[u8], hash: KeyHash) -> Option<Slot> {
+        self.get_table(hash).find_slot(hash.fingerprint, |slot| records.get_record(slot).key == key)
     }
 
-    /// Loads what `find_slot` reads for `keys` into the processor's caches. Each pass is a short loop
-    /// of independent loads, so that their cache misses overlap.
-    pub fn prefetch_keys(&self, records: &RecordArray, keys: impl Iterator<Item = impl AsRef<[u8]>>) {
-        let hashes: Vec<KeyHash> = keys.map(|key| self.hash_key(key.as_ref())).collect();
-        let find_candidate = |&KeyHash { shard, fingerprint, .. }: &KeyHash| {
-            self.shards[shard].find(widen_fingerprint(fingerprint), |element| element.0 == fingerprint)
-        };
-        let slots: Vec<Slot> = hashes.iter().filter_map(find_candidate).map(|element| element.1).collect();
-        prefetch_bytes(slots.into_iter().map(|slot| records.get_encoded(slot)));
+    pub fn prefetch_bucket(&self, hash: KeyHash) {
+        self.get_table(hash).prefetch_bucket(hash.fingerprint);
+    }
+
+    /// Returns the slot that `find_slot` reads first for a key with `hash`.
+    pub fn find_candidate(&self, hash: KeyHash) -> Option<Slot> {
+        self.get_table(hash).find_slot(hash.fingerprint, |_| true)
+    }
+
+    fn find_sample(&self, key: &OrderedKey) -> Slot {
+        self.samples.range(..key).next_back().map_or(SENTINEL, |(_, slot)| *slot)
     }
 
     /// Returns the slot of the greatest key below `key`, or the sentinel.
     pub fn find_predecessor(&self, records: &RecordArray, key: &[u8]) -> Slot {
-        let sample = self.samples.range::<[u8], _>((Bound::Unbounded, Bound::Excluded(key))).next_back();
-        let mut slot = sample.map_or(SENTINEL, |(_, slot)| *slot);
+        let mut slot = self.find_sample(&OrderedKey::new(key));
         let mut next = records.get_record(slot).next;
         while next != SENTINEL {
             let record = records.get_record(next);
@@ -125,27 +131,91 @@ impl KeyIndex {
         slot
     }
 
+    /// Groups the ascending `keys` by the sample that precedes them.
+    fn start_searches(&self, records: &RecordArray, keys: &[&[u8]]) -> Vec<Search> {
+        let mut searches: Vec<Search> = Vec::new();
+        let (mut sample_slot, mut later_samples) = (SENTINEL, self.samples.range(..).peekable());
+        for (index, key) in keys.iter().map(|key| OrderedKey::new(key)).enumerate() {
+            let earlier_samples = std::iter::from_fn(|| later_samples.next_if(|(sample, _)| **sample < key));
+            match earlier_samples.zip(1..).take(MAX_SAMPLE_STEPS).last() {
+                Some((_, MAX_SAMPLE_STEPS)) => {
+                    sample_slot = self.find_sample(&key);
+                    later_samples = self.samples.range(key..).peekable();
+                }
+                Some(((_, &slot), _)) => sample_slot = slot,
+                None => {}
+            }
+            match searches.last_mut() {
+                Some(search) if search.link.previous == sample_slot => search.key_indexes.end += 1,
+                _ => {
+                    // The first step reads the sample's own record, together with those of the other searches.
+                    let next =
+                        if sample_slot == SENTINEL { records.get_record(SENTINEL).next } else { sample_slot };
+                    let link = Link { previous: sample_slot, next };
+                    searches.push(Search { link, key_indexes: index..index + 1 });
+                }
+            }
+        }
+        searches
+    }
+
+    /// Returns the link that each of the ascending, absent `keys` would split. All searches advance one
+    /// record per pass, so that their cache misses overlap.
+    pub fn find_links(&self, records: &RecordArray, keys: &[&[u8]]) -> Vec<Link> {
+        let mut links = vec![Link { previous: SENTINEL, next: SENTINEL }; keys.len()];
+        let mut searches = self.start_searches(records, keys);
+        while !searches.is_empty() {
+            records.prefetch_runs(searches.iter().map(|search| search.link.next..search.link.next + 1));
+            searches.retain_mut(|Search { link, key_indexes }| {
+                let record = records.get_record(link.next);
+                while let Some(index) = key_indexes.clone().next() {
+                    if link.next != SENTINEL && record.key < keys[index] {
+                        *link = Link { previous: link.next, next: record.next };
+                        return true;
+                    }
+                    links[index] = *link;
+                    key_indexes.start += 1;
+                }
+                false
+            });
+        }
+        links
+    }
+
     pub fn get_previous(&self, slot: Slot) -> Slot {
-        self.previous_slots.get_element(slot)
+        *self.previous_slots.get_element(slot).expect("every entry has a previous slot")
+    }
+
+    pub fn prefetch_previous(&self, slot: Slot) {
+        self.previous_slots.prefetch_element(slot);
     }
 
     pub fn set_previous(&mut self, slot: Slot, previous: Slot) {
-        self.previous_slots.set_element(slot, previous);
+        *self.previous_slots.get_element_mut(slot) = previous;
     }
 
-    pub fn insert_key(&mut self, key: &[u8], slot: Slot) {
-        if self.insert_fingerprint(key, slot).is_sampled {
-            self.samples.insert(to_inline_key(key), slot);
+    fn update_tables(&mut self, keys: &[(KeyHash, Slot)], update_table: impl Fn(&mut SlotTable, u32, Slot)) {
+        for (&(hash, slot), later_key) in iter_with_lookahead(keys) {
+            self.prefetch_bucket(later_key.0);
+            update_table(&mut self.shards[usize::from(hash.shard)], hash.fingerprint, slot);
         }
     }
 
-    pub fn remove_key(&mut self, key: &[u8], slot: Slot) {
-        let KeyHash { shard, fingerprint, is_sampled } = self.hash_key(key);
-        let entry =
-            self.shards[shard].find_entry(widen_fingerprint(fingerprint), |element| element.1 == slot);
-        entry.expect("every stored key is indexed").remove();
-        if is_sampled {
-            self.samples.remove(key);
+    /// Indexes `keys`, which `records` already hold.
+    pub fn insert_keys(&mut self, records: &RecordArray, keys: &[(KeyHash, Slot)]) {
+        self.update_tables(keys, SlotTable::insert_slot);
+        for &(_, slot) in keys.iter().filter(|(hash, _)| hash.is_sampled) {
+            self.samples.insert(OrderedKey::new(records.get_record(slot).key), slot);
         }
+    }
+
+    /// Removes `keys`, which `records` still hold.
+    pub fn remove_keys(&mut self, records: &RecordArray, keys: &[(KeyHash, Slot)]) {
+        let sampled_slots = keys.iter().filter(|(hash, _)| hash.is_sampled).map(|(_, slot)| *slot);
+        records.prefetch_runs(sampled_slots.clone().map(|slot| slot..slot + 1));
+        for slot in sampled_slots {
+            self.samples.remove(&OrderedKey::new(records.get_record(slot).key));
+        }
+        self.update_tables(keys, SlotTable::remove_slot);
     }
 }

@@ -9,12 +9,14 @@
 
 mod builder;
 mod delta;
+mod entry_cache;
 mod execution;
 mod index;
 mod pages;
 mod proof;
 mod record;
 mod restorer;
+mod slot_table;
 mod snapshot;
 mod state;
 mod tree;

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use crate::record::{MAX_RECORD_BYTES, Record, Slot};
+use prefetch_index::prefetch_index;
+
+use crate::record::{MAX_RECORD_BYTES, Record, Slot, get_record_length};
 
 const CACHE_LINE_BYTES: usize = 64;
 const PAGE_ELEMENTS: usize = 4096;
@@ -12,13 +14,17 @@ pub(crate) const PAGE_SLOTS: usize = 64;
 const PAGE_GROWTH_BYTES: usize = 256;
 const _: () = assert!(PAGE_SLOTS * MAX_RECORD_BYTES <= u16::MAX as usize);
 
-/// Reads every cache line of `slices`, which are non-empty, so that the cache misses overlap.
-pub(crate) fn prefetch_bytes<'a>(slices: impl Iterator<Item = &'a [u8]>) {
-    let slices: Vec<&[u8]> = slices.collect();
-    let read_lines = |bytes: &[u8]| {
-        bytes.iter().step_by(CACHE_LINE_BYTES).fold(bytes[bytes.len() - 1], |sum, byte| sum ^ byte)
-    };
-    std::hint::black_box(slices.into_iter().fold(0, |sum, bytes| sum ^ read_lines(bytes)));
+/// Runs of records that are prefetched together; they fit in the first-level cache.
+pub(crate) const PREFETCH_BATCH_LENGTH: usize = 64;
+/// The iterations of a short loop that one access to main memory takes.
+const LOOKAHEAD_DISTANCE: usize = 24;
+
+/// Pairs each of `items` with a later one, whose memory the caller prefetches.
+pub(crate) fn iter_with_lookahead<T>(items: &[T]) -> impl Iterator<Item = (&T, &T)> {
+    items
+        .iter()
+        .enumerate()
+        .map(|(index, item)| (item, items.get(index + LOOKAHEAD_DISTANCE).unwrap_or(item)))
 }
 
 #[derive(Clone, Default)]
@@ -27,12 +33,13 @@ pub(crate) struct PagedArray<T> {
 }
 
 impl<T: Copy + Default> PagedArray<T> {
-    pub fn get_element(&self, index: u32) -> T {
-        self.pages[index as usize / PAGE_ELEMENTS][index as usize % PAGE_ELEMENTS]
+    /// An element that was never written is `None` or the default.
+    pub fn get_element(&self, index: u32) -> Option<&T> {
+        self.pages.get(index as usize / PAGE_ELEMENTS)?.get(index as usize % PAGE_ELEMENTS)
     }
 
     /// Grows the array if `index` is past its end.
-    pub fn set_element(&mut self, index: u32, element: T) {
+    pub fn get_element_mut(&mut self, index: u32) -> &mut T {
         let (page_index, offset) = (index as usize / PAGE_ELEMENTS, index as usize % PAGE_ELEMENTS);
         if page_index >= self.pages.len() {
             self.pages.resize_with(page_index + 1, Vec::new);
@@ -41,7 +48,14 @@ impl<T: Copy + Default> PagedArray<T> {
         if offset >= page.len() {
             page.resize((offset + 1).next_power_of_two(), T::default());
         }
-        page[offset] = element;
+        &mut page[offset]
+    }
+
+    /// Prefetches the first cache line of an element.
+    pub fn prefetch_element(&self, index: u32) {
+        if let Some(page) = self.pages.get(index as usize / PAGE_ELEMENTS) {
+            prefetch_index(page, index as usize % PAGE_ELEMENTS);
+        }
     }
 }
 
@@ -60,12 +74,12 @@ pub(crate) struct RecordArray {
 }
 
 impl RecordPage {
-    fn get_range(&self, index: usize) -> Range<usize> {
-        self.offsets[index].into()..self.offsets[index + 1].into()
+    fn get_range(&self, first_index: usize, record_count: usize) -> Range<usize> {
+        self.offsets[first_index].into()..self.offsets[first_index + record_count].into()
     }
 
-    fn replace_record(&mut self, index: usize, encoded: &[u8]) {
-        let range = self.get_range(index);
+    fn replace_records(&mut self, first_index: usize, record_count: usize, encoded: &[u8]) {
+        let range = self.get_range(first_index, record_count);
         if range.len() != encoded.len() {
             let old_length = self.bytes.len();
             let new_length = old_length - range.len() + encoded.len();
@@ -75,11 +89,16 @@ impl RecordPage {
             self.bytes.resize(old_length.max(new_length), 0);
             self.bytes.copy_within(range.end..old_length, range.start + encoded.len());
             self.bytes.truncate(new_length);
-            for offset in &mut self.offsets[index + 1..] {
+            for offset in &mut self.offsets[first_index + record_count..] {
                 *offset = *offset - range.len() as u16 + encoded.len() as u16;
             }
         }
         self.bytes[range.start..][..encoded.len()].copy_from_slice(encoded);
+        let mut length = 0;
+        for offset in &mut self.offsets[first_index + 1..first_index + record_count] {
+            length += get_record_length(&encoded[length..]);
+            *offset = (range.start + length) as u16;
+        }
     }
 }
 
@@ -90,32 +109,47 @@ impl RecordArray {
 
     pub fn get_encoded(&self, slot: Slot) -> &[u8] {
         let page = &self.pages[slot as usize / PAGE_SLOTS];
-        &page.bytes[page.get_range(slot as usize % PAGE_SLOTS)]
+        &page.bytes[page.get_range(slot as usize % PAGE_SLOTS, 1)]
     }
 
-    /// Returns the concatenated records of `slots`, which must be non-empty and inside one page.
+    /// Returns the concatenated records of `slots`, which are inside one page. Slots past the end are empty.
     pub fn get_encoded_run(&self, slots: Range<Slot>) -> &[u8] {
-        let page = &self.pages[slots.start as usize / PAGE_SLOTS];
-        let first = slots.start as usize % PAGE_SLOTS;
-        &page.bytes[page.offsets[first].into()..page.offsets[first + slots.len()].into()]
+        let page = self.pages.get(slots.start as usize / PAGE_SLOTS);
+        page.map_or(&[], |page| &page.bytes[page.get_range(slots.start as usize % PAGE_SLOTS, slots.len())])
+    }
+
+    /// Prefetches the page headers of `runs` and then their records. Each run is inside one page.
+    pub fn prefetch_runs(&self, runs: impl Iterator<Item = Range<Slot>> + Clone) {
+        for slots in runs.clone() {
+            if let Some(page) = self.pages.get(slots.start as usize / PAGE_SLOTS) {
+                prefetch_index(std::slice::from_ref(&page.bytes), 0);
+                prefetch_index(&page.offsets[..], slots.start as usize % PAGE_SLOTS);
+            }
+        }
+        for bytes in runs.map(|slots| self.get_encoded_run(slots)) {
+            (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_index(bytes, offset));
+            prefetch_index(bytes, bytes.len().saturating_sub(1));
+        }
     }
 
     pub fn get_record(&self, slot: Slot) -> Record<'_> {
         Record::decode_trusted(self.get_encoded(slot))
     }
 
-    /// Replaces the record in `slot`, or appends one if `slot` equals the slot count.
-    pub fn set_encoded(&mut self, slot: Slot, encoded: &[u8]) {
-        if slot == self.slot_count {
-            self.slot_count += 1;
-            if (slot as usize).is_multiple_of(PAGE_SLOTS) {
-                // Neighbouring pages tend to have the same size.
-                let capacity = self.pages.last().map_or(0, |page| page.bytes.len());
-                let bytes = Vec::with_capacity(capacity);
-                self.pages.push(RecordPage { bytes, offsets: [0; PAGE_SLOTS + 1] });
-            }
+    /// Replaces or appends the records of `slots`, which are inside one page and start at or before the end.
+    pub fn set_encoded_run(&mut self, slots: Range<Slot>, encoded: &[u8]) {
+        let page_index = slots.start as usize / PAGE_SLOTS;
+        if page_index == self.pages.len() {
+            // Neighbouring pages tend to have the same size.
+            let bytes = Vec::with_capacity(self.pages.last().map_or(0, |page| page.bytes.len()));
+            self.pages.push(RecordPage { bytes, offsets: [0; PAGE_SLOTS + 1] });
         }
-        self.pages[slot as usize / PAGE_SLOTS].replace_record(slot as usize % PAGE_SLOTS, encoded);
+        self.slot_count = self.slot_count.max(slots.end);
+        self.pages[page_index].replace_records(slots.start as usize % PAGE_SLOTS, slots.len(), encoded);
+    }
+
+    pub fn push_encoded(&mut self, encoded: &[u8]) {
+        self.set_encoded_run(self.slot_count..self.slot_count + 1, encoded);
     }
 
     /// Moves the records of `other` to the end. The slot count must be a multiple of `PAGE_SLOTS`.

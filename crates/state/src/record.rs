@@ -1,10 +1,6 @@
 //! The encoding of one slot, which is the same in memory, in hashes, in proofs and in snapshots:
 //! `key_length: u8, value_length: u8, next: u32 (little-endian), key, value`.
 
-use std::ops::Range;
-
-use arrayvec::ArrayVec;
-
 pub const MAX_KEY_BYTES: usize = 80;
 pub const MAX_VALUE_BYTES: usize = u8::MAX as usize;
 
@@ -17,7 +13,12 @@ pub(crate) type Slot = u32;
 /// Holds the empty key, which precedes every entry. As a link, it ends a list.
 pub(crate) const SENTINEL: Slot = 0;
 
-pub(crate) type InlineKey = ArrayVec<u8, MAX_KEY_BYTES>;
+/// A key as zero-padded big-endian words. It has the order of the bytes, and compares without `memcmp`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OrderedKey {
+    words: [u64; MAX_KEY_BYTES / 8],
+    length: usize,
+}
 
 /// An entry that links to the entry with the next key. With an empty key it is the sentinel, or a
 /// free slot that links to the next free slot.
@@ -32,15 +33,19 @@ pub(crate) fn is_within_limits(key: &[u8], value: &[u8]) -> bool {
     (1..=MAX_KEY_BYTES).contains(&key.len()) && value.len() <= MAX_VALUE_BYTES
 }
 
-pub(crate) fn to_inline_key(key: &[u8]) -> InlineKey {
-    key.try_into().expect("stored keys are at most MAX_KEY_BYTES long")
+/// Returns the length of the stored record at the start of `bytes`.
+pub(crate) fn get_record_length(bytes: &[u8]) -> usize {
+    HEADER_BYTES + usize::from(bytes[0]) + usize::from(bytes[1])
 }
 
-/// Appends to `buffer` through `write` and returns the range of the new bytes.
-pub(crate) fn append_bytes(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) -> Range<usize> {
-    let start = buffer.len();
-    write(buffer);
-    start..buffer.len()
+impl OrderedKey {
+    /// A `key` longer than `MAX_KEY_BYTES` is truncated, but still compares correctly with stored keys.
+    pub fn new(key: &[u8]) -> Self {
+        let mut padded = [[0; 8]; MAX_KEY_BYTES / 8];
+        let prefix = &key[..key.len().min(MAX_KEY_BYTES)];
+        padded.as_flattened_mut()[..prefix.len()].copy_from_slice(prefix);
+        Self { words: padded.map(u64::from_be_bytes), length: key.len() }
+    }
 }
 
 impl<'a> Record<'a> {

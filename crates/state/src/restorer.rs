@@ -39,10 +39,10 @@ impl SnapshotChunk {
         let slots = self.layout.get_slots(self.index, CHUNK_SLOTS);
         let mut records = RecordArray::default();
         let mut remaining = self.records.as_slice();
-        for slot in 0..slots.len() as u32 {
+        for _ in slots.clone() {
             let encoded = remaining;
             Record::decode_next(&mut remaining)?;
-            records.set_encoded(slot, &encoded[..encoded.len() - remaining.len()]);
+            records.push_encoded(&encoded[..encoded.len() - remaining.len()]);
         }
         let leaves = hash_leaves(&records, slots.start / LEAF_SLOTS);
         let subtree_top =

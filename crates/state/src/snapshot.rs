@@ -4,17 +4,14 @@
 //! old record of each slot that it overwrites, so the snapshot grows with the number of distinct
 //! slots written, up to one copy of the records.
 
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashMap;
 use jonquil_types::{Hash, Height};
 use parking_lot::Mutex;
 
-use crate::delta::Delta;
-use crate::pages::RecordArray;
-use crate::record::{MAX_RECORD_BYTES, Slot, append_bytes};
+use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray};
+use crate::record::{MAX_RECORD_BYTES, Slot, get_record_length};
 use crate::state::State;
 use crate::tree::{CHUNK_LEVEL, CHUNK_SLOTS, Layout, Tree};
 
@@ -52,15 +49,32 @@ struct SnapshotContent {
     height: Height,
     layout: Layout,
     upper_tree: Tree,
-    /// One per chunk, so that no map resizes by more than a chunk.
+    /// One per chunk, so that no buffer grows by more than a chunk.
     undo_logs: Vec<Mutex<UndoLog>>,
 }
 
 /// The records that the overwritten slots had at the height of the snapshot.
 #[derive(Default)]
 struct UndoLog {
-    ranges: HashMap<Slot, Range<usize>>,
+    /// One bit per slot of the chunk; empty until the first record is saved.
+    saved_bits: Vec<u64>,
+    /// The offset in the chunk of each record in `bytes`, in the same order.
+    slot_offsets: Vec<u16>,
     bytes: Vec<u8>,
+}
+
+impl UndoLog {
+    /// Does nothing if `slot` is already saved.
+    fn save_record(&mut self, records: &RecordArray, slot: Slot) {
+        let offset = (slot % CHUNK_SLOTS) as u16;
+        self.saved_bits.resize((CHUNK_SLOTS / u64::BITS) as usize, 0);
+        let (word, bit) = (&mut self.saved_bits[usize::from(offset / 64)], 1 << (offset % 64));
+        if *word & bit == 0 {
+            *word |= bit;
+            self.slot_offsets.push(offset);
+            self.bytes.extend_from_slice(records.get_encoded(slot));
+        }
+    }
 }
 
 /// The live snapshots of one state.
@@ -75,15 +89,16 @@ impl Clone for SnapshotRegistry {
 }
 
 impl SnapshotRegistry {
-    /// Saves, for each live snapshot, the `records` that `delta` is about to overwrite.
-    pub fn save_records(&mut self, records: &RecordArray, delta: &Delta) {
+    /// Saves, for each live snapshot, the records of the ascending `slots` before they are overwritten.
+    pub fn save_records(&mut self, records: &RecordArray, slots: &[Slot]) {
         for snapshot in self.0.get_mut().iter().filter_map(Weak::upgrade) {
-            for (slot, _) in delta.iter_records().take_while(|(slot, _)| *slot < snapshot.layout.slot_count) {
-                let UndoLog { ranges, bytes } =
-                    &mut *snapshot.undo_logs[(slot / CHUNK_SLOTS) as usize].lock();
-                let save_record =
-                    || append_bytes(bytes, |bytes| bytes.extend_from_slice(records.get_encoded(slot)));
-                ranges.entry(slot).or_insert_with(save_record);
+            let slots = &slots[..slots.partition_point(|&slot| slot < snapshot.layout.slot_count)];
+            for chunk_slots in slots.chunk_by(|left, right| left / CHUNK_SLOTS == right / CHUNK_SLOTS) {
+                let mut undo_log = snapshot.undo_logs[(chunk_slots[0] / CHUNK_SLOTS) as usize].lock();
+                for batch in chunk_slots.chunks(PREFETCH_BATCH_LENGTH) {
+                    records.prefetch_runs(batch.iter().map(|&slot| slot..slot + 1));
+                    batch.iter().for_each(|&slot| undo_log.save_record(records, slot));
+                }
             }
         }
     }
@@ -127,11 +142,14 @@ impl Snapshot {
         let SnapshotContent { layout, upper_tree, undo_logs, .. } = &*self.0;
         let out_of_range = SnapshotError::IndexOutOfRange { index, chunk_count: self.get_chunk_count() };
         let undo_log = undo_logs.get(index as usize).ok_or(out_of_range)?.lock();
-        let get_encoded = |slot| match undo_log.ranges.get(&slot) {
-            Some(range) => &undo_log.bytes[range.clone()],
-            None => state.records.get_encoded(slot),
-        };
-        let records = layout.get_slots(index, CHUNK_SLOTS).map(get_encoded).collect::<Vec<_>>().concat();
+        let slots = layout.get_slots(index, CHUNK_SLOTS);
+        let mut records: Vec<&[u8]> = slots.map(|slot| state.records.get_encoded(slot)).collect();
+        let mut saved_bytes = undo_log.bytes.as_slice();
+        for &offset in &undo_log.slot_offsets {
+            (records[usize::from(offset)], saved_bytes) =
+                saved_bytes.split_at(get_record_length(saved_bytes));
+        }
+        let records = records.concat();
         let siblings = upper_tree.collect_siblings(*layout, CHUNK_LEVEL, &[index]);
         Ok(SnapshotChunk { index, layout: *layout, siblings, records })
     }

@@ -6,8 +6,8 @@ use jonquil_types::{BlockId, Certificate, Hash, Height};
 
 use crate::delta::Delta;
 use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
-use crate::index::KeyIndex;
-use crate::pages::RecordArray;
+use crate::index::{KeyIndex, hash_key};
+use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray, iter_with_lookahead};
 use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
 use crate::snapshot::SnapshotRegistry;
 use crate::tree::{Layout, Node, Tree, hash_leaves};
@@ -58,7 +58,7 @@ impl State {
             let slot = records.get_slot_count();
             encoded.clear();
             Record { key, value, next: if is_last { SENTINEL } else { slot + 1 } }.encode_into(&mut encoded);
-            records.set_encoded(slot, &encoded);
+            records.push_encoded(&encoded);
         };
         let mut entries = entries.into_iter().enumerate().peekable();
         push_record(&mut records, &[], &[], entries.peek().is_none());
@@ -128,7 +128,7 @@ impl State {
     }
 
     pub(crate) fn find_slot(&self, key: &[u8]) -> Option<Slot> {
-        self.index.find_slot(&self.records, key)
+        self.index.find_slot(&self.records, key, hash_key(key))
     }
 
     pub(crate) fn find_predecessor(&self, key: &[u8]) -> Slot {
@@ -170,19 +170,18 @@ impl State {
     }
 
     fn write_delta(&mut self, delta: &Delta) {
-        self.snapshots.save_records(&self.records, delta);
-        // Removals come first, because a key can move to another slot.
-        for &slot in &delta.deleted_slots {
-            self.index.remove_key(self.records.get_record(slot).key, slot);
+        self.snapshots.save_records(&self.records, &delta.changed_slots);
+        self.index.remove_keys(&self.records, &delta.deleted_keys);
+        for batch in delta.leaves.chunks(PREFETCH_BATCH_LENGTH) {
+            self.records.prefetch_runs(batch.iter().map(|(slots, _)| slots.clone()));
+            for (slots, range) in batch {
+                self.records.set_encoded_run(slots.clone(), &delta.leaf_bytes[range.clone()]);
+            }
         }
-        for (slot, encoded) in delta.iter_records() {
-            self.records.set_encoded(slot, encoded);
-        }
-        for &slot in &delta.inserted_slots {
-            self.index.insert_key(self.records.get_record(slot).key, slot);
-        }
-        for &(slot, next) in &delta.links {
-            self.index.set_previous(next, slot);
+        self.index.insert_keys(&self.records, &delta.inserted_keys);
+        for (link, later_link) in iter_with_lookahead(&delta.links) {
+            self.index.prefetch_previous(later_link.next);
+            self.index.set_previous(link.next, link.previous);
         }
         self.tree.write_nodes(&delta.nodes);
         (self.layout, self.root) = (delta.layout, delta.root);

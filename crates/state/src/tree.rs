@@ -7,9 +7,10 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Hash, hash_parts, hash_value};
+use jonquil_types::{Hash, hash_messages, hash_value};
+use prefetch_index::prefetch_index;
 
-use crate::pages::{PAGE_SLOTS, PagedArray, RecordArray};
+use crate::pages::{PAGE_SLOTS, PagedArray, RecordArray, iter_with_lookahead};
 use crate::record::Slot;
 
 const ARITY: u32 = 4;
@@ -19,6 +20,9 @@ pub(crate) const CHUNK_LEVEL: usize = 6;
 pub(crate) const CHUNK_SLOTS: u32 = LEAF_SLOTS * ARITY.pow(CHUNK_LEVEL as u32);
 const _: () = assert!(PAGE_SLOTS.is_multiple_of(LEAF_SLOTS as usize));
 const _: () = assert!((CHUNK_SLOTS as usize).is_multiple_of(PAGE_SLOTS));
+
+/// Parents that are gathered and then hashed together; they fit in the first-level cache.
+const HASH_BATCH_LENGTH: usize = 64;
 
 /// A node's index in its level, and its hash.
 pub(crate) type Node = (u32, Hash);
@@ -30,9 +34,15 @@ pub(crate) struct Layout {
     pub first_free_slot: Slot,
 }
 
+/// The children of one parent, which are its hash input. They fill two cache lines.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Children([[u8; 32]; ARITY as usize]);
+
 #[derive(Clone, Default)]
 pub(crate) struct Tree {
-    levels: Vec<PagedArray<Hash>>,
+    /// The nodes of each level, by the index of their parent.
+    levels: Vec<PagedArray<Children>>,
 }
 
 impl Layout {
@@ -62,7 +72,7 @@ impl Layout {
         level: usize,
         nodes: &[Node],
         mut get_sibling: impl FnMut(usize, u32) -> Option<Hash>,
-    ) -> Option<Vec<(u32, [[u8; 32]; ARITY as usize])>> {
+    ) -> Option<Vec<(u32, Children)>> {
         let width = self.get_width(level);
         let mut families = Vec::with_capacity(nodes.len());
         for mut known in nodes.chunk_by(|left, right| left.0 / ARITY == right.0 / ARITY) {
@@ -77,7 +87,7 @@ impl Layout {
                     _ => get_sibling(level, index)?.0,
                 };
             }
-            families.push((parent, children));
+            families.push((parent, Children(children)));
         }
         Some(families)
     }
@@ -98,11 +108,8 @@ impl Layout {
         }
         let mut ancestors = vec![nodes];
         for level in levels {
-            // Gathering in a pass of its own lets the processor overlap the cache misses.
             let families = self.gather_children(level, ancestors.last()?, &mut get_sibling)?;
-            let parents =
-                families.iter().map(|(index, children)| (*index, hash_parts(&[children.as_flattened()])));
-            ancestors.push(parents.collect());
+            ancestors.push(hash_parents(&families).collect());
         }
         Some(ancestors)
     }
@@ -116,25 +123,68 @@ impl Layout {
     }
 }
 
+fn hash_parents(families: &[(u32, Children)]) -> impl Iterator<Item = Node> {
+    let hashes = hash_messages(families.iter().map(|(_, children)| children.0.as_flattened()));
+    families.iter().map(|(index, _)| *index).zip(hashes)
+}
+
 /// Returns every leaf of `records`, numbered from `first_index`.
 pub(crate) fn hash_leaves(records: &RecordArray, first_index: u32) -> Vec<Node> {
     let slot_count = records.get_slot_count();
     let runs =
         (0..slot_count).step_by(LEAF_SLOTS as usize).map(|start| start..slot_count.min(start + LEAF_SLOTS));
-    (first_index..).zip(runs.map(|slots| hash_parts(&[records.get_encoded_run(slots)]))).collect()
+    (first_index..).zip(hash_messages(runs.map(|slots| records.get_encoded_run(slots)))).collect()
 }
 
 impl Tree {
     /// Builds the tree from all of its leaves.
     pub fn from_leaves(layout: Layout, leaves: Vec<Node>) -> Self {
-        let levels = layout.compute_ancestors(0..layout.get_top_level(), leaves, |_, _| None);
         let mut tree = Self::default();
-        tree.write_nodes(&levels.expect("the caller supplies every leaf"));
+        tree.write_nodes(&tree.compute_changed_nodes(layout, leaves));
         tree
     }
 
-    pub fn get_node(&self, level: usize, index: u32) -> Hash {
-        self.levels[level].get_element(index)
+    fn get_children(&self, level: usize, parent: u32) -> Option<&Children> {
+        self.levels.get(level)?.get_element(parent)
+    }
+
+    fn get_node(&self, level: usize, index: u32) -> Hash {
+        let children = self.get_children(level, index / ARITY).expect("the node is in range");
+        Hash(children.0[(index % ARITY) as usize])
+    }
+
+    /// Returns the ascending `leaves`, which include all that are new in `layout`, and their ancestors,
+    /// level by level.
+    pub fn compute_changed_nodes(&self, layout: Layout, leaves: Vec<Node>) -> Vec<Vec<Node>> {
+        let mut levels = vec![leaves];
+        for level in 0..layout.get_top_level() {
+            levels.push(self.compute_parents(level, &levels[level]));
+        }
+        levels
+    }
+
+    /// Returns the parents of `nodes`, which replace the stored nodes at `level`.
+    fn compute_parents(&self, level: usize, nodes: &[Node]) -> Vec<Node> {
+        let mut parents = Vec::with_capacity(nodes.len());
+        let mut families: Vec<(u32, Children)> = Vec::with_capacity(nodes.len().min(HASH_BATCH_LENGTH));
+        for (&(index, hash), later_node) in iter_with_lookahead(nodes) {
+            if let Some(children) = self.get_children(level, later_node.0 / ARITY) {
+                prefetch_index(&children.0[..], 0);
+                prefetch_index(&children.0[..], 2);
+            }
+            let parent = index / ARITY;
+            if families.last().is_none_or(|family| family.0 != parent) {
+                if families.len() == HASH_BATCH_LENGTH {
+                    parents.extend(hash_parents(&families));
+                    families.clear();
+                }
+                families.push((parent, self.get_children(level, parent).copied().unwrap_or_default()));
+            }
+            let (_, children) = families.last_mut().expect("the parent's family was pushed");
+            children.0[(index % ARITY) as usize] = hash.0;
+        }
+        parents.extend(hash_parents(&families));
+        parents
     }
 
     pub fn compute_root(&self, layout: Layout) -> Hash {
@@ -144,7 +194,12 @@ impl Tree {
     pub fn write_nodes(&mut self, levels: &[Vec<Node>]) {
         self.levels.resize_with(self.levels.len().max(levels.len()), PagedArray::default);
         for (level, nodes) in self.levels.iter_mut().zip(levels) {
-            nodes.iter().for_each(|&(index, hash)| level.set_element(index, hash));
+            for (&(index, hash), &(later_index, _)) in iter_with_lookahead(nodes) {
+                if let Some(children) = level.get_element(later_index / ARITY) {
+                    prefetch_index(&children.0[..], (later_index % ARITY) as usize);
+                }
+                level.get_element_mut(index / ARITY).0[(index % ARITY) as usize] = hash.0;
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::merkle::{MerkleTree, hash_leaf};
+use crate::merkle::{MerkleTree, hash_leaf, hash_leaves};
 use crate::{Block, CertifiedBlock, Hash, TransactionId, hash_value};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,9 +66,7 @@ impl Receipts {
     }
 
     pub fn build_tree(&self, block: &Block) -> MerkleTree {
-        let pairs = block.get_transactions().iter().zip(self.iter_receipts());
-        MerkleTree::new(
-            pairs.map(|(transaction, receipt)| hash_receipt(transaction.get_id(), receipt)).collect(),
-        )
+        let ids = block.get_transactions().iter().map(|transaction| Hash(transaction.get_id().0));
+        MerkleTree::new(hash_leaves(ids.zip(self.iter_receipts())))
     }
 }

@@ -59,6 +59,22 @@ pub fn hash_parts(parts: &[&[u8]]) -> Hash {
     Hash(hasher.finalize().into())
 }
 
+/// Returns SHA-256 of each of `messages`. Batches are hashed in parallel SIMD lanes.
+pub fn hash_messages<'a>(messages: impl IntoIterator<Item = &'a [u8]>) -> Vec<Hash> {
+    // Below this count, the unused lanes cost more than sequential hashing.
+    const MIN_BATCH_LENGTH: usize = 8;
+    let messages: Vec<&[u8]> = messages.into_iter().collect();
+    if messages.len() < MIN_BATCH_LENGTH {
+        return messages.into_iter().map(|message| hash_parts(&[message])).collect();
+    }
+    let mut digests = vec![[0; 32]; messages.len()];
+    // `hash_many` passes a dangling empty prefix to `memcmp` for each message. With AVX-512, that masked
+    // load from an unmapped page costs more than the hash, so this empty prefix has a mapped address.
+    let empty_prefix = &std::hint::black_box([0; 1])[..0];
+    tape_sha256::hash_many_prefixed(empty_prefix, &messages, &mut digests);
+    digests.into_iter().map(Hash).collect()
+}
+
 /// Hashes the encoding of `value`. `domain` separates the digests of different types.
 pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Hash {
     hash_parts(&[&crate::encode_value(&(domain, value))])

@@ -25,7 +25,7 @@ pub use certificate::*;
 pub use crypto::*;
 pub use execution::*;
 pub use genesis::*;
-pub use hash::{BlockId, ChainId, Hash, TransactionId, hash_parts, hash_value};
+pub use hash::{BlockId, ChainId, Hash, TransactionId, hash_messages, hash_parts, hash_value};
 pub use proposal::*;
 pub use scalar::*;
 pub use signing_state::*;

@@ -3,7 +3,9 @@
 //! A node without a sibling moves up unchanged. The root covers the leaf count, so a proof binds
 //! each leaf to its index.
 
-use crate::{Hash, hash_parts};
+use crate::{Hash, hash_messages, hash_parts};
+
+const LEAF_TAG: u8 = 0;
 
 #[derive(Clone, Debug)]
 pub struct MerkleTree {
@@ -12,11 +14,32 @@ pub struct MerkleTree {
 }
 
 pub fn hash_leaf(parts: [&[u8]; 2]) -> Hash {
-    hash_parts(&[&[0], parts[0], parts[1]])
+    hash_parts(&[&[LEAF_TAG], parts[0], parts[1]])
+}
+
+/// Returns [`hash_leaf`] of each element of `leaves`.
+pub(crate) fn hash_leaves<'a>(leaves: impl Iterator<Item = (Hash, &'a [u8])>) -> Vec<Hash> {
+    let mut bytes = Vec::new();
+    let append_leaf = |(prefix, suffix): (Hash, &[u8])| {
+        let start = bytes.len();
+        bytes.push(LEAF_TAG);
+        bytes.extend_from_slice(&prefix.0);
+        bytes.extend_from_slice(suffix);
+        start..bytes.len()
+    };
+    let ranges: Vec<_> = leaves.map(append_leaf).collect();
+    hash_messages(ranges.into_iter().map(|range| &bytes[range]))
+}
+
+fn encode_children(left: &Hash, right: &Hash) -> [u8; 65] {
+    let mut bytes = [1; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    bytes
 }
 
 fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    hash_parts(&[&[1], &left.0, &right.0])
+    hash_parts(&[&encode_children(left, right)])
 }
 
 fn hash_root(leaf_count: usize, top: Hash) -> Hash {
@@ -28,8 +51,10 @@ impl MerkleTree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, remainder) = level.as_chunks::<2>();
-            let parents = pairs.iter().map(|[left, right]| hash_children(left, right));
-            levels.push(parents.chain(remainder.iter().copied()).collect());
+            let messages: Vec<_> = pairs.iter().map(|[left, right]| encode_children(left, right)).collect();
+            let mut parents = hash_messages(messages.iter().map(|message| message.as_slice()));
+            parents.extend_from_slice(remainder);
+            levels.push(parents);
         }
         Self { levels }
     }

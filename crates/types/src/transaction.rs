@@ -129,6 +129,13 @@ impl Transaction {
         &self.0[ENCODING_OFFSET..]
     }
 
+    /// Starts to load the ID, the signer and the first 64 bytes of the payload into the processor's caches.
+    pub fn prefetch_header(&self) {
+        for offset in (0..PAYLOAD_OFFSET + 128).step_by(64) {
+            prefetch_index::prefetch_index(&*self.0, offset);
+        }
+    }
+
     pub fn get_size(&self) -> usize {
         self.0.len() - ENCODING_OFFSET
     }
