@@ -34,7 +34,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::catalog::Behavior;
 use self::forging::Forger;
 use self::gossip::GossipState;
-pub use self::process::{NodeArguments, run_lying_node};
+pub use self::process::run_lying_node;
 use self::sync::ResponseCorrupter;
 use self::voting::VotingState;
 

@@ -8,7 +8,7 @@ use jonquil_node::{initialize_logging, load_home, run_wrapped_node};
 use jonquil_types::ValidatorIndex;
 
 use super::fault::{Fault, FaultConfig, FaultSwitch, FaultyEngine};
-use crate::behavior::{self, Behavior};
+use crate::behavior::{Behavior, run_lying_node};
 
 #[derive(Clone, Debug, Args)]
 pub struct NodeArguments {
@@ -41,11 +41,11 @@ pub struct NodeArguments {
 /// Runs until SIGTERM or SIGINT. Call it outside a Tokio runtime.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let NodeArguments { home, behavior, accomplices, seed, fault, share, peers, wait_for_signal } = arguments;
-    if let Some(behavior) = behavior {
-        return behavior::run_lying_node(behavior::NodeArguments { behavior, home, accomplices, seed });
-    }
     initialize_logging();
     let home = load_home(&home)?;
+    if let Some(behavior) = behavior {
+        return run_lying_node(home, behavior, accomplices, seed);
+    }
     let Some(fault) = fault else { return jonquil_node::run_node(home) };
 
     let (share, validators) = (share.unwrap_or(fault.get_default_share()), home.genesis.validators.clone());
