@@ -124,6 +124,12 @@ impl Comparison {
                 .into_iter()
                 .for_each(|(_, block)| self.deliver_block(block, true)),
             Event::Timeout(selector) => {
+                // Both machines must ignore the timeouts of an earlier round.
+                for step in [Step::Propose, Step::Prevote, Step::Precommit].into_iter().filter(|_| round > 0)
+                {
+                    self.jonquil.expire_timeout(round - 1, step);
+                    self.malachite.expire_timeout(round - 1, step);
+                }
                 let scheduled = self.jonquil.record.scheduled_timeouts.range((round, Step::Propose)..);
                 let pending: Vec<_> =
                     scheduled.filter(|it| !self.expired_timeouts.contains(it)).copied().collect();

@@ -25,7 +25,7 @@ pub fn decode_point(encoding: [u8; 32]) -> Option<EdwardsPoint> {
 
 /// Returns all 38 encodings whose y coordinate is at least the field modulus, 2^255 - 19.
 pub fn list_unreduced_encodings() -> Vec<[u8; 32]> {
-    let build_encoding = |first, last| std::array::from_fn(|index| [first, 0xff, last][(index + 29) / 30]);
+    let build_encoding = |first, last| [&[first][..], &[0xff; 30], &[last]].concat().try_into().unwrap();
     (0xed..=0xff).flat_map(|first| [0x7f, 0xff].map(|last| build_encoding(first, last))).collect()
 }
 
