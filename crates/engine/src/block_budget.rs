@@ -1,12 +1,12 @@
-//! Limits the size of own proposals to what this validator has recently rebuilt and executed in time.
+//! Limits the size of own proposals to what this validator has recently verified and executed in time.
 //!
 //! Without it a backlog yields a block that takes longer, which yields a larger backlog, until rounds fail.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use jonquil_types::Round;
 use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
+use jonquil_types::{MonotonicTime, Round};
 
 /// The limit never falls below this. Smaller blocks are not sampled: fixed delays dominate their time.
 const MIN_TRANSACTION_LIMIT: usize = 1024;
@@ -17,6 +17,36 @@ pub(crate) struct BlockBudget {
     work_limit: Duration,
     /// For each recent block, the transactions that fit in `work_limit` at that block's speed.
     capacities: VecDeque<usize>,
+}
+
+/// The time during which a block had a verification or execution job outstanding. It excludes the round
+/// trips of repair, which a smaller block would not shorten.
+#[derive(Default)]
+pub(crate) struct WorkTimer {
+    outstanding_job_count: usize,
+    updated_at: MonotonicTime,
+    work_time: Duration,
+}
+
+impl WorkTimer {
+    fn advance_to(&mut self, now: MonotonicTime) {
+        if self.outstanding_job_count > 0 {
+            self.work_time += now - self.updated_at;
+        }
+        self.updated_at = now;
+    }
+
+    pub(crate) fn begin_job(&mut self, now: MonotonicTime) {
+        self.advance_to(now);
+        self.outstanding_job_count += 1;
+    }
+
+    /// Returns the work time so far. A job of an earlier, discarded candidate may end here too.
+    pub(crate) fn end_job(&mut self, now: MonotonicTime) -> Duration {
+        self.advance_to(now);
+        self.outstanding_job_count = self.outstanding_job_count.saturating_sub(1);
+        self.work_time
+    }
 }
 
 impl BlockBudget {
@@ -46,6 +76,18 @@ impl BlockBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn work_time_excludes_waiting_and_counts_overlapping_jobs_once() {
+        let to_time = |milliseconds| MonotonicTime(0) + Duration::from_millis(milliseconds);
+        let mut timer = WorkTimer::default();
+        timer.begin_job(to_time(100));
+        timer.begin_job(to_time(102));
+        timer.end_job(to_time(103));
+        timer.end_job(to_time(105));
+        timer.begin_job(to_time(330));
+        assert_eq!(timer.end_job(to_time(350)), Duration::from_millis(25));
+    }
 
     #[test]
     fn limit_follows_the_majority_of_recent_blocks() {

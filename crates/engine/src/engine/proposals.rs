@@ -157,6 +157,7 @@ impl Engine {
         match action {
             PropagationAction::Send { to, message } => self.send_message(to, Message::Propagation(message)),
             PropagationAction::VerifyTransactions { block_id, transactions } => {
+                self.update_work_timer(block_id, |timer, now| timer.begin_job(now));
                 let source = TransactionSource::Repair { block_id };
                 self.actions.push(Action::VerifyTransactions { source, transactions });
             }

@@ -9,6 +9,7 @@ use jonquil_types::{
 };
 
 use super::{Engine, Task};
+use crate::block_budget::WorkTimer;
 use crate::{Action, ExecutionJob, HaltReason};
 
 /// Commits pause while this many block log writes are not durable, which bounds the disk's queue.
@@ -31,6 +32,7 @@ pub(super) struct Candidate {
     /// The block log write that holds the body.
     body_sequence: Option<u64>,
     has_overlay: bool,
+    work_timer: WorkTimer,
     output: Option<Arc<ExecutionOutput>>,
 }
 
@@ -43,12 +45,24 @@ impl Engine {
             verdict: Verdict::Unchecked,
             body_sequence: None,
             has_overlay: false,
+            work_timer: WorkTimer::default(),
             output: None,
         })
     }
 
     fn get_candidate_mut(&mut self, block_id: BlockId) -> Option<&mut Candidate> {
         self.candidates.get_mut(&(self.chain.get_next_height(), block_id))
+    }
+
+    /// Applies `update` to the work timer of `block_id`, whatever its height.
+    pub(super) fn update_work_timer(
+        &mut self,
+        block_id: BlockId,
+        update: impl Fn(&mut WorkTimer, MonotonicTime),
+    ) {
+        for (_, candidate) in self.candidates.iter_mut().filter(|(key, _)| key.1 == block_id) {
+            update(&mut candidate.work_timer, self.now.monotonic);
+        }
     }
 
     pub(super) fn get_candidate_block(&self, block_id: BlockId) -> Option<&Arc<Block>> {
@@ -146,10 +160,12 @@ impl Engine {
     }
 
     fn start_execution(&mut self, block_id: BlockId) {
+        let now = self.now.monotonic;
         if let Some(candidate) = self.get_candidate_mut(block_id).filter(|candidate| !candidate.has_overlay)
             && let Some(block) = candidate.block.clone()
         {
             candidate.has_overlay = true;
+            candidate.work_timer.begin_job(now);
             self.actions.push(Action::Execute(ExecutionJob::Execute(block)));
         }
     }
@@ -168,9 +184,9 @@ impl Engine {
     pub(super) fn handle_execution(&mut self, block_id: BlockId, output: Arc<ExecutionOutput>) {
         let key = (self.chain.get_next_height(), block_id);
         if let Some(candidate) = self.candidates.get_mut(&key).filter(|candidate| candidate.has_overlay) {
+            let work_time = candidate.work_timer.end_job(self.now.monotonic);
             // A block that came without a proposal says nothing about the cost of reconstruction.
             if let (Some(block), Some(_)) = (&candidate.block, candidate.timeline.first_shard_at) {
-                let work_time = self.now.monotonic - candidate.arrived_at.max(self.current.started_at);
                 self.block_budget.record_block(block.get_transactions().len(), work_time);
             }
             candidate.timeline.executed_at = Some(self.now.wall);

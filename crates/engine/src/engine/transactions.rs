@@ -70,6 +70,7 @@ impl Engine {
                 }
             }
             TransactionSource::Repair { block_id } => {
+                self.update_work_timer(block_id, |timer, now| _ = timer.end_job(now));
                 self.call_propagator(|it, context| {
                     it.handle_verified_transactions(block_id, results, context)
                 });
