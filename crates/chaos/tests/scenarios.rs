@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 const SMALL_RUN_OPTIONS: &str =
-    "--accounts 1000 --duration 4s --block-interval 50ms --no-latency --pending 2000 --ignore-speed --json";
+    "--accounts 1000 --duration 4s --block-interval 50ms --no-latency --pending 1000 --ignore-speed --json";
 const BASE_PORT: u16 = 9000;
 
 /// One cluster runs at a time, which also frees the ports for the next.

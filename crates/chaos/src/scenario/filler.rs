@@ -1,5 +1,5 @@
 //! `jonquil-chaos fill`: keeps mempools large with post-dated transactions, and sends transactions that
-//! are hard to tell apart by their short IDs.
+//! are hard to tell apart by their short IDs. The overload scenario also floods nodes with it.
 
 use std::collections::HashSet;
 use std::iter::{repeat_n, repeat_with};
@@ -12,6 +12,7 @@ use clap::Args;
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use jonquil_client::build_default_window;
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
@@ -36,6 +37,8 @@ const MEMO_BYTES: usize = 86;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Longest time for which one batch is resent.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A flood waits at this many unanswered calls: about a second at 100,000 transactions per second.
+const MAX_OUTSTANDING_BATCHES: usize = 400;
 const LOOKALIKE_INTERVAL: Duration = Duration::from_millis(100);
 /// Grinding returns after this many signatures, so that it can be cancelled.
 const GRINDING_STEP_COUNT: usize = 4096;
@@ -75,6 +78,13 @@ pub struct FillCounts {
     pub signature_pairs: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FloodCounts {
+    pub sent: u64,
+    pub refused: u64,
+    pub longest_answer: Duration,
+}
+
 pub struct Filler {
     chain_id: ChainId,
     connections: Vec<RawConnection>,
@@ -111,10 +121,13 @@ fn get_prefix(transaction: &Transaction, prefix_bits: u32) -> u32 {
     u32::from_le_bytes(bytes) & (u32::MAX >> (32 - prefix_bits))
 }
 
-/// The accounts are new, because a post-dated transaction holds back its account's later ones.
-fn sign_postdated_batch(chain_id: ChainId, count: u32) -> Vec<Transaction> {
+fn build_postdated_window() -> ValidityWindow {
     let valid_from = Timestamp::read_system_clock() + POSTDATING;
-    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(30) };
+    ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(30) }
+}
+
+/// The accounts are new, because a post-dated transaction holds back its account's later ones.
+fn sign_batch(chain_id: ChainId, count: u32, window: ValidityWindow) -> Vec<Transaction> {
     let keys =
         repeat_with(SigningKey::generate_random).flat_map(|key| repeat_n(key, TRANSACTIONS_PER_ACCOUNT));
     keys.take(count as usize).map(|key| sign_transfer(&key, chain_id, window)).collect()
@@ -154,7 +167,9 @@ impl Filler {
                 tokio::time::sleep_until((started_at + Duration::from_secs(offset.into()) / rate).into())
                     .await;
                 let batch_size = BATCH_SIZE.min(count - offset);
-                let batch = spawn_blocking(move || sign_postdated_batch(chain_id, batch_size)).await?;
+                let batch =
+                    spawn_blocking(move || sign_batch(chain_id, batch_size, build_postdated_window()))
+                        .await?;
                 prefixes.extend(batch.iter().map(|transaction| get_prefix(transaction, prefix_bits)));
                 send_until_accepted(connection, batch).await?;
             }
@@ -165,6 +180,32 @@ impl Filler {
         self.pending_prefixes = Arc::new(prefixes.into_iter().flatten().collect());
         self.counts.pending = count.into();
         Ok(())
+    }
+
+    /// Sends valid transactions at `rate` per second for `duration`, and resends none. This costs a fraction
+    /// of the CPU time of the load driver, which awaits and verifies each confirmation.
+    pub async fn flood_nodes(&self, rate: u32, duration: Duration) -> Result<FloodCounts> {
+        let (started_at, chain_id) = (Instant::now(), self.chain_id);
+        let send_batch = async |(index, connection): (u32, &RawConnection)| {
+            let delay = Duration::from_secs(BATCH_SIZE.into()) * index / rate;
+            tokio::time::sleep_until((started_at + delay).into()).await;
+            let window = build_default_window(Timestamp::read_system_clock());
+            let batch = spawn_blocking(move || sign_batch(chain_id, BATCH_SIZE, window)).await?;
+            let sent_at = Instant::now();
+            let refusals = connection.send_transactions(&batch).await?;
+            anyhow::Ok((refusals.iter().flatten().count() as u64, sent_at.elapsed()))
+        };
+        let batch_count = (duration.as_secs_f64() * f64::from(rate) / f64::from(BATCH_SIZE)).ceil() as u32;
+        let batches = (0..batch_count).zip(self.connections.iter().cycle());
+        let batches = batches.take_while(|_| started_at.elapsed() < duration);
+        let mut answers = stream::iter(batches).map(send_batch).buffer_unordered(MAX_OUTSTANDING_BATCHES);
+        let mut counts = FloodCounts::default();
+        while let Some((refused_count, answer_time)) = answers.try_next().await.context("the flood failed")? {
+            counts.sent += u64::from(BATCH_SIZE);
+            counts.refused += refused_count;
+            counts.longest_answer = counts.longest_answer.max(answer_time);
+        }
+        Ok(counts)
     }
 
     /// Sends one lookalike if grinding finds one, and one payload with two signatures to two nodes.

@@ -44,7 +44,7 @@ pub struct Run<'a> {
     /// The records of the processes that have ended, each with its validator.
     past_records: Vec<(usize, ProcessRecord)>,
     shown_height: Arc<AtomicU64>,
-    load_options: LoadOptions,
+    pub load_options: LoadOptions,
     load_task: Option<JoinHandle<Result<Report>>>,
     load_report: Option<Report>,
     history_directory: TempDir,
@@ -112,9 +112,13 @@ impl<'a> Run<'a> {
         (0..self.get_validator_count()).filter(|index| !self.liars.contains(index)).collect()
     }
 
+    pub fn get_load_duration(&self) -> Duration {
+        self.load_options.duration.unwrap_or(DEFAULT_DURATION)
+    }
+
     /// A fault begins after one phase and lasts for another, which leaves half of the load for recovery.
     pub fn get_phase_duration(&self) -> Duration {
-        self.load_options.duration.unwrap_or(DEFAULT_DURATION) / 4
+        self.get_load_duration() / 4
     }
 
     pub fn edit_config(&self, index: usize, edit: impl FnOnce(&mut NodeConfig)) -> Result<()> {

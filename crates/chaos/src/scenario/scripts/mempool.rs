@@ -1,6 +1,6 @@
 //! Mempools that lack transactions, or hold too many.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
@@ -15,6 +15,8 @@ use crate::scenario::run::Run;
 const NARROW_KEYED_BITS: u8 = 6;
 /// A lookalike shares this many ID bits beyond the narrow prefix.
 const EXTRA_GROUND_BITS: u32 = 8;
+/// The load driver sends this fraction of `--rate`, and a flood sends the rest.
+const OVERLOAD_FACTOR: u32 = 5;
 const UNREAD_SUBSCRIBERS_PER_NODE: usize = 4;
 /// Until a submission is accepted or refused.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
@@ -111,22 +113,19 @@ pub async fn run_overload(run: &mut Run<'_>) -> Result<()> {
         run.edit_config(index, |config| config.engine.mempool.max_transaction_count = capacity)?;
     }
     run.start_cluster().await?;
-    fill_mempools(run, 32).await?;
+    let filler = fill_mempools(run, 32).await?;
     let endpoints = run.localnet.get_endpoints().iter().flat_map(|item| [item; UNREAD_SUBSCRIBERS_PER_NODE]);
     let subscribers = try_join_all(endpoints.map(|endpoint| open_unread_subscriber(endpoint))).await?;
-    let started_at = Instant::now();
+    let flood_rate = run.load_options.rate - run.load_options.rate / OVERLOAD_FACTOR;
+    run.load_options.rate /= OVERLOAD_FACTOR;
     run.start_load();
+    let flood = filler.flood_nodes(flood_rate, run.get_load_duration()).await?;
     let load = run.finish_load().await?;
 
-    run.add_main_evidence("refused_txs", load.total.counts.refused);
+    run.add_main_evidence("refused_txs", flood.refused + load.total.counts.refused);
+    run.findings.add_evidence("flood_txs", flood.sent);
     run.findings.add_evidence("unread_subscribers", subscribers.len() as u64);
-    let find_longest_answer = |index| {
-        let record = run.get_observer(index).get_record();
-        let probes = record.submissions.iter().filter(|probe| probe.sent_at >= started_at);
-        probes.map(|probe| probe.answered_at - probe.sent_at).max().unwrap_or(started_at.elapsed())
-    };
-    let longest_answer = (0..run.get_validator_count()).map(find_longest_answer).max().unwrap_or_default();
-    run.findings.expect_within("longest_submission_answer", longest_answer, ANSWER_LIMIT);
+    run.findings.expect_within("longest_submission_answer", flood.longest_answer, ANSWER_LIMIT);
     run.expect_commit_gaps(&load, Duration::from_millis(800));
     Ok(())
 }

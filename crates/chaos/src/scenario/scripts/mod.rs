@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use jonquil_workload::Report;
+use jonquil_workload::report::Counts;
 
 use super::Scenario;
 use super::run::Run;
@@ -58,11 +59,18 @@ impl Run<'_> {
 
     /// Expects that 99.9% of the transactions were confirmed.
     fn expect_confirmations(&mut self, load: &Report) {
-        let (offered, confirmed) = (load.total.counts.offered, load.total.counts.confirmed);
-        self.findings.expect_at_most(
-            "unconfirmed_txs",
-            (offered - confirmed) as f64,
-            (offered / 1000) as f64,
-        );
+        self.expect_confirmed_share("unconfirmed_txs", load.total.counts);
+    }
+
+    /// The same for the last quarter of the load, after a fault during which refusals are correct.
+    fn expect_final_confirmations(&mut self, load: &Report) {
+        let mut counts = Counts::default();
+        let seconds = &load.per_second[load.per_second.len() * 3 / 4..];
+        seconds.iter().for_each(|second| counts.add_counts(&second.counts));
+        self.expect_confirmed_share("unconfirmed_txs_of_last_quarter", counts);
+    }
+
+    fn expect_confirmed_share(&mut self, name: &str, Counts { offered, confirmed, .. }: Counts) {
+        self.findings.expect_at_most(name, (offered - confirmed) as f64, (offered / 1000) as f64);
     }
 }

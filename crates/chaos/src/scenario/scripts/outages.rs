@@ -114,6 +114,8 @@ pub async fn run_quorum_loss(run: &mut Run<'_>) -> Result<()> {
     run.switch_faults(&isolated, false)?;
     let elapsed = run.wait_until_voting(&validators, stalled_height + 1).await?;
     run.findings.expect_within("resumption", elapsed, RESUMPTION_LIMIT);
+    let load = run.finish_load().await?;
+    run.expect_final_confirmations(&load);
     run.findings.add_evidence("lost_messages", run.sum_counters(&isolated, FAULT_COUNTER));
     Ok(())
 }

@@ -10,7 +10,7 @@ use jonquil_node::DATA_DIRECTORY_NAME;
 use jonquil_types::Height;
 use walkdir::WalkDir;
 
-use super::RESUMPTION_LIMIT;
+use super::{RECOVERY_LIMIT, RESUMPTION_LIMIT};
 use crate::scenario::run::Run;
 
 /// From a restart with a damaged disk until the validator votes again.
@@ -40,9 +40,11 @@ pub async fn run_restart_all(run: &mut Run<'_>) -> Result<()> {
     let elapsed =
         run.wait_until("every node answers", |run| count_answering(run) == validators.len()).await?;
     run.add_main_evidence("restarted_validators", count_answering(run) as u64);
-    run.findings.expect_within("start_up", elapsed, super::RECOVERY_LIMIT);
+    run.findings.expect_within("start_up", elapsed, RECOVERY_LIMIT);
     let elapsed = run.wait_until_voting(&validators, height + 2).await?;
     run.findings.expect_within("resumption", elapsed, RESUMPTION_LIMIT);
+    let load = run.finish_load().await?;
+    run.expect_final_confirmations(&load);
     Ok(())
 }
 
