@@ -6,7 +6,7 @@ use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
     Balance, Level, LevelId, Order, QueueEntry, build_level_prefix, build_order_key, convert_price_rank,
-    decode_level_price, decode_value,
+    decode_level_price, decode_value, encode_inline,
 };
 use crate::{Fill, OrderId, Receipt, TimeInForce};
 
@@ -90,10 +90,9 @@ impl Ledger<'_, '_> {
     }
 
     pub fn cancel_order(&mut self, owner: Address, order_id: OrderId, order: Order) {
-        let mut level = self.get_entry(&order.level.build_level_key()).expect(SCHEMA_INVARIANT);
         self.release_hold(owner, order);
-        self.reduce_order(QueueEntry { owner, order_id }, order, order.quantity, &mut level);
-        self.put_level(order.level, level);
+        self.update_level(order.level, |level| level.subtract_quantity(order, order.quantity));
+        self.reduce_order(QueueEntry { owner, order_id }, order, order.quantity);
     }
 
     fn match_level(&mut self, taker: &mut Taker, level_id: LevelId, mut level: Level) {
@@ -101,18 +100,19 @@ impl Ledger<'_, '_> {
             // The batch grows with the orders matched so far, so at most half of the reads are unused.
             let matched_count = taker.fills.len() + taker.self_trade_order_ids.len();
             let count = matched_count.clamp(1, PREFETCH_BATCH_LENGTH).min(level.order_count as usize);
-            for entry in self.read_queue(level_id, count) {
+            for entry in self.read_queue(level_id, level.min_sequence, count) {
                 if taker.remaining_quantity > 0 {
                     self.match_order(taker, entry, &mut level);
                 }
             }
         }
-        self.put_level(level_id, level);
+        self.update_level(level_id, |stored_level| *stored_level = level);
     }
 
     fn match_order(&mut self, taker: &mut Taker, entry: QueueEntry, level: &mut Level) {
         let order: Order =
             self.get_entry(&build_order_key(entry.owner, entry.order_id)).expect(SCHEMA_INVARIANT);
+        level.min_sequence = order.sequence;
         let removed_quantity = if entry.owner == taker.owner {
             self.release_hold(entry.owner, order);
             taker.self_trade_order_ids.push(entry.order_id);
@@ -122,7 +122,8 @@ impl Ledger<'_, '_> {
             self.settle_fill(taker, entry, order.level, quantity);
             quantity
         };
-        self.reduce_order(entry, order, removed_quantity, level);
+        level.subtract_quantity(order, removed_quantity);
+        self.reduce_order(entry, order, removed_quantity);
     }
 
     fn settle_fill(&mut self, taker: &mut Taker, maker: QueueEntry, level_id: LevelId, quantity: u64) {
@@ -151,35 +152,55 @@ impl Ledger<'_, '_> {
 
     fn insert_order(&mut self, order: NewOrder) {
         let NewOrder { owner, order_id, level: level_id, quantity, time_in_force } = order;
-        let level: Level = self.get_entry(&level_id.build_level_key()).unwrap_or_default();
         let min_rank = self.get_min_price_rank_mut(level_id.market, level_id.side);
         *min_rank = convert_price_rank(level_id.side, level_id.price).min(*min_rank);
-        let sequence = level.next_sequence;
+        let mut sequence = 0;
+        self.update_level(level_id, |level| sequence = level.append_order(quantity));
         let order = Order { level: level_id, sequence, quantity, time_in_force };
         self.put_entry(&build_order_key(owner, order_id), &order);
-        self.put_entry(&level_id.build_queue_key(sequence), &QueueEntry { owner, order_id });
-        let (quantity, order_count) = (level.quantity + u128::from(quantity), level.order_count + 1);
-        self.put_level(level_id, Level { quantity, order_count, next_sequence: sequence + 1 });
+        self.overlay.insert_value(
+            &level_id.build_queue_key(sequence),
+            &encode_inline(&QueueEntry { owner, order_id }),
+        );
     }
 
-    /// Subtracts `quantity` from `order` and from `level`, which the caller writes.
-    fn reduce_order(&mut self, entry: QueueEntry, order: Order, quantity: u64, level: &mut Level) {
+    /// Subtracts `quantity` from `order`, and deletes it if nothing remains.
+    fn reduce_order(&mut self, entry: QueueEntry, order: Order, quantity: u64) {
         let order_key = build_order_key(entry.owner, entry.order_id);
-        level.quantity -= u128::from(quantity);
         if quantity < order.quantity {
             self.put_entry(&order_key, &Order { quantity: order.quantity - quantity, ..order });
         } else {
-            level.order_count -= 1;
             self.overlay.delete_value(&order_key);
             self.overlay.delete_value(&order.level.build_queue_key(order.sequence));
         }
     }
 
-    fn put_level(&mut self, level_id: LevelId, level: Level) {
-        if level.order_count == 0 {
-            self.overlay.delete_value(&level_id.build_level_key());
-        } else {
-            self.put_entry(&level_id.build_level_key(), &level);
+    /// A level without orders is the default for `update`, and absent in the state.
+    fn update_level(&mut self, level_id: LevelId, update: impl FnOnce(&mut Level)) {
+        self.overlay.update_value(&level_id.build_level_key(), |bytes| {
+            let mut level =
+                bytes.map(|bytes| decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default();
+            update(&mut level);
+            (level.order_count > 0).then(|| encode_inline(&level))
+        });
+    }
+}
+
+impl Level {
+    /// Counts a new order of `quantity` and returns its sequence.
+    fn append_order(&mut self, quantity: u64) -> u64 {
+        self.quantity += u128::from(quantity);
+        self.order_count += 1;
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
+    /// Subtracts `quantity`, which is part or all of `order`.
+    fn subtract_quantity(&mut self, order: Order, quantity: u64) {
+        self.quantity -= u128::from(quantity);
+        if quantity == order.quantity {
+            self.order_count -= 1;
+            self.min_sequence += u64::from(self.min_sequence == order.sequence);
         }
     }
 }

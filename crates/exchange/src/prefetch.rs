@@ -37,7 +37,8 @@ impl Ledger<'_, '_> {
                 }
             }
         }
-        self.overlay.prefetch_keys(keys.drain(..));
+        self.overlay.prefetch_keys(&keys);
+        keys.clear();
         for (owner, order_id, new_price) in open_orders {
             if let Some(Order { level, sequence, .. }) = self.get_entry(&build_order_key(owner, order_id)) {
                 let balance_key = build_balance_key(owner, level.compute_hold(0).0);
@@ -49,9 +50,15 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the first `count` entries of a level that has that many, and prefetches what filling them reads.
-    pub fn read_queue(&mut self, level_id: LevelId, count: usize) -> Vec<QueueEntry> {
+    pub fn read_queue(&mut self, level_id: LevelId, min_sequence: u64, count: usize) -> Vec<QueueEntry> {
+        let start_key = level_id.build_queue_key(min_sequence);
+        if count == 1
+            && let Some(entry) = self.get_entry(&start_key)
+        {
+            return vec![entry];
+        }
         let (mut entries, mut keys) = (Vec::with_capacity(count), Vec::with_capacity(4 * count));
-        for (queue_key, value) in self.overlay.iter_from(&level_id.build_queue_key(0)).take(count) {
+        for (queue_key, value) in self.overlay.iter_from(&start_key).take(count) {
             let entry: QueueEntry = decode_value(value).expect(SCHEMA_INVARIANT);
             keys.extend([
                 concatenate_parts(&[queue_key]),

@@ -57,6 +57,8 @@ pub struct Level {
     pub order_count: u32,
     /// Counting per level avoids a write to a per-market entry for each order.
     pub next_sequence: u64,
+    /// No order has a lower sequence. It is usually that of the oldest order, which then needs no search.
+    pub min_sequence: u64,
 }
 
 /// Refers to an [`Order`]. It is never rewritten.

@@ -40,7 +40,7 @@ impl<'a> OverlayBuilder<'a> {
     /// A hint that `keys` are about to be read or written; it has no effect on any result. A lookup
     /// in a large state is a chain of cache misses, and a batch of a few hundred keys overlaps them.
     pub fn prefetch_keys(&mut self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-        self.cache.load_entries(keys.into_iter());
+        self.cache.load_entries(&Vec::from_iter(keys));
     }
 
     /// # Panics
@@ -48,6 +48,16 @@ impl<'a> OverlayBuilder<'a> {
     /// than [`MAX_VALUE_BYTES`](crate::MAX_VALUE_BYTES). The application's schema must rule that out.
     pub fn put_value(&mut self, key: &[u8], value: &[u8]) {
         self.update_value(key, |_| Some(value));
+    }
+
+    /// Like [`Self::put_value`] for a `key` that the caller knows to be absent; it reads no committed state.
+    ///
+    /// # Panics
+    /// As `put_value` does. If `key` is present, this call or [`execute_block`](crate::execute_block) may panic.
+    pub fn insert_value(&mut self, key: &[u8], value: &[u8]) {
+        assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
+        let index = self.cache.load_absent_entry(key);
+        self.write_entry(key, index, value);
     }
 
     /// Does nothing if `key` is absent.

@@ -8,11 +8,12 @@ use std::ops::Range;
 
 use hashbrown::HashMap;
 use jonquil_types::{Hash, hash_messages};
+use prefetch_index::prefetch_index;
 
 use crate::builder::OverlayBuilder;
-use crate::entry_cache::{Entry, Status};
+use crate::entry_cache::{Entry, EntryIndex, Span, Status};
 use crate::index::{KeyHash, Link};
-use crate::pages::PREFETCH_BATCH_LENGTH;
+use crate::pages::{PREFETCH_BATCH_LENGTH, iter_with_lookahead};
 use crate::record::{Record, SENTINEL, Slot};
 use crate::state::State;
 use crate::tree::{LEAF_SLOTS, Layout, Node};
@@ -39,8 +40,9 @@ pub(crate) struct Delta {
 
 /// A change to one record. The patches of a slot apply in the order of their creation.
 #[derive(Clone, Copy)]
-enum Patch<'a> {
-    Entry(&'a Entry),
+enum Patch {
+    Entry { key: Span, value: Span },
+    Value(Span),
     Next(Slot),
     Free { next_free_slot: Slot },
 }
@@ -49,7 +51,7 @@ enum Patch<'a> {
 struct Draft<'a> {
     builder: &'a OverlayBuilder<'a>,
     delta: Delta,
-    patches: Vec<Patch<'a>>,
+    patches: Vec<Patch>,
     /// `slot << 32 | index in patches`, which sorts faster than a tuple.
     patch_keys: Vec<u64>,
 }
@@ -58,8 +60,12 @@ fn get_patch_slot(patch_key: u64) -> Slot {
     (patch_key >> 32) as Slot
 }
 
+fn get_patch_index(patch_key: u64) -> usize {
+    patch_key as u32 as usize
+}
+
 impl<'a> Draft<'a> {
-    fn push_patch(&mut self, slot: Slot, patch: Patch<'a>) {
+    fn push_patch(&mut self, slot: Slot, patch: Patch) {
         self.patch_keys.push(u64::from(slot) << 32 | self.patches.len() as u64);
         self.patches.push(patch);
     }
@@ -73,7 +79,7 @@ impl<'a> Draft<'a> {
     fn collect_changes(&mut self) {
         for entry in self.builder.cache.get_entries() {
             match (entry.slot, entry.status) {
-                (Some(slot), Status::Written) => self.push_patch(slot, Patch::Entry(entry)),
+                (Some(slot), Status::Written) => self.push_patch(slot, Patch::Value(entry.value)),
                 (Some(slot), Status::Absent) => self.delta.deleted_keys.push((entry.hash, slot)),
                 _ => {}
             }
@@ -123,9 +129,14 @@ impl<'a> Draft<'a> {
     /// Gives each new key a slot and links it into the key list.
     fn link_insertions(&mut self, deletion_links: &HashMap<Slot, Link>) {
         let OverlayBuilder { state, cache, insertions, .. } = self.builder;
-        let entries = insertions.values().map(|&index| cache.get_entry(index));
+        let indexes: Vec<EntryIndex> = insertions.values().copied().collect();
+        let entries = iter_with_lookahead(&indexes).map(|(&index, &later_index)| {
+            prefetch_index(cache.get_entries(), later_index as usize);
+            cache.get_entry(index)
+        });
         let entries: Vec<&Entry> = entries.filter(|entry| entry.slot.is_none()).collect();
         let keys: Vec<&[u8]> = entries.iter().map(|entry| cache.get_key(entry)).collect();
+        entries.iter().for_each(|entry| cache.prefetch_bytes(entry.key));
         let mut links = state.index.find_links(&state.records, &keys);
         for link in &mut links {
             *link = *deletion_links.get(&link.previous).or(deletion_links.get(&link.next)).unwrap_or(link);
@@ -136,7 +147,7 @@ impl<'a> Draft<'a> {
             for entry in entries.by_ref().take(equal_links.len()) {
                 let slot = self.allocate_slot();
                 self.delta.inserted_keys.push((entry.hash, slot));
-                self.push_patch(slot, Patch::Entry(entry));
+                self.push_patch(slot, Patch::Entry { key: entry.key, value: entry.value });
                 self.push_link(Link { previous, next: slot });
                 previous = slot;
             }
@@ -155,10 +166,11 @@ impl<'a> Draft<'a> {
 
     fn patch_record(&self, record: Record<'a>, patch_key: u64) -> Record<'a> {
         let cache = &self.builder.cache;
-        match self.patches[patch_key as u32 as usize] {
-            Patch::Entry(entry) => {
-                Record { key: cache.get_key(entry), value: cache.get_value(entry), ..record }
+        match self.patches[get_patch_index(patch_key)] {
+            Patch::Entry { key, value } => {
+                Record { key: cache.get_bytes(key), value: cache.get_bytes(value), ..record }
             }
+            Patch::Value(value) => Record { value: cache.get_bytes(value), ..record },
             Patch::Next(next) => Record { next, ..record },
             Patch::Free { next_free_slot } => Record::new_keyless(next_free_slot),
         }
@@ -182,6 +194,20 @@ impl<'a> Draft<'a> {
         self.delta.leaves.push((slots, start..self.delta.leaf_bytes.len()));
     }
 
+    fn prefetch_leaves(&self, leaves: &[(Range<Slot>, &[u64])]) {
+        let OverlayBuilder { state, cache, .. } = self.builder;
+        let patch_indexes = leaves.iter().flat_map(|(_, keys)| keys.iter().copied().map(get_patch_index));
+        patch_indexes.clone().for_each(|index| prefetch_index(&self.patches, index));
+        state.records.prefetch_runs(leaves.iter().map(|(slots, _)| slots.clone()));
+        patch_indexes.for_each(|index| match self.patches[index] {
+            Patch::Entry { key, value } => {
+                [key, value].into_iter().for_each(|span| cache.prefetch_bytes(span))
+            }
+            Patch::Value(value) => cache.prefetch_bytes(value),
+            Patch::Next(_) | Patch::Free { .. } => {}
+        });
+    }
+
     fn encode_leaves(&mut self) {
         let mut patch_keys = std::mem::take(&mut self.patch_keys);
         patch_keys.sort_unstable();
@@ -194,7 +220,7 @@ impl<'a> Draft<'a> {
         self.delta.leaves.reserve(leaves.len());
         self.delta.leaf_bytes.reserve(leaves.len() * EXPECTED_LEAF_BYTES);
         for batch in leaves.chunks(PREFETCH_BATCH_LENGTH) {
-            self.builder.state.records.prefetch_runs(batch.iter().map(|(slots, _)| slots.clone()));
+            self.prefetch_leaves(batch);
             batch.iter().for_each(|(slots, keys)| self.encode_leaf(slots.clone(), keys));
         }
     }

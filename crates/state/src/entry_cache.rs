@@ -6,10 +6,12 @@
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::DefaultHashBuilder;
+use prefetch_index::prefetch_index;
 
 use crate::index::{KeyHash, hash_key};
 use crate::record::{MAX_KEY_BYTES, Slot};
+use crate::slot_table::SlotTable;
 use crate::state::State;
 
 /// The position of an entry in the order of first use.
@@ -22,15 +24,16 @@ pub(crate) struct EntryCache<'a> {
     state: &'a State,
     /// Seeded anew for each block. Nothing iterates over `table`, so the seed affects no result.
     hasher: DefaultHashBuilder,
-    table: HashTable<EntryIndex>,
+    /// Holds each `EntryIndex` plus 1, because the table reserves 0.
+    table: SlotTable,
     entries: Vec<Entry>,
     /// The keys and the values that the spans of `entries` refer to.
     bytes: Vec<u8>,
 }
 
 pub(crate) struct Entry {
-    key: Span,
-    value: Span,
+    pub key: Span,
+    pub value: Span,
     pub hash: KeyHash,
     /// `None` if the committed state does not have the key.
     pub slot: Option<Slot>,
@@ -45,8 +48,10 @@ pub(crate) enum Status {
     Written,
 }
 
+/// A key or a value in the byte buffer of the cache.
 #[derive(Clone, Copy, Default)]
-struct Span {
+#[repr(Rust, packed)]
+pub(crate) struct Span {
     start: u32,
     length: u8,
 }
@@ -64,18 +69,12 @@ impl Span {
     }
 }
 
-fn compute_table_hash(hasher: &DefaultHashBuilder, key: &[u8]) -> u64 {
-    let mut hasher = hasher.build_hasher();
-    hasher.write(key);
-    hasher.finish()
-}
-
 impl<'a> EntryCache<'a> {
     pub fn with_capacity(state: &'a State, entry_count: usize) -> Self {
         Self {
             state,
             hasher: DefaultHashBuilder::default(),
-            table: HashTable::with_capacity(entry_count),
+            table: SlotTable::with_capacity(entry_count),
             entries: Vec::with_capacity(entry_count),
             bytes: Vec::with_capacity(entry_count * EXPECTED_ENTRY_BYTES),
         }
@@ -89,39 +88,55 @@ impl<'a> EntryCache<'a> {
         &self.entries[index as usize]
     }
 
+    pub fn get_bytes(&self, span: Span) -> &[u8] {
+        &self.bytes[span.to_range()]
+    }
+
+    pub fn prefetch_bytes(&self, span: Span) {
+        prefetch_index(&self.bytes, span.to_range().start);
+        prefetch_index(&self.bytes, span.to_range().end);
+    }
+
     pub fn get_key(&self, entry: &Entry) -> &[u8] {
-        &self.bytes[entry.key.to_range()]
+        self.get_bytes(entry.key)
     }
 
     /// The result is meaningless if `entry` is absent.
     pub fn get_value(&self, entry: &Entry) -> &[u8] {
-        &self.bytes[entry.value.to_range()]
+        self.get_bytes(entry.value)
     }
 
     pub fn get_present_value(&self, entry: &Entry) -> Option<&[u8]> {
         (entry.status != Status::Absent).then(|| self.get_value(entry))
     }
 
-    pub fn find_entry(&self, key: &[u8]) -> Option<&Entry> {
-        self.find_index(key, compute_table_hash(&self.hasher, key)).map(|index| self.get_entry(index))
+    fn compute_fingerprint(&self, key: &[u8]) -> u32 {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(key);
+        (hasher.finish() >> 32) as u32
     }
 
-    fn find_index(&self, key: &[u8], table_hash: u64) -> Option<EntryIndex> {
-        self.table.find(table_hash, |&index| self.get_key(self.get_entry(index)) == key).copied()
+    pub fn find_entry(&self, key: &[u8]) -> Option<&Entry> {
+        self.find_index(key, self.compute_fingerprint(key)).map(|index| self.get_entry(index))
+    }
+
+    fn find_index(&self, key: &[u8], fingerprint: u32) -> Option<EntryIndex> {
+        Some(self.table.find_slot(fingerprint, |number| self.get_key(self.get_entry(number - 1)) == key)? - 1)
     }
 
     /// Returns the entry of `key`. A new entry is absent until `read_committed_value` is called for it.
-    fn find_or_insert_entry(&mut self, key: &[u8]) -> EntryIndex {
-        let table_hash = compute_table_hash(&self.hasher, key);
-        self.find_index(key, table_hash).unwrap_or_else(|| {
-            let Self { state, hasher, table, entries, bytes } = self;
-            let (index, hash) = (entries.len() as EntryIndex, hash_key(key));
-            state.index.prefetch_bucket(hash);
-            let key = Span::append_bytes(bytes, key);
-            entries.push(Entry { key, value: Span::default(), hash, slot: None, status: Status::Absent });
-            table.insert_unique(table_hash, index, |&index| {
-                compute_table_hash(hasher, &bytes[entries[index as usize].key.to_range()])
+    fn find_or_insert_entry(&mut self, key: &[u8], fingerprint: u32) -> EntryIndex {
+        self.find_index(key, fingerprint).unwrap_or_else(|| {
+            let (index, hash) = (self.entries.len() as EntryIndex, hash_key(key));
+            let key = Span::append_bytes(&mut self.bytes, key);
+            self.entries.push(Entry {
+                key,
+                value: Span::default(),
+                hash,
+                slot: None,
+                status: Status::Absent,
             });
+            self.table.insert_slot(fingerprint, index + 1);
             index
         })
     }
@@ -135,22 +150,48 @@ impl<'a> EntryCache<'a> {
         }
     }
 
+    /// Like `load_entry`, but assumes on first use that the committed state does not have `key`.
+    pub fn load_absent_entry(&mut self, key: &[u8]) -> EntryIndex {
+        self.find_or_insert_entry(key, self.compute_fingerprint(key))
+    }
+
     /// Returns the entry of `key`, which has at most `MAX_KEY_BYTES`, and reads it on first use.
     pub fn load_entry(&mut self, key: &[u8]) -> EntryIndex {
         let entry_count = self.entries.len();
-        let index = self.find_or_insert_entry(key);
+        let index = self.find_or_insert_entry(key, self.compute_fingerprint(key));
         if index as usize == entry_count {
             self.read_committed_value(entry_count);
         }
         index
     }
 
-    /// Loads `keys` in one pass per dependent memory access, so that the cache misses of a pass overlap.
-    pub fn load_entries(&mut self, keys: impl Iterator<Item = impl AsRef<[u8]>>) {
-        let first_index = self.entries.len();
-        for key in keys.filter(|key| key.as_ref().len() <= MAX_KEY_BYTES) {
-            self.find_or_insert_entry(key.as_ref());
+    /// Prefetches the entries that the cache already has; a large block's entries exceed the processor's caches.
+    fn prefetch_entries(&self, fingerprints: &[u32]) {
+        fingerprints.iter().for_each(|&fingerprint| self.table.prefetch_bucket(fingerprint));
+        let mut indexes = Vec::with_capacity(fingerprints.len());
+        for number in
+            fingerprints.iter().filter_map(|&fingerprint| self.table.find_slot(fingerprint, |_| true))
+        {
+            prefetch_index(&self.entries, number as usize - 1);
+            indexes.push(number - 1);
         }
+        for entry in indexes.into_iter().map(|index| self.get_entry(index)) {
+            self.prefetch_bytes(entry.key);
+            self.prefetch_bytes(entry.value);
+        }
+    }
+
+    /// Loads `keys` in one pass per dependent memory access, so that the cache misses of a pass overlap.
+    pub fn load_entries(&mut self, keys: &[impl AsRef<[u8]>]) {
+        let keys = keys.iter().map(AsRef::as_ref).filter(|key| key.len() <= MAX_KEY_BYTES);
+        let mut fingerprints = Vec::with_capacity(keys.size_hint().1.unwrap_or(0));
+        fingerprints.extend(keys.clone().map(|key| self.compute_fingerprint(key)));
+        self.prefetch_entries(&fingerprints);
+        let first_index = self.entries.len();
+        for (key, fingerprint) in keys.zip(fingerprints) {
+            self.find_or_insert_entry(key, fingerprint);
+        }
+        self.entries[first_index..].iter().for_each(|entry| self.state.index.prefetch_bucket(entry.hash));
         for entry in &mut self.entries[first_index..] {
             entry.slot = self.state.index.find_candidate(entry.hash);
         }

@@ -4,6 +4,7 @@
 //! links lead from a sampled key to the target. The hasher's random key decides only speed; it keeps
 //! clients from choosing keys that collide or are never sampled.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher, RandomState};
 use std::ops::Range;
@@ -169,7 +170,10 @@ impl KeyIndex {
             searches.retain_mut(|Search { link, key_indexes }| {
                 let record = records.get_record(link.next);
                 while let Some(index) = key_indexes.clone().next() {
-                    if link.next != SENTINEL && record.key < keys[index] {
+                    let ordering =
+                        if link.next == SENTINEL { Ordering::Greater } else { record.key.cmp(keys[index]) };
+                    assert!(ordering.is_ne(), "the inserted key {:02x?} is already present", record.key);
+                    if ordering.is_lt() {
                         *link = Link { previous: link.next, next: record.next };
                         return true;
                     }

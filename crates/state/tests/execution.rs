@@ -3,7 +3,7 @@
 mod support;
 
 use jonquil_state::{ApplyError, EntryError, MAX_KEY_BYTES, MAX_VALUE_BYTES, State, execute_block};
-use jonquil_types::{Ballot, BlockId, Decision, Hash, Height};
+use jonquil_types::{Ballot, BlockId, Decision, Hash, Height, hash_value};
 use proptest::prelude::*;
 use support::*;
 
@@ -20,7 +20,7 @@ proptest! {
         blocks in prop::collection::vec((generate_operations(), generate_operations()), 1..8),
     ) {
         let mut chain = Chain::new(&model);
-        // The replica has other hasher keys and never speculates.
+        // The replica never speculates.
         let mut replica = Chain::new(&model);
         for (operations, discarded_operations) in blocks {
             let overlay = chain.execute_operations(&operations);
@@ -58,6 +58,60 @@ fn sweep_of_50_000_entries_frees_slots_for_reuse() {
         assert_eq!(copy_entries(chain.state.iter_from(&[])), copy_entries(&model));
     }
     assert_eq!(chain.state.begin_snapshot().get_chunk_count(), chunk_count);
+}
+
+/// Runs of hundreds of unchanged keys lie between the writes, and keys differ only in their last bytes.
+#[test]
+fn sparse_blocks_with_long_keys_match_the_model() {
+    let build_key = |index: u16| [&[7; MAX_KEY_BYTES - 2][..], &index.to_be_bytes()].concat();
+    let mut model: Model = (0..u16::MAX).step_by(3).map(|index| (build_key(index), vec![1])).collect();
+    let mut chain = Chain::new(&model);
+    for (height, operation_count) in [10, 100, 1_000, 3_000, 30].into_iter().enumerate() {
+        let (mut operations, mut expected_reads) = (Vec::new(), Entries::new());
+        for index in 0..operation_count {
+            let [first, second, kind, length, ..] = hash_value("operation", &(height, index)).0;
+            let (key, value) = (build_key(u16::from_le_bytes([first, second])), vec![kind; length.into()]);
+            let operation = match kind % 4 {
+                0 => Operation::Sweep { start: key, count: 2 },
+                1 => Operation::Scan { start: [&key[..], &[0]].concat(), count: 3 },
+                2 if !model.contains_key(&key) => Operation::Insert(key, value),
+                _ => Operation::Put(key, value),
+            };
+            expected_reads.extend(execute_on_model(&mut model, std::slice::from_ref(&operation)));
+            operations.push(operation);
+        }
+        assert_eq!(decode_reads(&chain.commit_operations(&operations)), expected_reads);
+        assert_eq!(copy_entries(chain.state.iter_from(&[])), copy_entries(&model));
+        assert!(model.iter().all(|(key, value)| chain.state.get_value(key) == Some(value)));
+    }
+    let snapshot = chain.state.begin_snapshot();
+    let restored = restore_state(&snapshot, &read_chunks(&snapshot, &chain.state));
+    assert_eq!(restored.get_root(), chain.state.get_root());
+}
+
+#[test]
+fn key_that_is_deleted_and_inserted_again_keeps_its_slot() {
+    let mut chain = Chain::new((1..=9u8).map(|key| ([key], [key])));
+    let root = chain.state.get_root();
+    let delete_key = |key| Operation::Delete(vec![key]);
+    let insert_key = |key| Operation::Insert(vec![key], vec![key]);
+    chain.commit_operations(&[delete_key(3), insert_key(0), insert_key(3), delete_key(0)]);
+    assert_eq!(chain.state.get_root(), root);
+}
+
+#[test]
+#[should_panic(expected = "already present")]
+fn inserting_a_committed_key_panics() {
+    Chain::new([([1], [1])]).execute_operations(&[Operation::Insert(vec![1], vec![2])]);
+}
+
+#[test]
+fn overlay_applies_to_another_instance_with_the_same_root() {
+    let (source, mut target) = (Chain::new([([1], [1])]), Chain::new([([1], [1])]));
+    target.commit_overlay(
+        source.execute_operations(&[Operation::Delete(vec![1]), Operation::Put(vec![2], vec![3])]),
+    );
+    assert_eq!((target.state.get_value(&[1]), target.state.get_value(&[2])), (None, Some(&[3][..])));
 }
 
 #[test]

@@ -27,6 +27,8 @@ pub type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 pub enum Operation {
     Get(Vec<u8>),
     Put(Vec<u8>, Vec<u8>),
+    /// The key must be absent.
+    Insert(Vec<u8>, Vec<u8>),
     Delete(Vec<u8>),
     Scan {
         start: Vec<u8>,
@@ -74,6 +76,7 @@ fn execute_operation(overlay: &mut OverlayBuilder, operation: Operation, reads: 
     match operation {
         Operation::Get(key) => reads.extend(overlay.get_value(&key).map(|value| (key, value.to_vec()))),
         Operation::Put(key, value) => overlay.put_value(&key, &value),
+        Operation::Insert(key, value) => overlay.insert_value(&key, &value),
         Operation::Delete(key) => overlay.delete_value(&key),
         Operation::Scan { start, count } => reads.extend(copy_entries(overlay.iter_from(&start).take(count))),
         Operation::Sweep { start, count } => {
@@ -92,7 +95,7 @@ pub fn execute_on_model(model: &mut Model, operations: &[Operation]) -> Entries 
     for operation in operations.iter().cloned() {
         match operation {
             Operation::Get(key) => reads.extend(model.get(&key).map(|value| (key, value.clone()))),
-            Operation::Put(key, value) => drop(model.insert(key, value)),
+            Operation::Put(key, value) | Operation::Insert(key, value) => drop(model.insert(key, value)),
             Operation::Delete(key) => drop(model.remove(&key)),
             Operation::Scan { start, count } => reads.extend(copy_entries(model.range(start..).take(count))),
             Operation::Sweep { start, count } => {
