@@ -52,3 +52,6 @@ Each cell is the last commit in ms / the proposer's upload in MB.
   the hash and never reach the short-ID path. The liar now sends partial replies, and the test requires false matches.
 - The property test first corrupted every message of the faulty validators, their announcement requests included, and
   then required them to obtain the block. Those requests now stay intact.
+
+An independent review found that both replacements had lost a case, and restored it: a second test forges whole fragments
+under zero-bit short IDs, and a faulty validator's announcement request now arrives both corrupted and intact.

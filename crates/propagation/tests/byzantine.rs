@@ -236,6 +236,26 @@ fn forged_reply_that_matches_its_short_id_does_not_invalidate_the_block() {
 }
 
 #[test]
+fn forged_whole_fragment_is_rejected_even_if_every_short_id_matches() {
+    let config = PropagationConfig { short_id_keyed_bits: 0, ..PropagationConfig::default() };
+    let (mut network, block) = (Network::with_config(16, config, 0), build_block(get_transactions(640)));
+    network.filter = Box::new(|from, _, mut message| {
+        if let PropagationMessage::RepairReply { fragments, .. } = &mut message
+            && from % 4 == 1
+        {
+            let transactions = fragments.iter_mut().flat_map(|reply| &mut reply.transactions);
+            transactions.for_each(|item| *item = forge_transaction(item));
+        }
+        deliver_message(message)
+    });
+    network.propose_block(0, &block);
+    network.run_for_millis(2000);
+    network.assert_ready(&block, 1..16);
+    assert!(network.sum_counter("rejected_copies") > 0);
+    assert!(network.nodes[1..].iter().all(|node| node.verified_count == 640));
+}
+
+#[test]
 fn unsolicited_announcement_is_ignored() {
     let (mut network, block) = build_filled_network(4, 100);
     let other_ids = build_announcement(&build_block(&get_transactions(200)[100..])).ids;

@@ -45,23 +45,24 @@ fn is_faulty(node: usize) -> bool {
 }
 
 /// Drops and reorders messages, and flips one bit in each message of a faulty validator. Its
-/// announcement requests stay intact, because it could otherwise never obtain the block.
+/// announcement requests also arrive intact, because it could otherwise never obtain the block.
 fn build_filter(seed: u64, loss_percent: u64) -> LinkFilter {
     let mut message_count = 0;
     Box::new(move |from, _, message| {
         message_count += 1;
         let draw_value = |purpose: usize| draw_percentile((seed, 1000 + purpose, message_count));
         let mut bytes = encode_value(&message);
-        let is_request = matches!(message, PropagationMessage::AnnouncementRequest { .. });
-        if is_faulty(from) && !is_request {
+        if is_faulty(from) {
             let position = bytes.len() * draw_value(0) as usize / 100;
             bytes[position] ^= 1 << (draw_value(1) % 8);
         }
         // The engine drops a message whose proposal has an invalid signature.
         let is_admissible = |copy: &PropagationMessage| copy.get_proposal() == message.get_proposal();
-        let copy =
-            borsh::from_slice(&bytes).ok().filter(is_admissible).filter(|_| draw_value(2) >= loss_percent);
-        copy.map(|copy| (Duration::from_micros(100 * draw_value(3)), copy)).into_iter().collect()
+        let copy = borsh::from_slice(&bytes).ok().filter(is_admissible);
+        let is_request = matches!(message, PropagationMessage::AnnouncementRequest { .. });
+        let intact_request = (is_faulty(from) && is_request).then_some(message);
+        let copies = copy.into_iter().chain(intact_request).filter(|_| draw_value(2) >= loss_percent);
+        copies.map(|copy| (Duration::from_micros(100 * draw_value(3)), copy)).collect()
     })
 }
 
