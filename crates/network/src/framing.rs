@@ -16,7 +16,7 @@ const IDLE_QUEUE_CAPACITY: usize = 8;
 /// Splits a byte stream into frames. It holds no memory between frames, and its buffer grows with
 /// the bytes received, never with the announced length.
 #[derive(Default)]
-pub(crate) struct FrameDecoder {
+pub struct FrameDecoder {
     /// The start of an incomplete frame, including its header.
     partial_frame: Vec<u8>,
 }
@@ -41,7 +41,7 @@ fn get_encoded_size(bytes: &[u8]) -> io::Result<usize> {
 
 impl FrameDecoder {
     /// Calls `handle_frame` for each frame that `input` completes; without a copy if it lies inside `input`.
-    pub(crate) fn decode_frames(
+    pub fn decode_frames(
         &mut self,
         mut input: &[u8],
         mut handle_frame: impl FnMut(&[u8]),

@@ -29,6 +29,7 @@ use tokio::sync::oneshot;
 
 use crate::connector::Connector;
 pub use crate::counters::NetworkCounters;
+pub use crate::framing::FrameDecoder;
 use crate::event_loop::EventLoop;
 pub use crate::mailbox::FrameSender;
 use crate::mailbox::{Command, Mailbox};
