@@ -176,6 +176,8 @@ impl<R: BufRead> LineReader<R> {
             self.line_number += 1;
             let byte_count = (&mut self.input).take(MAX_LINE_BYTES as u64 + 1).read_line(&mut self.line)?;
             ensure!(byte_count <= MAX_LINE_BYTES, "the line exceeds {MAX_LINE_BYTES} bytes");
+            // Exchange exports write `BUY` and `GTC`, and a trace has no free text.
+            self.line.make_ascii_lowercase();
             let text = strip_byte_order_mark(&self.line).trim();
             if byte_count == 0 {
                 return Ok(None);

@@ -40,6 +40,12 @@ fn byte_order_mark_crlf_and_blank_lines_give_the_same_records() {
 }
 
 #[test]
+fn letter_case_does_not_change_the_records() {
+    let text = build_lines().join("\n");
+    assert_eq!(parse_trace(&text.to_uppercase()).unwrap(), parse_trace(&text).unwrap());
+}
+
+#[test]
 fn serialized_records_equal_the_documented_form() {
     let lines = build_lines();
     let records = parse_trace(&lines.join("\n")).unwrap();
