@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::endpoint::Endpoint;
 use crate::expiry::IdListCache;
+use crate::resend_timer::ResendTimer;
 use crate::submission::Waiters;
 use crate::{ClientConfig, ClientError, Verifier};
 
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub config: ClientConfig,
     pub chain: Arc<ChainCache>,
     pub waiters: Waiters,
+    pub resend_timer: ResendTimer,
     highest_height: AtomicU64,
 }
 
@@ -64,8 +66,13 @@ impl Client {
             return Err(ClientError::NoEndpoints);
         }
         let chain = get_chain_cache(genesis);
-        let context =
-            Arc::new(Context { config, chain, waiters: Waiters::default(), highest_height: 0.into() });
+        let context = Arc::new(Context {
+            resend_timer: ResendTimer::new(config.resend_timeout),
+            config,
+            chain,
+            waiters: Waiters::default(),
+            highest_height: 0.into(),
+        });
         let endpoints: Arc<[_]> =
             endpoints.iter().map(|text| Endpoint::new(text, context.clone())).collect::<Result<_, _>>()?;
         Ok(Self { context, all_endpoints: endpoints.clone(), endpoints, min_height: None })

@@ -11,8 +11,8 @@ pub struct ClientConfig {
     /// Minimum time between two `sendTransactions` calls to one node. The first submission after an
     /// idle period is sent at once.
     pub coalescing_interval: Duration,
-    /// Time without a confirmation after which the same bytes go to the next endpoint. It doubles
-    /// with each resend after the third.
+    /// Time without a confirmation after which the same bytes go to the next endpoint. It grows
+    /// up to eightfold while most confirmations are slow, and doubles with each resend after the third.
     pub resend_timeout: Duration,
     /// Sends of one transaction, the first included.
     pub max_send_count: usize,

@@ -10,6 +10,7 @@ mod endpoint;
 mod error;
 mod expiry;
 mod reads;
+mod resend_timer;
 mod signing;
 mod submission;
 pub mod verification;

@@ -123,12 +123,14 @@ impl Client {
         let registration = Registration::new(self.clone(), transaction.get_id());
         let mut submission = Submission { client: self.clone(), transaction, tried: Vec::new() };
         let first_attempt = submission.send_to_next_endpoint();
+        let sent_at = first_attempt.sent_at;
         async move {
             let confirmation = tokio::select! {
                 biased;
                 confirmation = registration.wait_for_confirmation() => confirmation,
                 outcome = submission.drive_attempts(first_attempt) => return outcome,
             };
+            submission.client.context.resend_timer.record_latency(sent_at.elapsed());
             // Only a confirmation that needed no resend says something about its endpoint.
             if let [index] = submission.tried[..] {
                 submission.client.endpoints[index].record_confirmation();
@@ -160,7 +162,7 @@ impl Submission {
         let mut may_be_pending = false;
         loop {
             let doubling_count = (send_count + 1usize).saturating_sub(PROMPT_SEND_COUNT).min(8);
-            let deadline = attempt.sent_at + config.resend_timeout * (1 << doubling_count);
+            let deadline = attempt.sent_at + context.resend_timer.get_timeout() * (1 << doubling_count);
             let result = attempt.wait_for_result(deadline).await;
             let is_pass_complete = self.tried.len() == self.client.endpoints.len();
             let mut was_sent = true;

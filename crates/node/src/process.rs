@@ -13,7 +13,7 @@ use crate::{Home, Node, Protocol};
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
 /// The storage engine of the transaction index logs each of its steps at `info`.
-const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
+const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
 
 /// Runs a validator until SIGTERM or SIGINT (`Ok`) or a fatal error. A panic in any thread exits the
 /// process. Call it outside a Tokio runtime.
