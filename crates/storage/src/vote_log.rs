@@ -15,6 +15,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"JQVL", version: 1 };
 const ROTATION_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "one value exists, at start-up")]
 pub enum VoteLogContent {
     /// The disk was lost, or the key was imported.
     Missing,
