@@ -191,12 +191,19 @@ impl Assembly {
         if !is_match || partial.ambiguous_mask & (1 << slot) != 0 {
             return;
         }
-        if partial.slots[slot].is_none() {
-            partial.fill_slot(slot, candidate.clone());
-        } else {
-            partial.clear_slot(slot);
-            partial.ambiguous_mask |= 1 << slot;
-            self.changes.collision_count += 1;
+        let Some(rival) = &partial.slots[slot] else { return partial.fill_slot(slot, candidate.clone()) };
+        self.changes.collision_count += 1;
+        // Every validator has the same two matches, so a repair would have to reach the proposer's region.
+        // The cheapest lookalikes to keep pending are post-dated, and a valid block cannot include those.
+        let is_includable =
+            |transaction: &Transaction| transaction.get_window().contains_time(self.header.time);
+        match (is_includable(rival), is_includable(candidate)) {
+            (true, false) => {}
+            (false, true) => partial.fill_slot(slot, candidate.clone()),
+            _ => {
+                partial.clear_slot(slot);
+                partial.ambiguous_mask |= 1 << slot;
+            }
         }
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_propagation::{PropagationConfig, PropagationMessage};
-use jonquil_types::{Block, BlockMetadata, BlockPosition, Height, Round};
+use jonquil_types::testing::sign_transaction;
+use jonquil_types::{Block, BlockMetadata, BlockPosition, Height, Round, verify_transactions};
 use support::fixtures::*;
 use support::{Network, deliver_message};
 
@@ -145,6 +146,27 @@ fn colliding_short_ids_yield_the_exact_block() {
         let (network, _) = run_proposal(network, 300, 1000, |node, position| (node + position) % 7 != 0);
         assert!(network.sum_counter("short_id_collisions") > 0);
     }
+}
+
+#[test]
+fn postdated_lookalikes_need_no_repair() {
+    let transactions = get_transactions(4);
+    let valid_from = BLOCK_TIME + Duration::from_secs(60);
+    let lookalikes = transactions.iter().zip(10_000..).filter_map(|(target, account)| {
+        let mut candidates = (0..).map(|nonce| sign_transaction(CHAIN_ID, account, nonce, valid_from, &[]));
+        candidates.find(|candidate| candidate.get_id().0[0] == target.get_id().0[0])
+    });
+    let lookalikes =
+        Vec::from_iter(verify_transactions(CHAIN_ID, lookalikes.collect()).into_iter().flatten());
+    let config = PropagationConfig { short_id_keyed_bits: 0, ..PropagationConfig::default() };
+    let mut network = Network::with_config(4, config, 8);
+    // Two arrive before their targets, and two after.
+    for batch in [&lookalikes[..2], transactions, &lookalikes[2..]] {
+        network.fill_mempools(batch, |_, _| true);
+    }
+    let (network, _) = run_proposal(network, 4, 150, |_, _| false);
+    assert_eq!(network.sum_counter("short_id_collisions"), 3 * 4);
+    assert_eq!(network.sum_counter("repaired_txs") + network.sum_counter("fragment_broadcast_txs"), 0);
 }
 
 #[test]
