@@ -20,6 +20,8 @@ const SHARD_COUNT: usize = 256;
 const SAMPLE_INTERVAL: u8 = 8;
 /// A batch of searches steps over at most this many samples before it descends the B-tree again.
 const MAX_SAMPLE_STEPS: usize = 16;
+/// `from_records` inserts this many keys together, so that their cache misses overlap.
+const INSERTION_BATCH_LENGTH: usize = 4096;
 
 /// One per process: an overlay carries key hashes, and applies to any state with its parent root.
 static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
@@ -82,11 +84,14 @@ impl KeyIndex {
             (slot, record) = (record.next, next_record);
             let hash = hash_key(record.key);
             hashes.push((hash, slot));
+            if hashes.len() == INSERTION_BATCH_LENGTH || record.next == SENTINEL {
+                index.update_tables(&hashes, SlotTable::insert_slot);
+                hashes.clear();
+            }
             if hash.is_sampled {
                 samples.push((OrderedKey::new(record.key), slot));
             }
         }
-        index.update_tables(&hashes, SlotTable::insert_slot);
         // Bulk loading fills the B-tree's nodes; ascending insertion would leave them half empty.
         index.samples = samples.into_iter().collect();
         Some(index)
