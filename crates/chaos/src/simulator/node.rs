@@ -92,7 +92,7 @@ pub(super) enum Replica {
     Lying(Box<LyingEngine>),
 }
 
-/// What the workers of a process have reported as fsynced.
+/// What a process found on its disk at its start, and what its workers have since reported as fsynced.
 pub(super) struct DurableRecords {
     pub signing_state: SigningState,
     pub commit_height: Height,
@@ -207,7 +207,7 @@ impl Simulation<'_> {
         let durable = DurableRecords {
             signing_state: boot_state.signing_state.clone().unwrap_or_default(),
             commit_height: workers.committed_state.read_committed().state.get_height(),
-            bodies: BTreeSet::new(),
+            bodies: boot_state.undecided_blocks.iter().map(|block| block.get_id()).collect(),
         };
         let (config, seed) = (self.plan.engine.clone(), self.scheduler.rng.random());
         let now = self.read_clock(index, started_at);
