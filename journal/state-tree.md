@@ -7,6 +7,9 @@ readers see. Balances, absent accounts and book depth need proofs. Three million
 and checkpoints must not stall commits. The goal for a block of 4,000 transactions was 10 ms. **It is missed: 20 ms on
 uniformly random keys.**
 
+The times in this entry are those of the first implementation. [execution-speed.md](execution-speed.md) records the later
+work, which about halved them and kept the tree shape.
+
 ## Method
 
 2 million balances (37 + 16 bytes) and a million orders (48 + 48 bytes). A block updates 7,000 random balances, inserts
