@@ -23,7 +23,7 @@ promises under load, that its fault really happened, and it must do so in CI on 
 
 ## Results
 
-16 validators, 2 million accounts, 20,000 tx/s for 28 s, emulated regions, one shared 32-core machine. All 25 runs are
+16 validators, 2 million accounts, 20,000 tx/s for 28 s, emulated regions, one shared 32-core machine. All 29 runs are
 listed. **None had a safety violation**, and each had evidence of its fault. The cluster and its load need about 17 cores.
 Other jobs kept the load average between 27 and 110, and `nice` did not restrain them, because the kernel's autogroup
 scheduling shares the CPU by login session. A healthy validator uses 0.7 to 0.9 cores here, so a run far below that was
@@ -49,13 +49,17 @@ starved of CPU. A scenario was repeated after a fix or after such a run, with no
 | `pause` | 3 | 0.72 | 98 | 100.0% | 3,540 | 1,173 | none |
 | `restart-all` | 2 | 0.17 | 16 | 11.7% | inf | 1,521 | none |
 | `restart-all` | 3 | 0.35 | 16 | 50.2% | inf | 5,534 | unconfirmed_txs_of_last_quarter 123,740 |
+| `restart-all` | 4 | 0.81 | 16 | 95.2% | inf | 3,035 | none |
 | `disk-rollback` | 1 | 0.25 | 3 | 6.8% | inf | 14,745 | unconfirmed_txs 522,147 |
 | `disk-rollback` | 2 | 0.30 | 3 | 23.1% | inf | 974 | unconfirmed_txs 430,453 |
 | `disk-rollback` | 3 | 0.86 | 3 | 99.9% | 9,030 | 840 | unconfirmed_txs 648 |
+| `disk-rollback` | 4 | 0.78 | 3 | 99.9% | 8,030 | 750 | none |
 | `byzantine` | 2 | 0.68 | 29,079 | 86.8% | inf | 1,442 | unconfirmed_txs 73,857 |
 | `byzantine` | 3 | 0.67 | 52,188 | 59.5% | inf | 3,669 | unconfirmed_txs 226,650 |
+| `byzantine` | 4 | 0.78 | 36,337 | 91.2% | inf | 2,220 | unconfirmed_txs 49,106 |
 | `overload` | 2 | 0.73 | 109,493 | 14.1% | inf | 475 | longest_submission_answer_ms 1,202 |
 | `overload` | 3 | 0.44 | 2,395,603 | 10.6% | inf | 3,745 | longest_submission_answer_ms 3,721, longest_commit_gap_ms 3,745 |
+| `overload` | 4 | 0.51 | 2,382,600 | 8.7% | inf | 2,919 | longest_submission_answer_ms 1,897, longest_commit_gap_ms 2,919 |
 
 Pass 1 predates the block budget. The limit on the last quarter of `quorum-loss` and `restart-all` was added in pass 3,
 because both passed earlier with under 40% confirmed. In `quorum-loss`, every node answered `ChainStalled` within 0.90 to
@@ -66,7 +70,7 @@ because both passed earlier with under 40% confirmed. In `quorum-loss`, every no
 | Symptom | Cause | Fix |
 |---|---|---|
 | `short-id-collisions`, pass 2: blocks stayed at 1,024 transactions, and 2,700 tx/s confirmed | The block budget counted the time from the announcement to the end of execution. A cross-region repair takes about 220 ms at any block size, so each sample lowered the limit | Only time with a verification or execution job outstanding counts (`WorkTimer`). Pass 3 confirmed everything |
-| The same, pass 3: reconstruction p50 463 ms, confirm p99 3.8 s, one failed round | A short ID that matches a post-dated lookalike is ambiguous at every validator, so no group member can repair it | Of two matches, take the one whose validity window contains the block time. Pass 4 has it |
+| The same, pass 3: reconstruction p50 463 ms, confirm p99 3.8 s, one failed round | A short ID that matches a post-dated lookalike is ambiguous at every validator, so no group member can repair it | Of two matches, take the one whose validity window contains the block time. A virtual-time test shows no repair. Pass 4 was starved (p50 402 ms), so the gain on a cluster is unmeasured |
 | Found by reading: a syncing node refused submissions with `ChainStalled` | The RPC server mapped every phase except `Active` to it | `NodeBehind` while syncing |
 
 ## `Active` after a pause
@@ -80,10 +84,12 @@ at the newest height into each paused node's socket; none got a stale answer. Th
 
 - **Overload misses its speed limits on this machine,** where the nodes get a fraction of a core. Refusal and bounded
   memory held. Prompt answers and steady commits at five times the rate need a run with dedicated cores.
-- **A starved cluster refuses too little.** With 0.2 to 0.45 cores per validator, under 3% of the load was `RateLimited`
+- **A starved cluster refuses too little.** In the starved runs, under 3% of the load was `RateLimited`
   and most ended unresolved. The client resends every overdue transaction, and one late response closes the connection with
   its confirmation subscription. In one run 355,000 transactions were in the chain and 38,000 confirmed. The load driver
   was starved too, so the two causes are not separated.
-- **Late gossip suspends honest relays** (203 suspensions in `short-id-collisions`, pass 3). With groups of four, two
+- **Late gossip suspends honest relays** (203 and 415 suspensions in `short-id-collisions`, passes 3 and 4). With groups of four, two
   pulls of one batch suffice. The cause of the pulls was not isolated.
+- **`byzantine` with `mixed` left 13%, 40% and 9% unconfirmed,** the last with 0.78 cores per validator, so the liars
+  are a likely cause. Pass 3 had 12 failed rounds, and dropped 813,000 gossiped transactions before verification.
 - Two lookalikes that are both valid at the block time still cost a repair from the proposer's region.
