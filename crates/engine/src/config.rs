@@ -41,6 +41,9 @@ pub struct ConsensusConfig {
     /// block interval apply if that is longer.
     #[serde(with = "humantime_serde")]
     pub block_work_limit: Duration,
+    /// Relays per group for the votes of round 0. With 0, every vote goes to every validator, which
+    /// saves a hop but takes five times the frames at 100 validators (`journal/vote-relays.md`).
+    pub vote_relay_count: u8,
     /// Announce the next height after the precommit instead of after the commit.
     pub pipelining: bool,
 }
@@ -61,6 +64,7 @@ impl Default for ConsensusConfig {
             timeout_increment: Duration::from_millis(100),
             silence_timeout: Duration::from_millis(700),
             block_work_limit: Duration::from_millis(150),
+            vote_relay_count: 2,
             pipelining: true,
         }
     }

@@ -14,6 +14,7 @@ mod message;
 mod peers;
 mod signer;
 mod verifier;
+mod vote_relay;
 
 pub use config::*;
 pub use engine::{Engine, NotAValidator};

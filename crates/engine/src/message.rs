@@ -12,7 +12,8 @@ use jonquil_types::{
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// The sender's own votes, or the newest vote of each validator for a peer in an earlier round.
+    /// The sender's own votes, a relay's batch, or the newest vote of each validator for a peer in an
+    /// earlier round.
     Votes(Vec<SignedVote>),
     Certificate(Certificate),
     /// The heartbeat of a validator that has sent no vote recently.
@@ -26,6 +27,8 @@ pub enum Message {
     SyncResponse(SyncResponse),
     Gossip(GossipMessage),
     Propagation(PropagationMessage),
+    /// The sender's own vote, for the receiver to forward to its group.
+    RelayVote(SignedVote),
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates.
@@ -90,6 +93,15 @@ pub struct SnapshotManifest {
 }
 
 impl Message {
+    /// Returns the votes that are the whole content of this message, if any.
+    pub fn get_votes(&self) -> &[SignedVote] {
+        match self {
+            Self::Votes(votes) => votes,
+            Self::RelayVote(vote) => std::slice::from_ref(vote),
+            _ => &[],
+        }
+    }
+
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::SyncResponse(_) => Channel::Bulk,

@@ -52,7 +52,9 @@ pub(crate) struct Peers {
     /// By validator index: connected and recently heard. True for this validator.
     reachable: Vec<bool>,
     reachable_count: usize,
-    /// Where the next `select_peers` starts, so that repeated requests visit every peer.
+    /// All validators, with neighbours far apart in index, so that a selection spans several groups.
+    order: Vec<ValidatorIndex>,
+    /// Where in `order` the next `select_peers` starts, so that repeated requests visit every peer.
     cursor: usize,
 }
 
@@ -60,11 +62,17 @@ impl Peers {
     pub(crate) fn new(validator_count: usize, own_index: ValidatorIndex) -> Self {
         let reachable = (0..validator_count).map(|index| index == own_index.to_usize()).collect();
         let peers = vec![Peer::default(); validator_count];
-        Self { own_index, peers, reachable, reachable_count: 1, cursor: own_index.to_usize() }
+        let mut order: Vec<_> = (0..validator_count as u16).map(ValidatorIndex).collect();
+        order.sort_by_key(|index| index.0.reverse_bits());
+        Self { own_index, peers, reachable, reachable_count: 1, order, cursor: own_index.to_usize() }
     }
 
     pub(crate) fn get_peer_mut(&mut self, index: ValidatorIndex) -> &mut Peer {
         &mut self.peers[index.to_usize()]
+    }
+
+    pub(crate) fn is_connected(&self, index: ValidatorIndex) -> bool {
+        self.peers[index.to_usize()].is_connected
     }
 
     pub(crate) fn get_reachable(&self) -> &[bool] {
@@ -103,11 +111,14 @@ impl Peers {
         }
     }
 
-    pub(crate) fn record_vote(&mut self, signed: SignedVote) {
-        let (peer, vote) = (self.get_peer_mut(signed.signer), signed.vote);
-        if peer.newest_vote.is_none_or(|newest| newest.vote.get_position() < vote.get_position()) {
-            peer.newest_vote = Some(signed);
+    /// A new vote shows that its signer is alive, also when a relay delivered it.
+    pub(crate) fn record_vote(&mut self, signed: SignedVote, now: MonotonicTime) {
+        let (newest_vote, vote) = (&mut self.get_peer_mut(signed.signer).newest_vote, signed.vote);
+        if newest_vote.is_none_or(|newest| newest.vote.get_position() < vote.get_position()) {
+            *newest_vote = Some(signed);
+            self.record_message(signed.signer, now);
         }
+        let peer = self.get_peer_mut(signed.signer);
         if vote.height > peer.progress.height {
             peer.progress = Progress { height: vote.height, ..Progress::default() };
         }
@@ -136,13 +147,13 @@ impl Peers {
         count: usize,
         predicate: impl Fn(&Peer) -> bool,
     ) -> Vec<ValidatorIndex> {
-        let indexes = (1..=self.peers.len()).map(|offset| (self.cursor + offset) % self.peers.len());
-        let is_eligible = |index: &usize| {
-            self.reachable[*index] && self.peers[*index].is_connected && predicate(&self.peers[*index])
+        let ranks = (1..=self.order.len()).map(|offset| (self.cursor + offset) % self.order.len());
+        let is_eligible = |rank: &usize| {
+            let index = self.order[*rank].to_usize();
+            self.reachable[index] && self.peers[index].is_connected && predicate(&self.peers[index])
         };
-        let selected: Vec<_> =
-            indexes.filter(is_eligible).take(count).map(|index| ValidatorIndex(index as u16)).collect();
-        self.cursor = selected.last().map_or(self.cursor, |last| last.to_usize());
-        selected
+        let selected: Vec<_> = ranks.filter(is_eligible).take(count).collect();
+        self.cursor = selected.last().copied().unwrap_or(self.cursor);
+        selected.into_iter().map(|rank| self.order[rank]).collect()
     }
 }

@@ -78,7 +78,9 @@ impl Verifier {
         let mut certificates = Vec::new();
         match message {
             Message::Votes(votes) if votes.len() > 2 * self.committee.validators.get_count() => return None,
-            Message::Votes(votes) => statements.extend(votes.iter().copied().map(Statement::Vote)),
+            Message::Votes(_) | Message::RelayVote(_) => {
+                statements.extend(message.get_votes().iter().copied().map(Statement::Vote))
+            }
             Message::Certificate(certificate) => certificates.push(certificate),
             Message::ChallengeAnswer(answer) => {
                 statements.extend(answer.vote.map(Statement::Vote));

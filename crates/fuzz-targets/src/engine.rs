@@ -98,6 +98,7 @@ fn forge_message(message: &Message, edits: Edits, signer: ValidatorIndex) -> Opt
     };
     match &mut message {
         Message::Votes(votes) => votes.iter_mut().for_each(sign_vote),
+        Message::RelayVote(vote) => sign_vote(vote),
         Message::Propagation(
             PropagationMessage::Shards { proposal: signed, .. }
             | PropagationMessage::Fragments { proposal: signed, .. }

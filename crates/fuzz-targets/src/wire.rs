@@ -56,9 +56,9 @@ pub fn run_message(input: &[u8]) -> bool {
     let committee = GENESIS.to_committee();
     let mut checks = Vec::new();
     match message.as_message() {
-        Message::Votes(votes) => {
-            checks.extend(votes.iter().map(|vote| vote.build_signature_check(&committee)))
-        }
+        Message::Votes(_) | Message::RelayVote(_) => checks.extend(
+            message.as_message().get_votes().iter().map(|vote| vote.build_signature_check(&committee)),
+        ),
         Message::Certificate(certificate) => certificate.verify_quorum(&committee).unwrap(),
         Message::ChallengeAnswer(answer) => {
             answer.certificate.iter().for_each(|certificate| certificate.verify_quorum(&committee).unwrap());

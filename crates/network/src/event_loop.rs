@@ -22,8 +22,8 @@ const MAX_EVENTS_PER_POLL: usize = 1024;
 const CONSENSUS_READ_QUANTUM_BYTES: usize = 16 << 10;
 const BULK_READ_QUANTUM_BYTES: usize = 128 << 10;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
-/// Votes keep a healthy connection busier than this, so heartbeats cost nothing under load.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// As few as tolerate a late one: with relayed votes most connections carry nothing else.
+const HEARTBEATS_PER_TIMEOUT: u32 = 3;
 /// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
 const TIMER_ROUNDING: Duration = Duration::from_micros(500);
 
@@ -258,7 +258,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         if now - connection.last_received_at > peer_timeout && !connection.is_readable {
             let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
             self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
-        } else if now - connection.last_queued_at >= HEARTBEAT_INTERVAL {
+        } else if now - connection.last_queued_at >= peer_timeout / HEARTBEATS_PER_TIMEOUT {
             self.queue_frame(index, Bytes::new(), now);
         }
     }

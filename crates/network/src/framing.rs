@@ -41,11 +41,7 @@ fn get_encoded_size(bytes: &[u8]) -> io::Result<usize> {
 
 impl FrameDecoder {
     /// Calls `handle_frame` for each frame that `input` completes; without a copy if it lies inside `input`.
-    pub fn decode_frames(
-        &mut self,
-        mut input: &[u8],
-        mut handle_frame: impl FnMut(&[u8]),
-    ) -> io::Result<()> {
+    pub fn decode_frames(&mut self, mut input: &[u8], mut handle_frame: impl FnMut(&[u8])) -> io::Result<()> {
         while !input.is_empty() {
             if self.partial_frame.is_empty()
                 && let Some((encoded, rest)) = input.split_at_checked(get_encoded_size(input)?)

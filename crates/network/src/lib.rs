@@ -29,8 +29,8 @@ use tokio::sync::oneshot;
 
 use crate::connector::Connector;
 pub use crate::counters::NetworkCounters;
-pub use crate::framing::FrameDecoder;
 use crate::event_loop::EventLoop;
+pub use crate::framing::FrameDecoder;
 pub use crate::mailbox::FrameSender;
 use crate::mailbox::{Command, Mailbox};
 pub use crate::quota::InboundPermit;
@@ -57,7 +57,7 @@ pub struct TransportConfig {
 impl Default for TransportConfig {
     fn default() -> Self {
         Self {
-            peer_timeout: Duration::from_secs(2),
+            peer_timeout: Duration::from_secs(4),
             consensus_send_queue_bytes: 4 << 20,
             bulk_send_queue_bytes: 16 << 20,
             consensus_inbound_quota_bytes: 256 << 10,

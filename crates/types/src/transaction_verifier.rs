@@ -14,9 +14,9 @@ use crate::{SignatureCheck, verify_signatures};
 #[serde(rename_all = "kebab-case")]
 pub enum TransactionVerifier {
     /// `ed25519-zebra`. For operators who accept only audited code, and for processors without AVX-512 IFMA.
-    #[default]
     Zebra,
     /// `commonware-cryptography-curve25519`, which is unaudited and about three times as fast with IFMA.
+    #[default]
     Commonware,
 }
 

@@ -262,6 +262,14 @@ impl LyingEngine {
                         self.rewrite_message(Outgoing::new(to.clone(), Message::Votes(vec![signed])));
                     }
                 }
+                // A liar chooses the recipients of its votes itself.
+                Action::Send { mut to, message: Message::RelayVote(signed) } => {
+                    to = to.iter().flat_map(|relay| self.topology.get_group(*relay)).copied().collect();
+                    to.sort_unstable();
+                    to.dedup();
+                    to.retain(|peer| *peer != self.own_index);
+                    self.rewrite_message(Outgoing::new(to, Message::Votes(vec![signed])));
+                }
                 Action::Send { to, message } => {
                     if !self.replace_own_proposal(&message) {
                         self.rewrite_message(Outgoing::new(to, message));

@@ -214,8 +214,8 @@ impl Simulation<'_> {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].role == Role::Honest);
         let mut has_locked = false;
         match message {
-            Message::Votes(votes) if is_honest => {
-                for signed in votes.iter().filter(|signed| signed.signer == validator) {
+            Message::Votes(_) | Message::RelayVote(_) if is_honest => {
+                for signed in message.get_votes().iter().filter(|signed| signed.signer == validator) {
                     if !self.checker.has_vote(signed) {
                         self.check_new_vote(node, signed)?;
                         has_locked |= matches!(signed.vote.ballot, Ballot::Precommit(Some(_)));

@@ -77,8 +77,8 @@ impl LinkEffect {
     fn drops_message(self, message: &Message, rng: &mut ChaCha8Rng) -> bool {
         match (self, message) {
             (Self::DropFrames(probability), _) => rng.random_bool(probability),
-            (Self::DropVotes(kind), Message::Votes(votes)) => {
-                votes.iter().any(|it| it.vote.ballot.get_kind() == kind)
+            (Self::DropVotes(kind), Message::Votes(_) | Message::RelayVote(_)) => {
+                message.get_votes().iter().any(|it| it.vote.ballot.get_kind() == kind)
             }
             (Self::DropVotes(kind), Message::Certificate(certificate)) => {
                 certificate.vote.ballot.get_kind() == kind
@@ -198,9 +198,8 @@ impl Simulation<'_> {
         if self.network.get_session(node, peer) != session {
             return Ok(());
         }
-        if let Event::Message { from, message } = &*event
-            && let Message::Votes(votes) = message.as_message()
-        {
+        if let Event::Message { from, message } = &*event {
+            let votes = message.as_message().get_votes();
             let positions = votes.iter().filter(|it| it.signer == *from).map(|it| it.vote.get_position());
             let newest = &mut self.get_process_mut(node).received_votes[from.to_usize()];
             *newest = positions.max().max(*newest);

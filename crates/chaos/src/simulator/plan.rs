@@ -208,6 +208,8 @@ fn draw_engine_config(faults: &[Fault], rng: &mut ChaCha8Rng) -> EngineConfig {
     if faults.contains(&Fault::SmallMempool) {
         config.mempool.max_transaction_count = 32;
     }
+    // One relay serves groups from four members on, so that small networks relay too.
+    config.consensus.vote_relay_count = choose_item(rng, &[0, 1, 1, 2]);
     config
 }
 

@@ -1,11 +1,11 @@
 //! Supplies what Tendermint assumes of its network: whatever one honest validator has seen, all see.
 //!
-//! Votes go out once, directly. Heartbeats advertise progress, a stuck validator repeats its own
+//! Votes go out once, directly or through relays. Heartbeats advertise progress, a stuck validator repeats its own
 //! votes, and one that is behind asks a few peers for their certificates.
 
 use std::time::Duration;
 
-use jonquil_types::{Ballot, Certificate, MonotonicTime, Round, SignedVote, ValidatorIndex};
+use jonquil_types::{Ballot, Certificate, Height, MonotonicTime, Round, SignedVote, ValidatorIndex};
 
 use super::Engine;
 use crate::peers::{Peer, RateLimit};
@@ -15,6 +15,9 @@ use crate::{Message, Progress};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 /// A height that takes this much longer than the block interval is stuck.
 const STUCK_TIMEOUT: Duration = Duration::from_millis(400);
+/// A relayed vote that is followed by no progress for this long is sent again directly. It exceeds the
+/// longest round trip, within which a healthy step ends.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(250);
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
 /// Peers asked at once. Several, since a liar can claim to be ahead and then not answer.
 const CATCH_UP_PEER_COUNT: usize = 3;
@@ -25,6 +28,8 @@ pub(super) struct Liveness {
     last_broadcast_at: MonotonicTime,
     last_rebroadcast_at: MonotonicTime,
     last_request_at: MonotonicTime,
+    /// The height and time of the newest own vote, if it went through relays.
+    relayed_vote: Option<(Height, MonotonicTime)>,
     /// The own progress at the last tick. A node that advanced since then needs no help.
     last_progress: Progress,
 }
@@ -48,9 +53,45 @@ impl Engine {
         }
     }
 
-    pub(super) fn broadcast_message(&mut self, message: Message) {
-        self.liveness.last_broadcast_at = self.now.monotonic;
-        self.send_message(self.peers.list_connected(), message);
+    pub(super) fn send_own_vote(&mut self, signed: SignedVote) {
+        let (now, mut route) =
+            (self.now.monotonic, self.vote_relay.route_vote(&signed.vote, self.peers.get_reachable()));
+        self.liveness.last_broadcast_at = now;
+        self.liveness.relayed_vote = (!route.relays.is_empty()).then_some((signed.vote.height, now));
+        if route.relays.contains(&self.own_index) {
+            self.relay_vote(signed);
+        }
+        route.relays.retain(|relay| *relay != self.own_index);
+        self.send_message(route.relays, Message::RelayVote(signed));
+        self.send_to_connected(route.direct, Message::Votes(vec![signed]));
+    }
+
+    pub(super) fn relay_vote(&mut self, signed: SignedVote) {
+        self.vote_relay.enqueue_vote(signed, self.get_certified_height(), self.now.monotonic);
+        self.forward_due_votes();
+    }
+
+    pub(super) fn forward_due_votes(&mut self) {
+        if let Some((members, votes)) = self.vote_relay.take_due_votes(self.now.monotonic) {
+            self.send_to_connected(members, Message::Votes(votes));
+        }
+    }
+
+    fn send_to_connected(&mut self, mut to: Vec<ValidatorIndex>, message: Message) {
+        to.retain(|peer| self.peers.is_connected(*peer));
+        self.send_message(to, message);
+    }
+
+    /// The relays may have withheld this validator's vote from others, or the others' votes from it.
+    fn bypass_silent_relays(&mut self, progress: Progress) {
+        let now = self.now.monotonic;
+        let overdue = self.liveness.relayed_vote.take_if(|(_, sent_at)| now - *sent_at >= RELAY_TIMEOUT);
+        if overdue.is_some_and(|(height, _)| height == progress.height) {
+            self.increment_counter("vote_relay_fallbacks");
+            self.resend_own_votes(self.peers.list_connected());
+            let peers = self.peers.select_peers(CATCH_UP_PEER_COUNT, |_| true);
+            self.send_message(peers, Message::CatchUpRequest(progress));
+        }
     }
 
     pub(super) fn handle_connection(&mut self, peer: ValidatorIndex) {
@@ -77,8 +118,10 @@ impl Engine {
             self.resend_own_votes(self.peers.list_connected());
         }
         if is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL {
-            self.broadcast_message(Message::Status(progress));
+            self.liveness.last_broadcast_at = now;
+            self.send_message(self.peers.list_connected(), Message::Status(progress));
         }
+        self.bypass_silent_relays(progress);
         let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;
         if !has_advanced && now - self.liveness.last_request_at >= CATCH_UP_INTERVAL {
             let is_ahead = |peer: &Peer| peer.progress.is_ahead_of(&progress);

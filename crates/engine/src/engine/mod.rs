@@ -20,7 +20,7 @@ use jonquil_mempool::{Gossip, Mempool};
 use jonquil_propagation::{PropagationAction, Propagator};
 use jonquil_types::{
     Block, BlockId, BlockRecord, Certificate, Committee, Counters, EngineStatus, Genesis, Height,
-    MonotonicTime, NodePhase, Now, PublicKey, SignedProposal, SignedVote, SigningKey, SigningState, Topology,
+    MonotonicTime, NodePhase, Now, PublicKey, Round, SignedProposal, SignedVote, SigningKey, SigningState, Topology,
     ValidatorIndex,
 };
 
@@ -35,6 +35,7 @@ use crate::download::Downloader;
 use crate::future_messages::FutureMessages;
 use crate::peers::Peers;
 use crate::signer::Signer;
+use crate::vote_relay::VoteRelay;
 use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message};
 
 /// Period of the checks that need no precise timer: silence, retransmission, sync and recovery.
@@ -44,7 +45,7 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
 /// A node is syncing when it lacks more certified blocks than this.
 const MAX_ACTIVE_LAG: u64 = 4;
-const COUNTER_NAMES: [&str; 8] = [
+const COUNTER_NAMES: [&str; 9] = [
     "discarded_overlays",
     "equivocations",
     "failed_rounds",
@@ -53,6 +54,7 @@ const COUNTER_NAMES: [&str; 8] = [
     "restored_snapshots",
     "rollbacks_detected",
     "synced_blocks",
+    "vote_relay_fallbacks",
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -122,6 +124,7 @@ pub struct Engine {
     peers: Peers,
     future_messages: FutureMessages,
     liveness: Liveness,
+    vote_relay: VoteRelay,
     recovery: Recovery,
     downloader: Downloader,
     block_sync: BlockSync,
@@ -197,6 +200,12 @@ impl Engine {
             peers: Peers::new(committee.validators.get_count(), own_index),
             future_messages: FutureMessages::default(),
             liveness: Liveness::default(),
+            vote_relay: VoteRelay::new(
+                topology.clone(),
+                own_index,
+                config.consensus.vote_relay_count.into(),
+                committee.validators.get_quorum(),
+            ),
             recovery,
             downloader: Downloader::new(&topology, own_index),
             block_sync: BlockSync::default(),
@@ -269,6 +278,12 @@ impl Engine {
     fn handle_message(&mut self, from: ValidatorIndex, message: Message) {
         match message {
             Message::Votes(votes) => votes.into_iter().for_each(|vote| self.handle_vote(from, vote)),
+            Message::RelayVote(vote) => {
+                if vote.signer == from {
+                    self.relay_vote(vote);
+                }
+                self.handle_vote(from, vote);
+            }
             Message::Certificate(certificate) => self.handle_certificate(certificate),
             Message::Status(progress) => self.peers.get_peer_mut(from).progress = progress,
             Message::CatchUpRequest(progress) => self.answer_catch_up_request(from, progress),
@@ -290,6 +305,7 @@ impl Engine {
         if is_due(self.propagator.get_next_deadline()) {
             self.call_propagator(|propagator, context| propagator.handle_timeout(context));
         }
+        self.forward_due_votes();
         if self.next_tick_at <= now {
             self.next_tick_at = now + TICK_INTERVAL;
             self.maintain_liveness();
@@ -311,6 +327,7 @@ impl Engine {
         }
         let optional = [
             self.current.proposal_due_at,
+            self.vote_relay.get_deadline(),
             self.gossip.get_next_deadline(),
             self.propagator.get_next_deadline(),
         ];
@@ -372,6 +389,8 @@ impl Engine {
             last_vote_height: self.last_vote_height,
             reachable_validator_count: self.peers.get_reachable_count(),
             pending_transaction_count: self.mempool.get_transaction_count(),
+            selectable_transaction_count: self.mempool.get_selectable_count(),
+            block_transaction_limit: self.block_budget.get_transaction_limit(Round(0)),
             counters,
         }
     }

@@ -52,7 +52,7 @@ impl Engine {
         if signed.signer == self.own_index {
             self.check_own_vote(&signed);
         } else {
-            self.peers.record_vote(signed);
+            self.peers.record_vote(signed, self.now.monotonic);
         }
         let (height, next_height) = (signed.vote.height, self.chain.get_next_height());
         if height < next_height {
@@ -182,7 +182,7 @@ impl Engine {
             SignedMessage::Vote(signed) => {
                 self.last_vote_height = signed.vote.height;
                 self.record_vote_time(signed.vote);
-                self.broadcast_message(Message::Votes(vec![signed]));
+                self.send_own_vote(signed);
                 self.handle_vote(self.own_index, signed);
                 // Only now, so that the prevote's fsync does not queue behind the body on the disk.
                 if let Ballot::Prevote(Some(block_id)) = signed.vote.ballot {

@@ -10,7 +10,7 @@ use super::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
 use super::rate_limiter::RateLimiter;
 
 /// How long a relay waits for the other batches of the same tick.
-const COMBINE_DELAY: Duration = Duration::from_millis(2);
+const COMBINE_DELAY: Duration = Duration::from_millis(4);
 /// Limit on a relay's mean rate, just below one message per tick to a full group.
 const MAX_FRAMES_PER_TICK: u32 = 21;
 /// Messages that a relay may send in a burst before `MAX_FRAMES_PER_TICK` applies.

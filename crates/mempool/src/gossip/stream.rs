@@ -16,8 +16,8 @@ use super::message::{Batch, BatchNumber, GossipAction, GossipMessage};
 const HOLD_TIMEOUT: Duration = Duration::from_millis(320);
 /// When a missing batch is pulled, counted from the detection of the gap, and from whom.
 const PULL_SCHEDULE: [(Duration, Source); 4] = [
-    (Duration::from_millis(25), Source::Member),
-    (Duration::from_millis(40), Source::Origin),
+    (Duration::from_millis(45), Source::Member),
+    (Duration::from_millis(65), Source::Origin),
     (Duration::from_millis(290), Source::Member),
     (HOLD_TIMEOUT, Source::Origin),
 ];

@@ -1,0 +1,172 @@
+//! Carries the votes of the common case through a few relays per group, instead of from every
+//! validator to every other.
+//!
+//! A frame costs far more than its bytes, and direct votes take two frames per pair and height. A
+//! relay collects the votes for its group and forwards them together, at once when they form a
+//! quorum. Votes stay individually signed, so a relay can only withhold them; the engine then falls
+//! back to direct votes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_types::{Height, MonotonicTime, Round, SignedVote, Topology, ValidatorIndex, Vote, VoteKind};
+
+/// Longest wait of a vote that does not complete a quorum. Such votes show who is alive and who holds
+/// the block, and enter the next certificates.
+const MAX_VOTE_DELAY: Duration = Duration::from_millis(60);
+/// Relays save no frames in a group with at most this many members per relay.
+const MIN_MEMBERS_PER_RELAY: usize = 3;
+/// Votes are relayed up to this many heights from the highest certificate, which bounds a liar's share.
+const HEIGHT_WINDOW: u64 = 4;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct VoteRoute {
+    pub(crate) direct: Vec<ValidatorIndex>,
+    /// May include this validator.
+    pub(crate) relays: Vec<ValidatorIndex>,
+}
+
+pub(crate) struct VoteRelay {
+    topology: Arc<Topology>,
+    own_index: ValidatorIndex,
+    relay_count: usize,
+    quorum: usize,
+    /// By signer: the position of its newest relayed vote. Only a later one is relayed.
+    newest_positions: Vec<Option<(Height, Round, VoteKind)>>,
+    vote_counts: BTreeMap<Vote, usize>,
+    queue: Vec<SignedVote>,
+    deadline: Option<MonotonicTime>,
+}
+
+/// Any other vote follows a fault, and goes directly.
+fn is_common_case(vote: &Vote) -> bool {
+    vote.round == Round(0) && vote.ballot.get_block_id().is_some()
+}
+
+impl VoteRelay {
+    pub(crate) fn new(
+        topology: Arc<Topology>,
+        own_index: ValidatorIndex,
+        relay_count: usize,
+        quorum: usize,
+    ) -> Self {
+        let newest_positions = vec![None; topology.get_validator_count()];
+        let (vote_counts, queue) = Default::default();
+        Self {
+            topology,
+            own_index,
+            relay_count,
+            quorum,
+            newest_positions,
+            vote_counts,
+            queue,
+            deadline: None,
+        }
+    }
+
+    /// Relays differ by height and kind, and are spread over the group. Senders that disagree about
+    /// who is reachable choose different ones, which costs only time.
+    pub(crate) fn route_vote(&self, vote: &Vote, reachable: &[bool]) -> VoteRoute {
+        let mut route = VoteRoute::default();
+        for group in self.topology.get_groups() {
+            let members: Vec<_> = group.iter().filter(|member| reachable[member.to_usize()]).collect();
+            if !is_common_case(vote)
+                || self.relay_count == 0
+                || members.len() <= self.relay_count * MIN_MEMBERS_PER_RELAY
+            {
+                route.direct.extend(group.iter().filter(|member| **member != self.own_index));
+                continue;
+            }
+            let step_number = vote.height.0.wrapping_mul(2) + vote.ballot.get_kind() as u64;
+            for relay_number in 0..self.relay_count {
+                let start = (step_number % group.len() as u64) as usize
+                    + relay_number * group.len() / self.relay_count;
+                let mut candidates = group.iter().cycle().skip(start).take(group.len());
+                let relay =
+                    candidates.find(|member| reachable[member.to_usize()] && !route.relays.contains(member));
+                route.relays.extend(relay.copied());
+            }
+        }
+        route
+    }
+
+    /// Queues a vote that its signer sent to this validator as a relay.
+    pub(crate) fn enqueue_vote(&mut self, signed: SignedVote, certified_height: Height, now: MonotonicTime) {
+        let (vote, newest_position) = (signed.vote, &mut self.newest_positions[signed.signer.to_usize()]);
+        let window = certified_height - HEIGHT_WINDOW..=certified_height + HEIGHT_WINDOW;
+        if !is_common_case(&vote)
+            || !window.contains(&vote.height)
+            || *newest_position >= Some(vote.get_position())
+        {
+            return;
+        }
+        *newest_position = Some(vote.get_position());
+        self.vote_counts.retain(|counted, _| window.contains(&counted.height));
+        let count = self.vote_counts.entry(vote).or_default();
+        *count += 1;
+        self.queue.push(signed);
+        let is_due = *count == self.quorum || self.queue.len() >= self.newest_positions.len();
+        self.deadline = if is_due { Some(now) } else { self.deadline.or(Some(now + MAX_VOTE_DELAY)) };
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.deadline
+    }
+
+    /// Returns the other members of the group and the votes for them, once those are due.
+    pub(crate) fn take_due_votes(
+        &mut self,
+        now: MonotonicTime,
+    ) -> Option<(Vec<ValidatorIndex>, Vec<SignedVote>)> {
+        self.deadline.take_if(|deadline| *deadline <= now)?;
+        let members = self.topology.get_group(self.own_index).iter().copied();
+        Some((members.filter(|member| *member != self.own_index).collect(), std::mem::take(&mut self.queue)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::build_genesis;
+    use jonquil_types::{Ballot, BlockId, Hash, Signature};
+
+    use super::*;
+
+    const NOW: MonotonicTime = MonotonicTime(0);
+    const PREVOTE: Vote =
+        Vote { height: Height(5), round: Round(0), ballot: Ballot::Prevote(Some(BlockId([1; 32]))) };
+
+    fn build_relay(validator_count: usize) -> VoteRelay {
+        let validators = build_genesis(0, validator_count, Duration::ZERO, Hash::default()).validators;
+        VoteRelay::new(Arc::new(Topology::new(&validators)), ValidatorIndex(0), 2, validators.get_quorum())
+    }
+
+    fn enqueue_from(relay: &mut VoteRelay, signer: u16, vote: Vote) {
+        let signed = SignedVote { vote, signer: ValidatorIndex(signer), signature: Signature([0; 64]) };
+        relay.enqueue_vote(signed, Height(4), NOW);
+    }
+
+    #[test]
+    fn only_common_votes_for_large_groups_use_reachable_relays() {
+        let reachable: Vec<_> = (0..100).map(|index| index != 10 && index < 80).collect();
+        let route = build_relay(100).route_vote(&PREVOTE, &reachable);
+        assert_eq!(route.relays, [11, 22, 35, 47, 60, 72].map(ValidatorIndex));
+        assert_eq!(route.direct, Vec::from_iter((75..100).map(ValidatorIndex)));
+        for vote in [Vote { round: Round(1), ..PREVOTE }, Vote { ballot: Ballot::Prevote(None), ..PREVOTE }] {
+            assert_eq!(build_relay(100).route_vote(&vote, &reachable).direct.len(), 99);
+        }
+    }
+
+    #[test]
+    fn quorum_is_forwarded_at_once_and_other_votes_after_a_delay() {
+        let mut relay = build_relay(100);
+        (0..66).chain(0..66).for_each(|signer| enqueue_from(&mut relay, signer, PREVOTE));
+        enqueue_from(&mut relay, 70, Vote { height: Height(9), ..PREVOTE });
+        assert_eq!(relay.take_due_votes(NOW), None);
+        enqueue_from(&mut relay, 66, PREVOTE);
+        let (members, votes) = relay.take_due_votes(NOW).unwrap();
+        assert_eq!((members.len(), votes.len()), (24, 67));
+        enqueue_from(&mut relay, 67, PREVOTE);
+        assert_eq!(relay.get_deadline(), Some(NOW + MAX_VOTE_DELAY));
+    }
+}
