@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::endpoint::Endpoint;
 use crate::expiry::IdListCache;
 use crate::resend_timer::ResendTimer;
+use crate::retry_budget::RetryBudget;
 use crate::submission::Waiters;
 use crate::{ClientConfig, ClientError, Verifier};
 
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub chain: Arc<ChainCache>,
     pub waiters: Waiters,
     pub resend_timer: ResendTimer,
+    pub retry_budget: RetryBudget,
     highest_height: AtomicU64,
 }
 
@@ -68,6 +70,7 @@ impl Client {
         let chain = get_chain_cache(genesis);
         let context = Arc::new(Context {
             resend_timer: ResendTimer::new(config.resend_timeout),
+            retry_budget: RetryBudget::new(),
             config,
             chain,
             waiters: Waiters::default(),

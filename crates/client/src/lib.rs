@@ -11,6 +11,7 @@ mod error;
 mod expiry;
 mod reads;
 mod resend_timer;
+mod retry_budget;
 mod signing;
 mod submission;
 pub mod verification;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use jonquil_api::ErrorKind;
 use jonquil_types::{Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -67,6 +68,8 @@ struct Submission {
     transaction: Transaction,
     /// Indexes of the endpoints of the current pass over the preference order.
     tried: Vec<usize>,
+    /// Whether a node has refused it for lack of capacity.
+    was_throttled: bool,
 }
 
 impl Waiters {
@@ -121,7 +124,8 @@ impl Client {
         transaction: Transaction,
     ) -> impl Future<Output = Outcome> + Send + use<> {
         let registration = Registration::new(self.clone(), transaction.get_id());
-        let mut submission = Submission { client: self.clone(), transaction, tried: Vec::new() };
+        let mut submission =
+            Submission { client: self.clone(), transaction, tried: Vec::new(), was_throttled: false };
         let first_attempt = submission.send_to_next_endpoint();
         let sent_at = first_attempt.sent_at;
         async move {
@@ -131,6 +135,9 @@ impl Client {
                 outcome = submission.drive_attempts(first_attempt) => return outcome,
             };
             submission.client.context.resend_timer.record_latency(sent_at.elapsed());
+            if submission.was_throttled {
+                submission.client.context.retry_budget.record_retry(true);
+            }
             // Only a confirmation that needed no resend says something about its endpoint.
             if let [index] = submission.tried[..] {
                 submission.client.endpoints[index].record_confirmation();
@@ -155,6 +162,19 @@ impl Submission {
         }
     }
 
+    /// Returns false if `error` reports a lack of capacity that other nodes probably share.
+    fn allows_retry(&mut self, error: &ClientError) -> bool {
+        let kind = error.get_rpc_error().map(|error| error.kind);
+        if !matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull)) {
+            return true;
+        }
+        let budget = &self.client.context.retry_budget;
+        if std::mem::replace(&mut self.was_throttled, true) {
+            budget.record_retry(false);
+        }
+        budget.allows_retry()
+    }
+
     async fn drive_attempts(&mut self, mut attempt: Attempt) -> Outcome {
         let context = self.client.context.clone();
         let config = &context.config;
@@ -175,6 +195,9 @@ impl Submission {
                 AttemptResult::NotAccepted(error) => {
                     was_sent = error.get_rpc_error().is_some();
                     refusal_count += usize::from(was_sent);
+                    if !self.allows_retry(&error) {
+                        refusal_count = config.max_refusal_count;
+                    }
                     let error = error.select_informative(refusal.take());
                     if !may_be_pending && (is_pass_complete || refusal_count >= config.max_refusal_count) {
                         return Outcome::Refused(error);

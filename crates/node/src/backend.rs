@@ -9,7 +9,7 @@ use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, EngineStatus, Evidence, Height, NodePhase, Transaction, TransactionId,
+    CertifiedBlock, CertifiedHeader, EngineStatus, Evidence, Height, NodePhase, Transaction,
     VerifiedTransaction,
 };
 use jonquil_workers::SharedState;
@@ -84,11 +84,10 @@ impl Backend for NodeBackend {
 impl PendingSubmission {
     /// Also returns the transactions for `Event::Submit`.
     pub(crate) fn new(
-        verified: Vec<Result<VerifiedTransaction, TransactionId>>,
+        verified: Vec<Result<VerifiedTransaction, Refusal>>,
         reply: oneshot::Sender<Admission>,
     ) -> (Self, Vec<VerifiedTransaction>) {
-        let results =
-            verified.iter().map(|item| item.as_ref().map(drop).map_err(|_| Refusal::InvalidSignature));
+        let results = verified.iter().map(|item| item.as_ref().map(drop).map_err(|refusal| *refusal));
         (Self { results: results.collect(), reply }, verified.into_iter().flatten().collect())
     }
 

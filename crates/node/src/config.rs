@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_PEER_PORT: u16 = 26600;
 pub const DEFAULT_RPC_PORT: u16 = 26601;
+/// More would verify faster than the engine and execution threads can follow.
+const MAX_DEFAULT_VERIFICATION_THREADS: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -48,8 +50,8 @@ pub struct RpcSection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadSection {
-    /// Threads that verify the signatures of client and gossip transactions.
-    pub verification: NonZeroUsize,
+    /// Threads that verify the signatures of client and gossip transactions. `None` follows the core count.
+    pub verification: Option<NonZeroUsize>,
     /// Threads of the RPC server.
     pub rpc: NonZeroUsize,
 }
@@ -87,7 +89,16 @@ impl Default for RpcSection {
 
 impl Default for ThreadSection {
     fn default() -> Self {
-        Self { verification: NonZeroUsize::MIN, rpc: NonZeroUsize::MIN }
+        Self { verification: None, rpc: NonZeroUsize::MIN }
+    }
+}
+
+impl ThreadSection {
+    /// By default leaves one core to the threads for which a vote waits.
+    pub fn get_verification_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let default_count = (core_count - 1).clamp(1, MAX_DEFAULT_VERIFICATION_THREADS);
+        self.verification.map_or(default_count, NonZeroUsize::get)
     }
 }
 

@@ -191,6 +191,7 @@ impl<P: Protocol> EngineThread<P> {
             tracing::info!(height = %status.height, "the phase is now {phase:?}");
         }
         status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
+        self.ports.admission.record_status(&status);
         *self.ports.status.write() = status;
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);
     }

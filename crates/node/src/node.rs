@@ -11,7 +11,7 @@ use jonquil_network::{Network, NetworkConfig, Peer, PeerEvent};
 use jonquil_rpc::{RpcConfig, RpcServer};
 use jonquil_storage::FileSystemDisk;
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
-use jonquil_types::{Validator, ValidatorIndex};
+use jonquil_types::{CachingVerifier, Validator, ValidatorIndex};
 use jonquil_workers::{BootParameters, Workers, boot, read_genesis_state};
 use parking_lot::RwLock;
 use tokio::runtime::Runtime;
@@ -55,10 +55,12 @@ impl Node {
         let (boot_state, workers) = recover_chain(home, disk.clone())?;
 
         let (inbox, verifier) = (Arc::new(Inbox::default()), Arc::new(Verifier::new(committee)));
+        let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
+        let verification_thread_count = home.config.threads.get_verification_count();
         let admission = Arc::new(AdmissionVerifier::new(
-            chain_id,
-            home.config.transaction_verifier,
+            transaction_verifier.clone(),
             validator_count,
+            verification_thread_count,
             inbox.clone(),
         ));
         let network = start_network(network_config, &verifier, &inbox)?;
@@ -85,7 +87,7 @@ impl Node {
             _network: network,
             _disk: disk,
         };
-        node.spawn_verification_threads(home.config.threads.verification.get())?;
+        node.spawn_verification_threads(verification_thread_count)?;
         let (clock, config) = (Clock::new(), home.config.engine.clone());
         let engine = Engine::new(
             config,
@@ -97,8 +99,7 @@ impl Node {
         )?;
         let protocol = wrap_engine(engine);
         let context = WorkerContext {
-            chain_id,
-            transaction_verifier: home.config.transaction_verifier,
+            transaction_verifier,
             inbox: inbox.clone(),
             verifier,
             frame_sender: serving_sender,

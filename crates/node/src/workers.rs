@@ -15,8 +15,7 @@ use jonquil_network::FrameSender;
 use jonquil_rpc::Feed;
 use jonquil_storage::EvidenceStore;
 use jonquil_types::{
-    BlockId, BlockRecord, Certificate, ChainId, Evidence, SigningState, Transaction, TransactionVerifier,
-    ValidatorIndex,
+    BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{
     BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, VoteLogWorker,
@@ -53,8 +52,7 @@ pub(crate) struct WorkerQueues {
 
 /// Where the workers send their results, and what they verify with.
 pub(crate) struct WorkerContext {
-    pub(crate) chain_id: ChainId,
-    pub(crate) transaction_verifier: TransactionVerifier,
+    pub(crate) transaction_verifier: Arc<CachingVerifier>,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) frame_sender: FrameSender,
@@ -68,7 +66,6 @@ pub(crate) fn spawn_workers(
     context: WorkerContext,
 ) -> Result<WorkerQueues> {
     let WorkerContext {
-        chain_id,
         transaction_verifier,
         inbox: shared_inbox,
         verifier,
@@ -94,14 +91,8 @@ pub(crate) fn spawn_workers(
 
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
-    let block_verifier = BlockVerifier {
-        chain_id,
-        transaction_verifier,
-        verifier,
-        inbox: shared_inbox,
-        certificate_jobs,
-        repair_jobs,
-    };
+    let block_verifier =
+        BlockVerifier { transaction_verifier, verifier, inbox: shared_inbox, certificate_jobs, repair_jobs };
     threads.spawn_thread("verify-block", Normal, move || {
         block_verifier.verify_until_closed();
         Ok(())
@@ -230,8 +221,7 @@ fn run_serving(
 /// The signature checks for which a prevote waits. They have their own thread at normal priority,
 /// so they never queue behind submissions or gossip.
 struct BlockVerifier {
-    chain_id: ChainId,
-    transaction_verifier: TransactionVerifier,
+    transaction_verifier: Arc<CachingVerifier>,
     verifier: Arc<Verifier>,
     inbox: Arc<Inbox>,
     certificate_jobs: Receiver<(BlockId, Certificate)>,
@@ -271,7 +261,7 @@ impl BlockVerifier {
         }
         let mut all_results = transactions.chunks(REPAIR_BATCH_SIGNATURES).flat_map(|batch| {
             self.certificate_jobs.try_iter().for_each(|job| self.verify_certificate(job));
-            self.transaction_verifier.verify_transactions(self.chain_id, batch.to_vec())
+            self.transaction_verifier.verify_transactions(batch.to_vec())
         });
         for (source, transaction_count) in sources {
             let results = all_results.by_ref().take(transaction_count).collect();

@@ -56,7 +56,7 @@ impl Cluster {
 
         let mut config =
             NodeConfig { genesis_state_file: "../genesis.state".into(), ..NodeConfig::default() };
-        config.threads.verification = NonZeroUsize::new(2).unwrap();
+        config.threads.verification = NonZeroUsize::new(2);
         for validator in genesis.validators.as_slice() {
             config.network.peers.insert(validator.public_key, allocate_address().to_string());
         }

@@ -66,6 +66,8 @@ pub enum Refusal {
     MempoolFull,
     #[error("the account has too many pending transactions")]
     AccountLimit,
+    #[error("the network is overloaded")]
+    Overloaded,
     #[error("no quorum is reachable, or no block has committed recently")]
     ChainStalled,
     #[error("this node is catching up with the chain")]

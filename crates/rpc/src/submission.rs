@@ -36,7 +36,7 @@ impl Refusal {
             | Self::NonceConflict
             | Self::NotYetValid => ErrorKind::InvalidTransaction,
             Self::MempoolFull => ErrorKind::MempoolFull,
-            Self::AccountLimit => ErrorKind::RateLimited,
+            Self::AccountLimit | Self::Overloaded => ErrorKind::RateLimited,
             Self::ChainStalled => ErrorKind::ChainStalled,
             Self::NodeBehind => ErrorKind::NodeBehind,
         };

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainId, hash_value};
+use crate::ChainId;
 
 const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("jq");
 
@@ -107,7 +107,7 @@ impl SigningKey {
 
     /// Derives key number `index` of `role` from a public `seed`. For test networks only.
     pub fn derive_for_test(role: &str, seed: u64, index: u64) -> Self {
-        Self::from_bytes(hash_value("test key", &(role, seed, index)).0)
+        Self::from_bytes(crate::testing::derive_secret(role, seed, index))
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {

@@ -1,6 +1,7 @@
 //! Wire types, hashing, signatures, certificates and limits that every other crate shares.
 
 mod block;
+mod caching_verifier;
 mod certificate;
 mod crypto;
 mod execution;
@@ -21,6 +22,7 @@ mod validators;
 mod vote;
 
 pub use block::*;
+pub use caching_verifier::*;
 pub use certificate::*;
 pub use crypto::*;
 pub use execution::*;

@@ -35,6 +35,10 @@ pub struct EngineStatus {
     /// Includes this validator.
     pub reachable_validator_count: usize,
     pub pending_transaction_count: usize,
+    /// The pending transactions that are not post-dated.
+    pub selectable_transaction_count: usize,
+    /// Transactions that this validator would now put into a block at most.
+    pub block_transaction_limit: usize,
     pub counters: Counters,
 }
 

@@ -25,8 +25,16 @@ pub fn derive_validator_key(seed: u64, index: ValidatorIndex) -> SigningKey {
     SigningKey::derive_for_test("validator", seed, index.0.into())
 }
 
+pub(crate) fn derive_secret(role: &str, seed: u64, index: u64) -> [u8; 32] {
+    crate::hash_value("test key", &(role, seed, index)).0
+}
+
+pub fn derive_account_secret(seed: u64, account_index: u64) -> [u8; 32] {
+    derive_secret("account", seed, account_index)
+}
+
 pub fn derive_account_key(seed: u64, account_index: u64) -> SigningKey {
-    SigningKey::derive_for_test("account", seed, account_index)
+    SigningKey::from_bytes(derive_account_secret(seed, account_index))
 }
 
 /// Builds a genesis whose validators fill the four regions in consecutive runs.

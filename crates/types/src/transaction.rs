@@ -86,10 +86,22 @@ impl Transaction {
         window: ValidityWindow,
         payload: &[u8],
     ) -> Result<Self, TransactionError> {
-        let fields = (FORMAT_VERSION, key.get_public_key(), nonce, window.valid_from, window.expires_at);
+        let sign_message = |message: &[u8]| key.sign_message(SignatureDomain::Transaction, chain_id, message);
+        Self::sign_externally(key.get_public_key(), nonce, window, payload, sign_message)
+    }
+
+    /// `sign_message` must sign as [`SigningKey::sign_message`] does with `SignatureDomain::Transaction`.
+    pub fn sign_externally(
+        signer: Address,
+        nonce: u64,
+        window: ValidityWindow,
+        payload: &[u8],
+        sign_message: impl FnOnce(&[u8]) -> Signature,
+    ) -> Result<Self, TransactionError> {
+        let fields = (FORMAT_VERSION, signer, nonce, window.valid_from, window.expires_at);
         let mut bytes = crate::encode_value(&fields);
         bytes.extend_from_slice(payload);
-        let signature = key.sign_message(SignatureDomain::Transaction, chain_id, &bytes);
+        let signature = sign_message(&bytes);
         bytes.extend_from_slice(&signature.0);
         Self::from_bytes(&bytes)
     }
@@ -165,7 +177,11 @@ impl Transaction {
         &self.0[PAYLOAD_OFFSET..self.0.len() - SIGNATURE_BYTES]
     }
 
-    fn build_signature_check(&self, chain_id: ChainId) -> SignatureCheck {
+    pub(crate) fn apply_verdict(self, is_valid: bool) -> Result<VerifiedTransaction, TransactionId> {
+        if is_valid { Ok(VerifiedTransaction(self)) } else { Err(self.get_id()) }
+    }
+
+    pub(crate) fn build_signature_check(&self, chain_id: ChainId) -> SignatureCheck {
         let signature_offset = self.0.len() - SIGNATURE_BYTES;
         let message = &self.0[ENCODING_OFFSET..signature_offset];
         SignatureCheck {
@@ -207,9 +223,7 @@ impl TransactionVerifier {
     ) -> Vec<Result<VerifiedTransaction, TransactionId>> {
         let checks: Vec<_> = transactions.iter().map(|item| item.build_signature_check(chain_id)).collect();
         let verdicts = transactions.into_iter().zip(self.verify_signatures(&checks));
-        verdicts
-            .map(|(item, is_valid)| if is_valid { Ok(VerifiedTransaction(item)) } else { Err(item.get_id()) })
-            .collect()
+        verdicts.map(|(item, is_valid)| item.apply_verdict(is_valid)).collect()
     }
 }
 

@@ -145,6 +145,11 @@ impl Mempool {
         self.queues.entries.get_count()
     }
 
+    /// Leaves out the accounts whose first transaction is post-dated.
+    pub fn get_selectable_count(&self) -> usize {
+        self.get_transaction_count() - self.queues.deferred_count
+    }
+
     pub fn get_prefix_bits(&self) -> u32 {
         self.config.prefix_bits.min(u32::BITS)
     }

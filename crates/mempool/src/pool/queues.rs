@@ -40,6 +40,7 @@ struct Account {
     first: Slot,
     last: Slot,
     weight: usize,
+    entry_count: u32,
     high_count: u32,
     /// Lane and sort key in `AccountQueues::schedule`.
     position: (Lane, u64),
@@ -56,6 +57,8 @@ pub struct Arrival {
 
 pub struct AccountQueues {
     pub entries: Arena<Entry>,
+    /// Entries of the accounts in `Lane::Deferred`.
+    pub deferred_count: usize,
     accounts: Arena<Account>,
     account_index: SlotIndex,
     schedule: BTreeSet<((Lane, u64), Slot)>,
@@ -64,10 +67,17 @@ pub struct AccountQueues {
     deferral_time: Timestamp,
 }
 
+impl Account {
+    fn count_deferred_entries(&self) -> usize {
+        if self.position.0 == Lane::Deferred { self.entry_count as usize } else { 0 }
+    }
+}
+
 impl AccountQueues {
     pub fn new(seed: u64) -> Self {
         Self {
             entries: Arena::new(),
+            deferred_count: 0,
             accounts: Arena::new(),
             account_index: SlotIndex::new(seed),
             schedule: BTreeSet::new(),
@@ -120,6 +130,8 @@ impl AccountQueues {
         }
         account.last = slot;
         account.weight += weight;
+        account.entry_count += 1;
+        self.deferred_count += usize::from(account.position.0 == Lane::Deferred);
         account.high_count += u32::from(priority == Priority::High);
         if previous.is_none() || (priority == Priority::High && account.position.0 == Lane::Normal) {
             self.reschedule_account(account_slot);
@@ -128,8 +140,15 @@ impl AccountQueues {
     }
 
     fn create_account(&mut self, address: Address) -> Slot {
-        let account =
-            Account { address, first: 0, last: 0, weight: 0, high_count: 0, position: (Lane::High, 0) };
+        let account = Account {
+            address,
+            first: 0,
+            last: 0,
+            weight: 0,
+            entry_count: 0,
+            high_count: 0,
+            position: (Lane::High, 0),
+        };
         let slot = self.accounts.insert_value(account);
         self.account_index.insert_slot(address, slot);
         slot
@@ -140,6 +159,8 @@ impl AccountQueues {
         let entry = self.entries.remove_value(slot);
         let account = &mut self.accounts[entry.account];
         account.weight -= weight;
+        account.entry_count -= 1;
+        self.deferred_count -= usize::from(account.position.0 == Lane::Deferred);
         account.high_count -= u32::from(entry.priority == Priority::High);
         match (entry.previous, entry.next) {
             (None, None) => {
@@ -169,12 +190,14 @@ impl AccountQueues {
         let ticket = self.take_ticket();
         let account = &mut self.accounts[account_slot];
         self.schedule.remove(&(account.position, account_slot));
+        self.deferred_count -= account.count_deferred_entries();
         let valid_from = self.entries[account.first].transaction.get_window().valid_from;
         account.position = if valid_from > self.deferral_time {
             (Lane::Deferred, valid_from.0)
         } else {
             (if account.high_count > 0 { Lane::High } else { Lane::Normal }, ticket)
         };
+        self.deferred_count += account.count_deferred_entries();
         self.schedule.insert((account.position, account_slot));
     }
 
