@@ -1,4 +1,6 @@
 //! Sends each request at its scheduled time, and reports its outcome to the recorder.
+//!
+//! Each client thread has its own runtime and connections, so a request never moves between cores.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionLookup};
 use jonquil_types::{Height, Transaction, TransactionId};
-use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::RunClock;
 use super::endpoints::Endpoints;
@@ -19,65 +21,110 @@ use super::signing::{Query, Request, RequestContent};
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
 const TICK: Duration = Duration::from_millis(1);
-/// Further requests fail at once. This also bounds the recorder's queue, which gets two events for each.
-const MAX_OUTSTANDING_REQUESTS: usize = 4_000_000;
+/// Per client thread. Further requests fail at once. This also bounds the recorder's queue, which gets two
+/// events for each.
+const MAX_OUTSTANDING_REQUESTS: usize = 1_000_000;
+/// The dispatch thread waits for a client thread that is this many requests behind.
+const MAX_QUEUED_REQUESTS: usize = 16_384;
+/// Requests that a client thread starts before it runs its other tasks.
+const MAX_STARTED_REQUESTS: usize = 256;
 /// One confirmation in this many is looked up on a second node, which must give the same height.
 const AUDIT_INTERVAL: u64 = 1000;
 
-/// Each outstanding request holds one reference.
-pub(super) struct Dispatcher {
-    endpoints: Arc<Endpoints>,
+/// The state of one client thread. Each outstanding request holds one reference.
+struct Dispatcher {
+    endpoints: Endpoints,
     clock: RunClock,
-    runtime: Handle,
     events: Sender<Event>,
     /// The highest height that each account has been shown.
-    shown_heights: Vec<AtomicU64>,
+    shown_heights: Arc<[AtomicU64]>,
+}
+
+struct ClientThread {
+    requests: mpsc::Sender<Request>,
+    /// Answered once `requests` is closed and all of them are sent.
+    completion: oneshot::Receiver<Result<()>>,
+}
+
+/// Starts one client thread for each of `thread_endpoints`. They end when the returned sender is dropped.
+pub(super) fn start_dispatch(
+    thread_endpoints: Vec<Endpoints>,
+    batches: Receiver<Batch>,
+    account_count: u32,
+    clock: RunClock,
+) -> Result<(Receiver<Event>, watch::Sender<()>)> {
+    let ((events, receiver), stop_signal) = (unbounded(), watch::Sender::new(()));
+    let shown_heights: Arc<[_]> = (0..account_count).map(|_| AtomicU64::new(0)).collect();
+    let start_thread = |endpoints| {
+        Dispatcher { endpoints, clock, events: events.clone(), shown_heights: shown_heights.clone() }
+            .start_thread(stop_signal.subscribe())
+    };
+    let threads = thread_endpoints.into_iter().map(start_thread).collect::<Result<_>>()?;
+    thread::Builder::new().name("load-dispatch".into()).spawn(move || {
+        // The recorder waits for the last event, so a panic must produce one too.
+        let dispatch = std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, threads, clock));
+        let summary =
+            std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
+        events.send(Event::ScheduleEnded(summary)).ok();
+    })?;
+    Ok((receiver, stop_signal))
+}
+
+fn dispatch_batches(
+    batches: &Receiver<Batch>,
+    threads: Vec<ClientThread>,
+    clock: RunClock,
+) -> Result<ScheduleSummary> {
+    let summary = loop {
+        let requests = match batches.recv().context("the schedule thread stopped")? {
+            Batch::Requests(requests) => requests.recv().context("a signing thread stopped")?,
+            Batch::End(summary) => break summary?,
+        };
+        for request in requests {
+            wait_until(clock, request.at_us);
+            // One endpoint has one thread, which keeps each account's order. The factor separates the
+            // regions' busiest endpoints.
+            let index = (request.region as usize * 11 + request.endpoint as usize) % threads.len();
+            threads[index].requests.blocking_send(request).ok().context("a client thread stopped")?;
+        }
+    };
+    for ClientThread { requests, completion } in threads {
+        drop(requests);
+        completion.blocking_recv().context("a client thread stopped")??;
+    }
+    wait_until(clock, summary.duration_us);
+    Ok(summary)
+}
+
+fn wait_until(clock: RunClock, at_us: u64) {
+    let delay = clock.compute_delay(at_us);
+    if !delay.is_zero() {
+        thread::sleep(delay.max(TICK));
+    }
 }
 
 impl Dispatcher {
-    /// The thread ends after `Event::ScheduleEnded`, or when the receiver is dropped.
-    pub fn start_thread(
-        endpoints: Arc<Endpoints>,
-        batches: Receiver<Batch>,
-        account_count: u32,
-        clock: RunClock,
-    ) -> Result<Receiver<Event>> {
-        let (events, receiver) = unbounded();
-        let shown_heights = (0..account_count).map(|_| AtomicU64::new(0)).collect();
-        let dispatcher =
-            Arc::new(Self { endpoints, clock, runtime: Handle::current(), events, shown_heights });
-        thread::Builder::new().name("load-dispatch".into()).spawn(move || {
-            let _context = dispatcher.runtime.enter();
-            // The recorder waits for the last event, so a panic must produce one too.
-            let dispatch = std::panic::AssertUnwindSafe(|| dispatcher.dispatch_batches(batches));
-            let summary =
-                std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
-            dispatcher.events.send(Event::ScheduleEnded(summary)).ok();
-        })?;
-        Ok(receiver)
+    fn start_thread(self, mut stop_signal: watch::Receiver<()>) -> Result<ClientThread> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let ((requests, queue), (reply, completion)) =
+            (mpsc::channel(MAX_QUEUED_REQUESTS), oneshot::channel());
+        let dispatcher = Arc::new(self);
+        runtime.spawn(async move {
+            reply.send(dispatcher.dispatch_requests(queue).await).ok();
+        });
+        thread::Builder::new()
+            .name("load-client".into())
+            .spawn(move || runtime.block_on(stop_signal.changed()))?;
+        Ok(ClientThread { requests, completion })
     }
 
-    fn dispatch_batches(self: &Arc<Self>, batches: Receiver<Batch>) -> Result<ScheduleSummary> {
-        loop {
-            match batches.recv().context("the schedule thread stopped")? {
-                Batch::Requests(requests) => {
-                    for request in requests.recv().context("a signing thread stopped")? {
-                        self.wait_until(request.at_us);
-                        self.dispatch_request(request)?;
-                    }
-                }
-                Batch::End(summary) => {
-                    return summary.inspect(|summary| self.wait_until(summary.duration_us));
-                }
-            }
+    async fn dispatch_requests(self: Arc<Self>, mut queue: mpsc::Receiver<Request>) -> Result<()> {
+        let mut requests = Vec::new();
+        while queue.recv_many(&mut requests, MAX_STARTED_REQUESTS).await > 0 {
+            requests.drain(..).try_for_each(|request| self.dispatch_request(request))?;
+            tokio::task::yield_now().await;
         }
-    }
-
-    fn wait_until(&self, at_us: u64) {
-        let delay = self.clock.compute_delay(at_us);
-        if !delay.is_zero() {
-            thread::sleep(delay.max(TICK));
-        }
+        Ok(())
     }
 
     /// Returns whether the recorder still runs.
@@ -87,8 +134,8 @@ impl Dispatcher {
     }
 
     fn dispatch_request(self: &Arc<Self>, request: Request) -> Result<()> {
-        let Request { at_us, region, endpoint, account, content } = request;
-        let key = RequestKey { at_us, region, account };
+        let Request { at_us, region, endpoint, account, is_cancel, content } = request;
+        let key = RequestKey { at_us, region, account, is_cancel };
         let transaction_bytes = match &content {
             RequestContent::Transaction(transaction) => Some(transaction.get_size()),
             RequestContent::Read(_) => None,
@@ -103,7 +150,7 @@ impl Dispatcher {
         match content {
             RequestContent::Transaction(transaction) => self.submit_transaction(key, endpoint, transaction),
             RequestContent::Read(query) => {
-                self.runtime.spawn(self.clone().execute_read(key, endpoint, query));
+                tokio::spawn(self.clone().execute_read(key, endpoint, query));
             }
         }
         Ok(())
@@ -114,7 +161,7 @@ impl Dispatcher {
         let is_audited = transaction.get_nonce().is_multiple_of(AUDIT_INTERVAL);
         // The client queues the transaction in this call, which keeps each account's order.
         let outcome = self.endpoints.select_client(key.region, endpoint).submit_transaction(transaction);
-        self.runtime.spawn(async move {
+        tokio::spawn(async move {
             let outcome = outcome.await;
             let mut audited = None;
             if let Outcome::Confirmed(confirmation) = &outcome {

@@ -12,12 +12,15 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long discovery waits for a node to be active.
 const READY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_COALESCING_FACTOR: usize = 5;
 
 pub(super) struct Endpoints {
     /// One client per endpoint, with no failover.
     pub nodes: Vec<Client>,
     /// For each region of the genesis, one client per first endpoint. No list is empty.
     clients: Vec<Vec<Client>>,
+    /// The failover order of each of `clients`.
+    orders: Vec<Vec<Vec<usize>>>,
 }
 
 /// Returns the region names in order of first appearance, which is what a record's `region` indexes.
@@ -69,7 +72,7 @@ impl Endpoints {
         warnings: &mut Vec<String>,
     ) -> Result<Self> {
         let client = Client::new(genesis, addresses, ClientConfig::default())?;
-        let nodes: Vec<_> = (0..addresses.len()).map(|index| client.with_endpoint_order(&[index])).collect();
+        let nodes = Self::from_orders(&client, addresses.len(), Vec::new()).nodes;
         let answers = join_all(nodes.iter().map(wait_until_active)).await;
         if let Some(Err(error)) = answers.first().filter(|_| answers.iter().all(Result::is_err)) {
             bail!("none of the {} endpoints answers; {}: {error:#}", addresses.len(), addresses[0]);
@@ -98,7 +101,7 @@ impl Endpoints {
             members[region_index].push(index);
             round_trips[region_index] = round_trips[region_index].min(round_trip);
         }
-        let build_clients = |name: &String| {
+        let build_orders = |name: &String| {
             let mut region_indexes: Vec<_> =
                 (0..members.len()).filter(|index| !members[*index].is_empty()).collect();
             // Outside the reference network, the nearest region is the one nearest to this machine.
@@ -107,10 +110,28 @@ impl Endpoints {
                 (names.get(*index) != Some(name), delay.unwrap_or(Duration::MAX), round_trips[*index])
             });
             let regions: Vec<_> = region_indexes.iter().map(|index| members[*index].as_slice()).collect();
-            let orders = (0..regions[0].len()).map(|position| build_failover_order(&regions, position));
-            orders.map(|order| client.with_endpoint_order(&order)).collect()
+            (0..regions[0].len()).map(|position| build_failover_order(&regions, position)).collect()
         };
-        Ok(Self { nodes, clients: names.iter().map(build_clients).collect() })
+        Ok(Self::from_orders(&client, addresses.len(), names.iter().map(build_orders).collect()))
+    }
+
+    fn from_orders(client: &Client, endpoint_count: usize, orders: Vec<Vec<Vec<usize>>>) -> Self {
+        let build_clients =
+            |orders: &Vec<Vec<usize>>| orders.iter().map(|order| client.with_endpoint_order(order)).collect();
+        let nodes = (0..endpoint_count).map(|index| client.with_endpoint_order(&[index])).collect();
+        Self { nodes, clients: orders.iter().map(build_clients).collect(), orders }
+    }
+
+    /// Returns `count` copies, each of which opens its own connections.
+    pub fn create_copies(&self, count: usize, genesis: &Genesis, addresses: &[String]) -> Result<Vec<Self>> {
+        let mut config = ClientConfig::default();
+        // Together they then make about as many calls as one client.
+        config.coalescing_interval *= count.min(MAX_COALESCING_FACTOR) as u32;
+        let create_copy = |_| {
+            let client = Client::new(genesis, addresses, config.clone())?;
+            Ok(Self::from_orders(&client, addresses.len(), self.orders.clone()))
+        };
+        (0..count).map(create_copy).collect()
     }
 
     /// `region` is an index of [`list_regions`]. A region with no endpoint uses the nearest one's.

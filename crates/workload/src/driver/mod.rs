@@ -1,11 +1,11 @@
 //! The open-loop load driver: every request is sent at its scheduled time, whatever is outstanding.
 //!
 //! ```text
-//! schedule thread ─► signing threads ─► dispatch thread ─► client tasks ─► recorder
-//! (one second ahead)                    (at `at_us`)       (verification)  (tallies, history)
+//! schedule thread ─► signing threads ─► dispatch thread ─► client threads ─► recorder
+//! (one second ahead)                    (at `at_us`)       (verification)    (tallies, history)
 //! ```
 //!
-//! A run owns its threads and its Tokio runtime, so nothing of it outlives the report or a cancellation.
+//! A run owns its threads and its Tokio runtimes, so nothing of it outlives the report or a cancellation.
 
 mod dispatch;
 mod endpoints;
@@ -26,7 +26,7 @@ use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Genesis, Timestamp};
 use tokio::sync::oneshot;
 
-use self::dispatch::Dispatcher;
+use self::dispatch::start_dispatch;
 use self::endpoints::Endpoints;
 pub(crate) use self::endpoints::fetch_status;
 use self::monitor::Monitor;
@@ -39,7 +39,7 @@ use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
 /// Time to sign the first requests, when no start time is given.
 const START_DELAY: Duration = Duration::from_millis(300);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
-const RATE_PER_CLIENT_THREAD: u32 = 15_000;
+const RATE_PER_CLIENT_THREAD: u32 = 10_000;
 const MAX_DEFAULT_WARM_UP_S: u64 = 5;
 const PREFLIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -97,8 +97,8 @@ pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[Str
     let (mut sender, receiver) = oneshot::channel();
     thread::Builder::new().name("load-recorder".into()).spawn(move || {
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(count_client_threads(&options))
-            .thread_name("load-client")
+            .worker_threads(1)
+            .thread_name("load-monitor")
             .enable_all()
             .build();
         let result = runtime.map_err(anyhow::Error::from).and_then(|runtime| {
@@ -117,7 +117,7 @@ pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[Str
 /// A thread more than necessary costs wake-ups. The rate of a trace is not known in advance.
 fn count_client_threads(options: &LoadOptions) -> usize {
     let rate = if options.trace.is_some() { 4 * RATE_PER_CLIENT_THREAD } else { options.rate };
-    (rate.div_ceil(RATE_PER_CLIENT_THREAD) as usize).max(2).min(count_cores())
+    (rate.div_ceil(options.shard.count).div_ceil(RATE_PER_CLIENT_THREAD) as usize).max(1).min(count_cores())
 }
 
 fn count_cores() -> usize {
@@ -144,11 +144,13 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let clock = RunClock::new(options.start_at)?;
     let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
     let monitor = is_first_part.then(|| Monitor::start_polling(&endpoints, clock));
-    let batches = schedule.start_signing(Signer::new(network_seed, chain_id, clock.started_at), clock)?;
-    let events = Dispatcher::start_thread(endpoints, batches, account_count, clock)?;
+    let signer = Signer::new(network_seed, account_count, chain_id, clock.started_at);
+    let batches = schedule.start_signing(signer, clock)?;
+    let thread_endpoints = endpoints.create_copies(count_client_threads(options), genesis, addresses)?;
+    let (events, stop_signal) = start_dispatch(thread_endpoints, batches, account_count, clock)?;
     let mut recorder = Recorder::new(region_names, history);
     let summary = record_events(&mut recorder, &events, clock, options).await?;
-    drop(events);
+    drop((events, stop_signal));
 
     let duration = Duration::from_micros(summary.duration_us);
     let warm_up_s = options.warm_up.unwrap_or((duration.as_secs() / 5).min(MAX_DEFAULT_WARM_UP_S));

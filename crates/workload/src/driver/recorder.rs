@@ -32,6 +32,7 @@ pub(super) struct RequestKey {
     pub at_us: u64,
     pub region: u32,
     pub account: u32,
+    pub is_cancel: bool,
 }
 
 pub(super) enum Step {
@@ -82,6 +83,12 @@ fn format_cause(error: &ClientError) -> String {
     }
 }
 
+impl RequestKey {
+    fn compute_latency(self, time_us: u64) -> Duration {
+        Duration::from_micros(time_us.saturating_sub(self.at_us))
+    }
+}
+
 impl Recorder {
     pub fn new(region_names: Vec<String>, history: Option<HistoryWriter>) -> Self {
         Self { region_names, history, ..Self::default() }
@@ -100,7 +107,7 @@ impl Recorder {
     }
 
     pub fn record_event(&mut self, RequestEvent { key, time_us, step }: RequestEvent) -> Result<()> {
-        let delay = Duration::from_micros(time_us.saturating_sub(key.at_us));
+        let delay = key.compute_latency(time_us);
         match step {
             Step::Sent { .. } => self.outstanding_count += 1,
             Step::Dropped | Step::Resolved { .. } | Step::Read { .. } => self.outstanding_count -= 1,
@@ -109,7 +116,12 @@ impl Recorder {
         match step {
             Step::Sent { transaction_bytes } => {
                 let counts = match transaction_bytes {
-                    Some(size) => Counts { offered: 1, offered_bytes: size as u64, ..Counts::default() },
+                    Some(size) => Counts {
+                        offered: 1,
+                        offered_bytes: size as u64,
+                        offered_cancels: key.is_cancel.into(),
+                        ..Counts::default()
+                    },
                     None => Counts { offered_reads: 1, ..Counts::default() },
                 };
                 self.add_counts(key, counts).send_lag.record_duration(delay);
@@ -157,7 +169,9 @@ impl Recorder {
         match outcome {
             Outcome::Confirmed(confirmation) => self.record_confirmation(key, time_us, confirmation),
             Outcome::Refused(error) => {
-                self.add_counts(key, Counts { refused: 1, ..Counts::default() });
+                let counts =
+                    Counts { refused: 1, refused_cancels: key.is_cancel.into(), ..Counts::default() };
+                self.add_counts(key, counts).refusal_latency.record_duration(key.compute_latency(time_us));
                 self.record_error("refused", &error);
                 self.write_event(HistoryEvent::Refused { id })
             }
@@ -185,8 +199,12 @@ impl Recorder {
             Err(error) => Some(format!("confirmed as failed: {error}")),
         };
         let counts = Counts { confirmed: 1, failed: failure.is_some().into(), ..Counts::default() };
-        let latency = Duration::from_micros(time_us.saturating_sub(key.at_us));
-        self.add_counts(key, counts).confirm_latency.record_duration(latency);
+        let latency = key.compute_latency(time_us);
+        let tally = self.add_counts(key, counts);
+        tally.confirm_latency.record_duration(latency);
+        if key.is_cancel {
+            tally.cancel_latency.record_duration(latency);
+        }
         failure.into_iter().for_each(|cause| self.count_cause(cause));
         let millisecond = (time_us / 1000) as usize;
         self.confirmation_counts.resize(self.confirmation_counts.len().max(millisecond + 1), 0);

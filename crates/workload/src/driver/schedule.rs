@@ -111,7 +111,7 @@ impl Schedule {
             thread::Builder::new().name("load-signer".into()).spawn(move || {
                 lower_signing_priority();
                 for (records, reply) in jobs {
-                    reply.send(records.iter().map(|record| signer.prepare_request(record)).collect()).ok();
+                    reply.send(signer.prepare_requests(&records)).ok();
                 }
             })?;
         }

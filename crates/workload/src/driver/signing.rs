@@ -1,23 +1,34 @@
-//! Turns a trace record into a request that is ready to send.
+//! Turns trace records into requests that are ready to send.
+//!
+//! The signatures are valid Ed25519, and cost a validator as much as any others. Their nonces are consecutive
+//! scalars, so each takes a point addition instead of a multiplication. Two such signatures reveal the key:
+//! this is only for test accounts, whose keys anyone can derive from the network seed.
 
 use std::time::Duration;
 
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::scalar::clamp_integer;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use jonquil_client::build_default_window;
 use jonquil_exchange::MarketId;
-use jonquil_types::testing::derive_account_key;
-use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction};
+use jonquil_types::testing::derive_account_secret;
+use jonquil_types::{
+    Address, ChainId, PublicKey, Signature, SignatureDomain, Timestamp, Transaction, build_signed_bytes,
+};
 use parking_lot::Mutex;
+use sha2::{Digest, Sha512};
 
 use crate::trace::{TraceOperation, TraceRecord};
 
-/// Deriving a key costs as much as a signature. A new key evicts the one in its slot.
-const KEY_CACHE_SLOTS: usize = 1 << 16;
+/// Deriving an address costs several times as much as a signature. A new address evicts the one in its slot.
+const MAX_CACHED_ADDRESSES: u32 = 1 << 21;
 
 pub(super) struct Request {
     pub at_us: u64,
     pub region: u32,
     pub endpoint: u32,
     pub account: u32,
+    pub is_cancel: bool,
     pub content: RequestContent,
 }
 
@@ -36,38 +47,108 @@ pub(super) struct Signer {
     network_seed: u64,
     chain_id: ChainId,
     started_at: Timestamp,
-    keys: Vec<Mutex<Option<(u32, SigningKey)>>>,
+    addresses: Vec<Mutex<Option<(u32, Address)>>>,
+}
+
+/// The nonce of one signature, with the encoding of its multiple of the base point.
+struct Commitment {
+    nonce: Scalar,
+    point: [u8; 32],
+}
+
+fn generate_commitments(count: usize) -> impl Iterator<Item = Commitment> {
+    let first_nonce = Scalar::from_bytes_mod_order(rand::random());
+    let add_base_point = |point: &EdwardsPoint| Some(point + ED25519_BASEPOINT_POINT);
+    let points = std::iter::successors(Some(EdwardsPoint::mul_base(&first_nonce)), add_base_point);
+    let encodings = EdwardsPoint::compress_batch_alloc(&points.take(count).collect::<Vec<_>>());
+    (encodings.into_iter().zip(0_u64..))
+        .map(move |(point, index)| Commitment { nonce: first_nonce + Scalar::from(index), point: point.0 })
 }
 
 impl Signer {
-    pub fn new(network_seed: u64, chain_id: ChainId, started_at: Timestamp) -> Self {
-        let keys = (0..KEY_CACHE_SLOTS).map(|_| Mutex::new(None)).collect();
-        Self { network_seed, chain_id, started_at, keys }
+    pub fn new(network_seed: u64, account_count: u32, chain_id: ChainId, started_at: Timestamp) -> Self {
+        let addresses = (0..account_count.clamp(1, MAX_CACHED_ADDRESSES)).map(|_| Mutex::new(None)).collect();
+        Self { network_seed, chain_id, started_at, addresses }
     }
 
-    fn get_key(&self, account: u32) -> SigningKey {
-        let mut slot = self.keys[account as usize % KEY_CACHE_SLOTS].lock();
+    fn derive_scalar(&self, account: u32) -> Scalar {
+        let digest: [u8; 64] =
+            Sha512::digest(derive_account_secret(self.network_seed, account.into())).into();
+        Scalar::from_bytes_mod_order(clamp_integer(digest.as_chunks().0[0]))
+    }
+
+    fn get_address(&self, account: u32) -> Address {
+        let mut slot = self.addresses[account as usize % self.addresses.len()].lock();
         slot.take_if(|(cached_account, _)| *cached_account != account);
-        slot.get_or_insert_with(|| (account, derive_account_key(self.network_seed, account.into()))).1.clone()
+        let derive_address = || PublicKey(EdwardsPoint::mul_base(&self.derive_scalar(account)).compress().0);
+        slot.get_or_insert_with(|| (account, derive_address())).1
     }
 
-    /// The nonce is random, not seeded, so that equal records and repeated runs give distinct transactions.
-    pub fn prepare_request(&self, record: &TraceRecord) -> Request {
-        let TraceRecord { at_us, region, endpoint, account, operation, .. } = *record;
-        let content = match (record.to_payload(|to| self.get_key(to).get_public_key()), operation) {
-            (Some(mut payload), _) => {
-                rand::fill(payload.memo.as_mut_slice());
-                let window = build_default_window(self.started_at + Duration::from_micros(at_us));
-                let (key, payload) = (self.get_key(account), payload.to_bytes());
-                let transaction =
-                    Transaction::sign_payload(&key, self.chain_id, rand::random(), window, &payload);
-                RequestContent::Transaction(transaction.expect("the record's size is within the limit"))
-            }
-            (None, TraceOperation::ReadBook { market, depth }) => {
-                RequestContent::Read(Query::Book { market, depth })
-            }
-            (None, _) => RequestContent::Read(Query::Account(self.get_key(account).get_public_key())),
+    /// The transaction nonce is random, not seeded, so that equal records and repeated runs give distinct
+    /// transactions.
+    fn sign_transaction(&self, record: &TraceRecord, payload: &[u8], commitment: &Commitment) -> Transaction {
+        let address = self.get_address(record.account);
+        let sign_message = |message: &[u8]| {
+            let signed_bytes = build_signed_bytes(SignatureDomain::Transaction, self.chain_id, message);
+            let hasher = Sha512::new_with_prefix(commitment.point).chain_update(address.0);
+            let challenge =
+                Scalar::from_bytes_mod_order_wide(&hasher.chain_update(signed_bytes).finalize().into());
+            let response = commitment.nonce + challenge * self.derive_scalar(record.account);
+            Signature(std::array::from_fn(|index| {
+                [&commitment.point, response.as_bytes()][index / 32][index % 32]
+            }))
         };
-        Request { at_us, region, endpoint, account, content }
+        let window = build_default_window(self.started_at + Duration::from_micros(record.at_us));
+        Transaction::sign_externally(address, rand::random(), window, payload, sign_message)
+            .expect("the record's size is within the limit")
+    }
+
+    pub fn prepare_requests(&self, records: &[TraceRecord]) -> Vec<Request> {
+        let prepare_request = |(record, commitment): (&TraceRecord, Commitment)| {
+            let TraceRecord { at_us, region, endpoint, account, operation, .. } = *record;
+            let content = match (record.to_payload(|to| self.get_address(to)), operation) {
+                (Some(mut payload), _) => {
+                    rand::fill(payload.memo.as_mut_slice());
+                    RequestContent::Transaction(self.sign_transaction(
+                        record,
+                        &payload.to_bytes(),
+                        &commitment,
+                    ))
+                }
+                (None, TraceOperation::ReadBook { market, depth }) => {
+                    RequestContent::Read(Query::Book { market, depth })
+                }
+                (None, _) => RequestContent::Read(Query::Account(self.get_address(account))),
+            };
+            let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
+            Request { at_us, region, endpoint, account, is_cancel, content }
+        };
+        records.iter().zip(generate_commitments(records.len())).map(prepare_request).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::derive_account_key;
+
+    use super::*;
+
+    #[test]
+    fn signatures_verify_under_the_derived_keys() {
+        let signer = Signer::new(7, 3, ChainId([1; 32]), Timestamp(1 << 40));
+        let operation = TraceOperation::Transfer { to: 1, asset: 0, amount: 1 };
+        let build_record =
+            |account| TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), operation };
+        for request in signer.prepare_requests(&[0, 1, 3, 0, 0, 9].map(build_record)) {
+            let RequestContent::Transaction(transaction) = request.content else {
+                panic!("expected a transaction")
+            };
+            assert_eq!(
+                transaction.get_signer(),
+                derive_account_key(7, request.account.into()).get_public_key()
+            );
+            let verifier = jonquil_types::TransactionVerifier::Zebra;
+            assert!(verifier.verify_transactions(ChainId([1; 32]), vec![transaction])[0].is_ok());
+        }
     }
 }

@@ -32,6 +32,8 @@ pub struct Counts {
     pub failed: u64,
     pub refused: u64,
     pub expired: u64,
+    pub offered_cancels: u64,
+    pub refused_cancels: u64,
     pub offered_bytes: u64,
     pub offered_reads: u64,
     pub verified_reads: u64,
@@ -42,6 +44,8 @@ pub struct Counts {
 pub struct Tally {
     pub counts: Counts,
     pub confirm_latency: Histogram,
+    pub cancel_latency: Histogram,
+    pub refusal_latency: Histogram,
     pub read_latency: Histogram,
     pub send_lag: Histogram,
 }
@@ -89,6 +93,10 @@ pub struct ClientFigures {
     pub counts: Counts,
     pub unresolved: u64,
     pub confirm_latency_ms: Percentiles,
+    /// Leaves out the refused transactions, as `cancel_latency_ms` does.
+    pub accepted_latency_ms: Percentiles,
+    pub cancel_latency_ms: Percentiles,
+    pub refusal_latency_ms: Percentiles,
     pub read_latency_ms: Percentiles,
     pub send_lag_ms: Percentiles,
 }
@@ -124,6 +132,8 @@ impl Counts {
         self.failed += other.failed;
         self.refused += other.refused;
         self.expired += other.expired;
+        self.offered_cancels += other.offered_cancels;
+        self.refused_cancels += other.refused_cancels;
         self.offered_bytes += other.offered_bytes;
         self.offered_reads += other.offered_reads;
         self.verified_reads += other.verified_reads;
@@ -138,15 +148,22 @@ impl Tally {
     pub fn add_tally(&mut self, other: &Self) {
         self.counts.add_counts(&other.counts);
         self.confirm_latency.add_histogram(&other.confirm_latency);
+        self.cancel_latency.add_histogram(&other.cancel_latency);
+        self.refusal_latency.add_histogram(&other.refusal_latency);
         self.read_latency.add_histogram(&other.read_latency);
         self.send_lag.add_histogram(&other.send_lag);
     }
 
     fn to_figures(&self) -> ClientFigures {
+        let mut accepted_latency = self.confirm_latency.clone();
+        accepted_latency.remove_infinite(self.refusal_latency.count_finite());
         ClientFigures {
             counts: self.counts,
             unresolved: self.counts.count_unresolved(),
             confirm_latency_ms: self.confirm_latency.compute_percentiles(),
+            accepted_latency_ms: accepted_latency.compute_percentiles(),
+            cancel_latency_ms: self.cancel_latency.compute_percentiles(),
+            refusal_latency_ms: self.refusal_latency.compute_percentiles(),
             read_latency_ms: self.read_latency.compute_percentiles(),
             send_lag_ms: self.send_lag.compute_percentiles(),
         }
@@ -157,6 +174,8 @@ impl Measurements {
     /// Adds the requests that `region` scheduled in `second`. Those with no latency count as infinite.
     pub fn add_second(&mut self, region: &str, second: usize, mut tally: Tally) {
         tally.confirm_latency.record_infinite(tally.counts.offered - tally.counts.confirmed);
+        let accepted_cancel_count = tally.counts.offered_cancels - tally.counts.refused_cancels;
+        tally.cancel_latency.record_infinite(accepted_cancel_count - tally.cancel_latency.count_finite());
         tally.read_latency.record_infinite(tally.counts.offered_reads - tally.counts.verified_reads);
         self.get_second_mut(second).add_tally(&tally);
         let region_tally = self.regions.entry(region.to_owned()).or_default();
@@ -264,7 +283,7 @@ impl Report {
     }
 
     pub fn write_file(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, serde_json::to_string_pretty(self)? + "\n")
+        std::fs::write(path, serde_json::to_string(self)? + "\n")
             .with_context(|| format!("cannot write report {}", path.display()))
     }
 }

@@ -44,6 +44,11 @@ impl Report {
         for (region, figures) in &self.per_region {
             write_row(formatter, &format!("  {}", region.escape_debug()), figures.confirm_latency_ms)?;
         }
+        if self.total.counts.refused > 0 {
+            write_row(formatter, "confirm, if not refused", self.total.accepted_latency_ms)?;
+        }
+        write_row(formatter, "cancel, if not refused", self.total.cancel_latency_ms)?;
+        write_row(formatter, "refusal", self.total.refusal_latency_ms)?;
         write_row(formatter, "read", self.total.read_latency_ms)?;
         write_row(formatter, "send lag", self.total.send_lag_ms)?;
         write_row(formatter, "commit gap", self.nodes.commit_gap_ms)?;
