@@ -358,6 +358,11 @@ impl RoundMachine {
         self.tally.iter_newest_votes()
     }
 
+    /// Returns the number of votes in the current round that are `ballot`.
+    pub fn count_ballots(&self, ballot: Ballot) -> usize {
+        self.tally.count_ballots(self.round, ballot)
+    }
+
     pub fn iter_precommits(&self, round: Round) -> impl Iterator<Item = SignedVote> {
         self.tally.iter_votes(round, VoteKind::Precommit)
     }

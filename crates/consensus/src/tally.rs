@@ -105,6 +105,11 @@ impl Tally {
         })
     }
 
+    pub(crate) fn count_ballots(&self, round: Round, ballot: Ballot) -> usize {
+        let step = self.steps.get(&(round, ballot.get_kind()));
+        step.and_then(|step| step.ballot_counts.get(&ballot)).copied().unwrap_or(0)
+    }
+
     pub(crate) fn iter_newest_votes(&self) -> impl Iterator<Item = SignedVote> {
         self.newest_votes.values().copied()
     }

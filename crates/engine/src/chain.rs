@@ -84,6 +84,18 @@ impl Chain {
         }
     }
 
+    /// Whether this node has already verified every signature of `certificate`.
+    pub(crate) fn has_all_signatures(&self, certificate: &Certificate) -> bool {
+        self.recent_blocks.iter().map(|certified| &certified.certificate).any(|own| {
+            let mut own_signatures = own.signatures.iter();
+            own.vote == certificate.vote
+                && certificate
+                    .signatures
+                    .iter()
+                    .all(|entry| own_signatures.any(|own_entry| own_entry == entry))
+        })
+    }
+
     /// Builds the metadata of a child of `parent`, which is the tip or an undecided child of the tip.
     pub(crate) fn build_metadata(&self, parent: Option<&Block>, round: Round) -> Option<BlockMetadata> {
         let height = parent.map_or(Height(0), Block::get_height) + 1;

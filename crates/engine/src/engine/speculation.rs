@@ -118,6 +118,10 @@ impl Engine {
             return self.reject_candidate(block.get_height(), block_id);
         }
         match block.get_metadata().certificate.clone() {
+            // The usual case, which saves the prevote two hand-offs between threads.
+            Some(certificate) if self.chain.has_all_signatures(&certificate) => {
+                self.finish_validation(block_id, certificate.check_signers(&self.committee).is_ok());
+            }
             Some(certificate) => self.actions.push(Action::VerifyCertificate { block_id, certificate }),
             None => self.finish_validation(block_id, true),
         }
@@ -279,7 +283,7 @@ impl Engine {
     ) {
         self.block_log.last_commit =
             self.write_block_log(BlockRecord::Commit { certified: certified.clone(), output });
-        self.mempool.commit_block(&certified.block);
+        self.mempool.begin_commit(certified.block.clone());
         self.propagator.commit_block(certified.block.clone());
         self.chain.append_block(certified);
     }
