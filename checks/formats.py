@@ -1,0 +1,232 @@
+"""The byte formats of docs/formats.md, implemented without any code of the product.
+
+Each `verify_*` function returns only what a certificate proves, and raises `InvalidAnswerError` otherwise.
+"""
+
+import hashlib
+import io
+import struct
+from base64 import b64decode
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cache
+from typing import Any
+
+import bech32
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+
+Json = Any
+BECH32M_CONSTANT = 0x2BC830A3
+BLOCK_INTERVAL_MS = 200
+FRAGMENT_LENGTH = 64
+HEADER_LAYOUT = "<QIH32sQII32s32s"
+SUCCESS_RECEIPT = bytes(17)
+INSUFFICIENT_BALANCE_RECEIPT = bytes([1, 7])
+
+
+class InvalidAnswerError(Exception):
+    """An answer is malformed, or its certificate or proof does not verify."""
+
+
+@dataclass(frozen=True)
+class Committee:
+    chain_id: bytes
+    public_keys: tuple[bytes, ...]
+
+
+@dataclass(frozen=True)
+class Commit:
+    """The certified content of one height."""
+
+    height: int
+    block_id: bytes
+    parent_id: bytes
+    time: int
+    transaction_count: int
+    fragments_hash: bytes
+    state_root: bytes
+    receipts_root: bytes
+
+
+def require_valid(condition: bool, reason: str) -> None:
+    if not condition:
+        raise InvalidAnswerError(reason)
+
+
+class Reader(io.BytesIO):
+    def read_fields(self, layout: str) -> tuple[Any, ...]:
+        data = self.read(struct.calcsize(layout))
+        require_valid(len(data) == struct.calcsize(layout), "the encoding is truncated")
+        return struct.unpack(layout, data)
+
+    def read_integer(self, layout: str = "<I") -> int:
+        return int(self.read_fields(layout)[0])
+
+    def read_hashes(self) -> list[bytes]:
+        return [self.read_fields("32s")[0] for _ in range(self.read_integer())]
+
+
+def hash_bytes(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+def encode_string(text: str) -> bytes:
+    return struct.pack("<I", len(text.encode())) + text.encode()
+
+
+def hash_value(domain: str, encoding: bytes) -> bytes:
+    return hash_bytes(encode_string(domain) + encoding)
+
+
+def encode_address(public_key: bytes) -> str:
+    data = bech32.convertbits(public_key, 8, 5) or []
+    checksum = bech32.bech32_polymod(bech32.bech32_hrp_expand("jq") + data + [0] * 6) ^ BECH32M_CONSTANT
+    data += [checksum >> shift & 31 for shift in range(25, -1, -5)]
+    return "jq1" + "".join(bech32.CHARSET[digit] for digit in data)
+
+
+@cache
+def decode_address(address: str) -> bytes:
+    return bytes(bech32.convertbits([bech32.CHARSET.index(c) for c in address[3:-6]], 5, 8, False) or [])
+
+
+def derive_test_key(role: str, index: int) -> SigningKey:
+    """Returns key `index` of `role` on the test network with seed 0."""
+    return SigningKey(hash_value("test key", encode_string(role) + struct.pack("<QQ", 0, index)))
+
+
+def build_committee(genesis: Json) -> Committee:
+    validators = genesis["validators"]
+    public_keys = tuple(decode_address(validator["public_key"]) for validator in validators)
+    encoding = encode_string(genesis["chain_name"]) + (BLOCK_INTERVAL_MS * 1000).to_bytes(16, "little")
+    encoding += bytes.fromhex(genesis["state_root"]) + struct.pack("<I", len(validators))
+    for validator, public_key in zip(validators, public_keys, strict=True):
+        encoding += encode_string(validator["name"]) + public_key + encode_string(validator["region"])
+    return Committee(hash_value("genesis", encoding), public_keys)
+
+
+def build_signed_bytes(tag: bytes, chain_id: bytes, message: bytes) -> bytes:
+    return bytes([len(tag) + 32]) + tag + chain_id + message
+
+
+def sign_transfer(
+    key: SigningKey, chain_id: bytes, nonce: int, window: tuple[int, int], recipient: bytes, amount: int
+) -> bytes:
+    message = struct.pack(
+        "<B32sQQQB32sHQI", 1, bytes(key.verify_key), nonce, *window, 0, recipient, 0, amount, 0
+    )
+    return message + key.sign(build_signed_bytes(b"jonquil/transaction", chain_id, message)).signature
+
+
+@cache
+def verify_vote(committee: Committee, vote: bytes, signer: int, signature: bytes) -> None:
+    require_valid(signer < len(committee.public_keys), f"signer {signer} is not a validator")
+    try:
+        signed_bytes = build_signed_bytes(b"jonquil/vote", committee.chain_id, vote)
+        VerifyKey(committee.public_keys[signer]).verify(signed_bytes, signature)
+    except BadSignatureError as error:
+        raise InvalidAnswerError(f"the signature of validator {signer} is invalid") from error
+
+
+def read_vote(reader: Reader) -> bytes:
+    prefix = reader.read_fields("14s")[0]
+    kind, has_value = prefix[12:]
+    return bytes(prefix + reader.read(32 * (kind + 1) * has_value))
+
+
+@cache
+def verify_certified_header(committee: Committee, encoded: str) -> Commit:
+    reader = Reader(b64decode(encoded))
+    header, result = reader.read_fields(f"{struct.calcsize(HEADER_LAYOUT)}s64s")
+    height, _, _, parent_id, time, count, _, fragments_hash, _ = struct.unpack(HEADER_LAYOUT, header)
+    block_id, vote = hash_value("header", header), read_vote(reader)
+    require_valid(vote[:8] == header[:8], "the certificate is for another height")
+    expected_ballot = b"\1\1" + block_id + hash_value("result", result)
+    require_valid(vote[12:] == expected_ballot, "the certificate does not precommit this block and result")
+    signatures = dict(reader.read_fields("<H64s") for _ in range(reader.read_integer()))
+    has_quorum = 3 * len(signatures) > 2 * len(committee.public_keys)
+    require_valid(has_quorum, f"{len(signatures)} distinct signers are not a quorum")
+    for signer, signature in signatures.items():
+        verify_vote(committee, vote, signer, signature)
+    return Commit(height, block_id, parent_id, time, count, fragments_hash, result[:32], result[32:])
+
+
+def verify_evidence(committee: Committee, encoded: str) -> int:
+    """Returns the index of the validator that signed both conflicting votes."""
+    reader = Reader(b64decode(encoded))
+    first, second = [(read_vote(reader), *reader.read_fields("<H64s")) for _ in range(2)]
+    verify_vote(committee, *first)
+    verify_vote(committee, *second)
+    has_same_position = first[0][:13] == second[0][:13] and first[1] == second[1]
+    require_valid(has_same_position and first[0] != second[0], "the votes do not conflict")
+    return int(first[1])
+
+
+def verify_transaction_ids(commit: Commit, ids: list[str]) -> None:
+    starts = range(0, len(ids), FRAGMENT_LENGTH)
+    hashes = [hash_bytes(bytes.fromhex("".join(ids[start : start + FRAGMENT_LENGTH]))) for start in starts]
+    actual_hash = hash_value("fragments", struct.pack("<I", len(hashes)) + b"".join(hashes))
+    require_valid(actual_hash == commit.fragments_hash, "the transaction IDs do not match the header")
+
+
+def take_sibling(siblings: Iterator[bytes]) -> bytes:
+    sibling = next(siblings, b"")
+    require_valid(sibling != b"", "the proof has too few hashes")
+    return sibling
+
+
+@cache
+def verify_receipt(commit: Commit, index: int, transaction_id: str, receipt: bytes, proof: str) -> None:
+    """Verifies the proof of a confirmation that has one transaction."""
+    siblings = iter(Reader(b64decode(proof)).read_hashes())
+    node, width = hash_bytes(b"\0" + bytes.fromhex(transaction_id) + receipt), commit.transaction_count
+    require_valid(index < width, f"index {index} is outside the block")
+    while width > 1:
+        if index % 2:
+            node = hash_bytes(b"\1" + take_sibling(siblings) + node)
+        elif index + 1 < width:
+            node = hash_bytes(b"\1" + node + take_sibling(siblings))
+        index, width = index // 2, (width + 1) // 2
+    root = hash_bytes(struct.pack("<BQ", 2, commit.transaction_count) + node)
+    require_valid(root == commit.receipts_root, "the receipt proof does not match the receipts root")
+
+
+def compute_state_top(leaves: dict[int, bytes], slot_count: int, siblings: Iterator[bytes]) -> bytes:
+    nodes = {index: hash_bytes(leaf) for index, leaf in leaves.items()}
+    level, width = 0, (slot_count + 3) // 4
+    while level < 6 or width > 1:
+        parents = {}
+        for parent in sorted({index // 4 for index in nodes}):
+            indexes = range(4 * parent, min(4 * parent + 4, width))
+            children = b"".join(nodes.get(index) or take_sibling(siblings) for index in indexes)
+            parents[parent] = hash_bytes(children.ljust(128, b"\0"))
+        nodes, level, width = parents, level + 1, (width + 3) // 4
+    return nodes.get(0, b"")
+
+
+@cache
+def verify_balance(state_root: bytes, public_key: bytes, proof: str) -> tuple[int, int]:
+    """Returns the free and the held balance of asset 0 that a `getAccount` proof shows."""
+    reader = Reader(b64decode(proof))
+    _, slot_count, first_free_slot, slot, leaf_count = reader.read_fields("<5I")
+    leaves = {reader.read_integer(): reader.read(reader.read_integer()) for _ in range(leaf_count)}
+    top = compute_state_top(leaves, slot_count, iter(reader.read_hashes()))
+    root = hash_value("state", struct.pack("<II", slot_count, first_free_slot) + top)
+    require_valid(root == state_root, "the range proof does not match the state root")
+
+    def get_record(slot: int) -> tuple[bytes, bytes, int]:
+        records = Reader(leaves.get(slot // 4, b""))
+        for _ in range(slot % 4 + 1):
+            key_length, value_length, next_slot = records.read_fields("<BBI")
+            key, value = records.read(key_length), records.read(value_length)
+        return key, value, next_slot
+
+    balance_key = b"\1" + public_key + b"\0\0"
+    key, value, next_slot = get_record(slot)
+    require_valid(key <= balance_key and (key != b"" or slot == 0), "the proof starts after the account")
+    while key < balance_key and next_slot != 0:
+        key, value, next_slot = get_record(next_slot)
+    if key != balance_key:
+        return 0, 0
+    return int.from_bytes(value[1 : 1 + value[0]], "little"), int.from_bytes(value[1 + value[0] :], "little")

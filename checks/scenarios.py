@@ -1,0 +1,254 @@
+"""The fault schedules. Each runs on its own cluster, under load, while the clients record."""
+
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from clients import Clients, Connection
+from cluster import Cluster
+from formats import Json
+from record import Stall
+
+LOAD_RATE = 2000
+RECOVERY_TIMEOUT = 45.0
+STALL_SECONDS = 6.0
+
+
+class Run:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.clients = cluster, Clients(cluster)
+
+    def get_honest_nodes(self) -> list[int]:
+        return [node for node in self.cluster.processes if node not in self.cluster.record.liars]
+
+    def get_status(self, node: int) -> Json:
+        call = self.clients.statuses.get(node)
+        return (call and call.result) or {}
+
+    def wait_until(
+        self, description: str, condition: Callable[[], bool], timeout: float = RECOVERY_TIMEOUT
+    ) -> None:
+        started_at = time.monotonic()
+        while not condition():
+            if time.monotonic() > started_at + timeout:
+                raise TimeoutError(f"{description}, within {timeout} s")
+            time.sleep(0.1)
+        self.cluster.record_expectation(f"{description}, after {time.monotonic() - started_at:.1f} s", True)
+
+    def wait_for_progress(self, step: str, excluded: list[int] | None = None, block_count: int = 15) -> None:
+        """Waits until each running honest node outside `excluded` votes `block_count` heights further."""
+        nodes = [node for node in self.get_honest_nodes() if node not in (excluded or [])]
+        height = self.clients.shown_height + block_count
+
+        def is_voting(node: int) -> bool:
+            status = self.get_status(node)
+            return bool(status.get("phase") == "active" and status["lastVoteHeight"] >= height)
+
+        self.wait_until(f"{step}: all vote at height {height}", lambda: all(map(is_voting, nodes)))
+
+    def start_traffic(self, rate: int = LOAD_RATE) -> None:
+        self.wait_for_progress("start", block_count=3)
+        self.clients.fund_accounts()
+        self.cluster.start_load(rate)
+        self.wait_for_progress("load")
+
+    def hold_stall(self, paused: list[int] | None = None) -> None:
+        started_at = time.monotonic()
+        time.sleep(STALL_SECONDS)
+        nodes = [node for node in self.get_honest_nodes() if node not in (paused or [])]
+        self.cluster.record.stalls.append(Stall(started_at, time.monotonic(), nodes))
+
+    def restart_nodes(self, nodes: list[int], *chaos_options: str) -> None:
+        self.cluster.kill_nodes(nodes)
+        self.cluster.start_nodes(nodes, *chaos_options)
+
+    def expect_counter(self, node: int, counter: str) -> None:
+        value = self.get_status(node).get("counters", {}).get(counter, 0)
+        self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
+
+    def read_final_state(self) -> None:
+        self.cluster.stop_load()
+        self.wait_for_progress("end", block_count=5)
+        self.clients.stop_threads()
+        self.cluster.record.healed_at = time.monotonic()
+        read_node = partial(self.clients.read_final_state, final_height=self.clients.shown_height)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(read_node, self.get_honest_nodes()))
+
+
+def run_outages(run: Run) -> None:
+    """10 validators, so f is 3."""
+    cluster = run.cluster
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic()
+    cluster.kill_nodes([0, 4, 8])
+    run.wait_for_progress("3 killed")
+    cluster.kill_nodes([1])
+    run.hold_stall()
+    cluster.start_nodes([0])
+    run.wait_for_progress("4 killed, and 1 restarted")
+    cluster.start_nodes([1, 4, 8])
+    run.wait_for_progress("all restarted")
+    for _ in range(3):
+        run.restart_nodes(cluster.nodes)
+        run.wait_for_progress("all killed at once")
+    cluster.send_signal([2, 5, 9], signal.SIGSTOP)
+    run.wait_for_progress("3 paused", excluded=[2, 5, 9])
+    cluster.send_signal([6], signal.SIGSTOP)
+    run.hold_stall(paused=[2, 5, 6, 9])
+    cluster.send_signal([2, 5, 6, 9], signal.SIGCONT)
+    run.wait_for_progress("4 resumed")
+    run.restart_nodes([0, 1, 2, 3], "--fault=isolation", "--wait-for-signal")
+    run.wait_for_progress("before the isolation", block_count=5)
+    cluster.send_signal([0, 1, 2], signal.SIGUSR1)
+    run.wait_for_progress("3 isolated", excluded=[0, 1, 2], block_count=25)
+    cluster.send_signal([3], signal.SIGUSR1)
+    run.hold_stall()
+    cluster.send_signal([0, 1, 2, 3], signal.SIGUSR2)
+    run.wait_for_progress("4 reconnected")
+    half = [0, 2, 4, 6, 8]
+    run.restart_nodes(half, "--fault=isolation", "--peers=1,3,5,7,9", "--wait-for-signal")
+    run.wait_for_progress("before the partition", block_count=5)
+    cluster.send_signal(half, signal.SIGUSR1)
+    run.hold_stall()
+    cluster.send_signal(half, signal.SIGUSR2)
+    run.wait_for_progress("two halves reconnected")
+
+
+def run_disks(run: Run) -> None:
+    """7 validators, so f is 2."""
+    cluster = run.cluster
+    cluster.configure_storage(checkpoint_interval=32)
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic()
+    cluster.save_disk(0)
+    cluster.save_disk(6)
+    run.wait_for_progress("disks copied", block_count=40)
+    cluster.kill_nodes([0, 3])
+    cluster.restore_saved_disk(0)
+    cluster.erase_disk(3)
+    cluster.start_nodes([0, 3])
+    run.wait_for_progress("an old and an empty disk")
+    run.expect_counter(0, "rollbacks_detected")
+    cluster.kill_nodes([1, 4])
+    for pattern in ["votes.log", "blocks/*", "checkpoints/*"]:
+        cluster.corrupt_files(1, pattern)
+    cluster.corrupt_files(4, "index/**/*")
+    cluster.start_nodes([1, 4])
+    run.wait_for_progress("corrupted logs, and a corrupted index")
+    cluster.exhaust_disk(2)
+    cluster.exhaust_disk(5)
+    run.wait_for_progress("2 disks full")
+    cluster.exhaust_disk(6)
+    run.hold_stall()
+    cluster.start_nodes([2, 5, 6])
+    run.wait_for_progress("3 disks with free space again")
+    cluster.kill_nodes(cluster.nodes)
+    cluster.restore_saved_disk(6)
+    cluster.erase_disk(2)
+    shutil.rmtree(cluster.get_data_directory(5) / "index")
+    cluster.start_nodes(cluster.nodes)
+    run.wait_for_progress("all killed; an old disk, an empty disk and a deleted index")
+    cluster.kill_nodes([0])
+    cluster.corrupt_files(0, "blocks/*.log")
+    cluster.start_nodes([0])
+    run.wait_for_progress("corrupted segments with intact checkpoints")
+
+
+def run_liars(run: Run) -> None:
+    """10 validators, of which 3 lie."""
+    cluster = run.cluster
+    liars = cluster.record.liars = [1, 5, 8]
+    accomplices = "--accomplices=1,5,8"
+    cluster.start_nodes(node for node in cluster.nodes if node not in liars)
+    cluster.start_nodes(liars, "--behavior=equivocation", accomplices)
+    run.start_traffic()
+    run.wait_for_progress("equivocation", block_count=30)
+
+    def read_evidence() -> set[tuple[int, str]]:
+        calls = [Connection(cluster, node).call_method("getEvidence") for node in run.get_honest_nodes()]
+        return {(call.node, item["votes"]) for call in calls for item in call.result or []}
+
+    evidence = read_evidence()
+    run.restart_nodes(run.get_honest_nodes())
+    run.wait_for_progress("all honest validators killed")
+    is_stored = bool(evidence) and evidence <= read_evidence()
+    cluster.record_expectation(f"{len(evidence)} pairs of conflicting votes survive a restart", is_stored)
+    for behavior in [
+        "split-brain",
+        "hidden-commit",
+        "wrong-result",
+        "replayed-nonce",
+        "false-refusal",
+        "mixed",
+    ]:
+        run.restart_nodes(liars, f"--behavior={behavior}", accomplices)
+        run.wait_for_progress(behavior, block_count=35)
+    run.restart_nodes(liars, "--behavior=forged-sync", accomplices)
+    run.wait_for_progress("before the empty disk", block_count=10)
+    cluster.kill_nodes([3])
+    cluster.erase_disk(3)
+    cluster.start_nodes([3])
+    run.wait_for_progress("an empty disk among forged-sync")
+    run.expect_counter(1, "faults_injected")
+    run.restart_nodes(liars, "--behavior=withheld-votes", accomplices)
+    run.wait_for_progress("withheld-votes")
+    cluster.kill_nodes([0])
+    run.hold_stall()
+    cluster.start_nodes([0])
+    run.wait_for_progress("3 withhold votes, and the killed validator is back")
+
+
+def run_retention(run: Run) -> None:
+    """7 validators. A node keeps 120 s of blocks, so the early heavy load is deleted near the end."""
+    cluster = run.cluster
+    cluster.configure_storage(checkpoint_interval=16, segment_bytes=1 << 20, retained_blocks=10)
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic(2 * LOAD_RATE)
+    cluster.save_disk(2)
+    # Node 6 accepts this transfer and never sees the block that includes it.
+    run.clients.submit_transfer([0, 6])
+    cluster.send_signal([6], signal.SIGSTOP)
+    last_height = run.clients.shown_height
+    run.wait_for_progress("heavy load", excluded=[6], block_count=40)
+    cluster.start_load(LOAD_RATE // 2)
+    sizes = [0]
+
+    def has_freed_disk() -> bool:
+        sizes.append(cluster.measure_block_log_bytes(0))
+        earliest_heights = [run.get_status(node).get("earliestHeight", 0) for node in range(6)]
+        return sizes[-1] < max(sizes) - (2 << 20) and min(earliest_heights) > last_height + 5
+
+    run.wait_until("retention deletes blocks and frees 2 MiB under load", has_freed_disk, timeout=150)
+    error = Connection(cluster, 0).call_method("getBlock", height=1).error
+    description = f"the block log shrank from {max(sizes)} to {sizes[-1]} bytes, and height 1 gets {error}"
+    cluster.record_expectation(description, error == "HistoryPruned")
+    cluster.kill_nodes([3])
+    cluster.erase_disk(3)
+    cluster.start_nodes([3])
+    cluster.send_signal([6], signal.SIGCONT)
+    run.wait_for_progress("an empty disk and a long pause among pruned peers", block_count=10)
+    cluster.kill_nodes([2])
+    cluster.restore_saved_disk(2)
+    cluster.start_nodes([2])
+    run.wait_for_progress("an old disk among pruned peers", block_count=10)
+    for node in [2, 3, 6]:
+        run.expect_counter(node, "restored_snapshots")
+    cluster.kill_nodes([0, 1])
+    run.wait_for_progress("the quorum needs all restored validators")
+    # Node 6 keeps running, so the final reads test what it remembers from before its pause.
+    run.restart_nodes([2, 3, 4, 5])
+    cluster.start_nodes([0, 1])
+    run.wait_for_progress("6 restarted from pruned disks", block_count=10)
+
+
+SCENARIOS: dict[str, tuple[int, Callable[[Run], None]]] = {
+    "outages": (10, run_outages),
+    "disks": (7, run_disks),
+    "liars": (10, run_liars),
+    "retention": (7, run_retention),
+}
+"""The validator count and the schedule, by name."""

@@ -1,0 +1,203 @@
+"""One check per promise. Each is a pure function of the record, and yields its violations."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from itertools import accumulate
+
+from formats import INSUFFICIENT_BALANCE_RECEIPT, SUCCESS_RECEIPT, Commit
+from history import History, describe_call
+
+REFUSAL_DELAY = 3.0
+"""Seconds from the loss of the quorum until every node must refuse submissions (docs/scenarios.md)."""
+SIGNAL_DELAY = 0.5
+MIN_SAMPLE_COUNT = 100
+
+
+def check_proofs(history: History) -> Iterator[str]:
+    yield from history.invalid_answers
+
+
+def check_agreement(history: History) -> Iterator[str]:
+    chain: dict[int, Commit] = {}
+    for call, commit in history.commits:
+        if chain.setdefault(commit.height, commit) != commit:
+            yield f"{describe_call(call)}: a second block or result at height {commit.height}"
+    parent_ids = {0: history.committee.chain_id} | {
+        height: commit.block_id for height, commit in chain.items()
+    }
+    for height, commit in chain.items():
+        if parent_ids.get(height - 1, commit.parent_id) != commit.parent_id:
+            yield f"height {height} does not extend height {height - 1}"
+
+
+def check_durability(history: History) -> Iterator[str]:
+    """The chain that is served after the last fault contains each confirmed transaction."""
+    healed_at = history.record.healed_at
+    final_height = max(
+        (commit.height for call, commit in history.commits if call.sent_at > healed_at), default=0
+    )
+    for confirmation in history.confirmations:
+        position = history.own_positions.get(confirmation.id)
+        if position != confirmation.position or confirmation.position[0] > final_height:
+            yield f"{confirmation.id} was confirmed at {confirmation.position}, and is at {position}"
+    for call in history.record.calls:
+        if call.sent_at > healed_at and call.error not in (None, "HistoryPruned"):
+            yield f"{describe_call(call)} {call.parameters}: {call.error} after the last fault"
+
+
+def check_uniqueness(history: History) -> Iterator[str]:
+    counts = Counter(transaction_id for _, ids in history.blocks.values() for transaction_id in ids)
+    yield from (f"{key} is in the chain {count} times" for key, count in counts.items() if count > 1)
+    nonce_expiries: dict[tuple[str, int], int] = {}
+    for transaction_id, (height, _) in history.own_positions.items():
+        transfer, block_time = history.transfers[transaction_id], history.blocks[height][0].time
+        if transfer.is_forged or not transfer.valid_from <= block_time < transfer.expires_at:
+            yield f"{transaction_id} at height {height} is forged or outside its validity window"
+        if block_time < nonce_expiries.get((transfer.sender, transfer.nonce), 0):
+            yield f"{transaction_id} at height {height} reuses a nonce that has not expired"
+        nonce_expiries[transfer.sender, transfer.nonce] = transfer.expires_at
+
+
+def check_balances(history: History) -> Iterator[str]:
+    """Replays the own transfers in block order, and compares each receipt and each proven balance."""
+    model = {address: [(0, 0)] for address in history.record.accounts}
+    receipts = {}
+    for transaction_id, (height, _) in history.own_positions.items():
+        transfer = history.transfers[transaction_id]
+        is_funded = transfer.sender not in model or model[transfer.sender][-1][1] >= transfer.amount
+        receipts[transaction_id] = SUCCESS_RECEIPT if is_funded else INSUFFICIENT_BALANCE_RECEIPT
+        for address, change in [(transfer.sender, -transfer.amount), (transfer.recipient, transfer.amount)]:
+            if is_funded and address in model:
+                model[address].append((height, model[address][-1][1] + change))
+    for confirmation in history.confirmations:
+        if confirmation.receipt != receipts.get(confirmation.id):
+            yield f"{describe_call(confirmation.call)}: unexpected receipt {confirmation.receipt.hex()}"
+    for call, height, balance in history.balances:
+        changes = model[call.parameters["address"]]
+        expected = changes[bisect_right(changes, height, key=lambda change: change[0]) - 1][1]
+        if height in history.blocks and balance != (expected, 0):
+            yield f"{describe_call(call)}: balance {balance} at height {height}, expected {expected}"
+
+
+def check_statuses(history: History) -> Iterator[str]:
+    """An honest node does not deny a transaction at a height that it has passed.
+
+    Only `unknown` and a refusal are limited to the blocks from `earliestHeight` on.
+    """
+    statuses = defaultdict(list)
+    for call in history.record.calls:
+        if call.method == "getStatus" and call.result:
+            statuses[call.node].append(call)
+    for call in history.record.calls:
+        position = history.own_positions.get(history.get_transaction_id(call) or "")
+        if position is None or call.node in history.record.liars:
+            continue
+        height, answer = position[0], call.error or call.result["status"]
+        index = bisect_left(statuses[call.node], call.sent_at, key=lambda status: status.sent_at)
+        adjacent = [status.result for status in statuses[call.node][max(index - 1, 0) : index + 1]]
+        has_passed = height <= (call.result or adjacent[0])["height"]
+        is_stored = has_passed and all(height >= status["earliestHeight"] for status in adjacent)
+        denials = {
+            "expired": True,
+            "pending": has_passed,
+            "unknown": is_stored,
+            "InvalidTransaction": is_stored,
+        }
+        if denials.get(answer):
+            yield f"{describe_call(call)}: {answer} for a transaction at height {height}"
+
+
+def check_reads(history: History) -> Iterator[str]:
+    for call in history.record.calls:
+        is_state_read = call.method in ("getAccount", "getTransaction") and call.result
+        if is_state_read and call.result["height"] < call.parameters.get("minHeight", 0):
+            yield f"{describe_call(call)}: height {call.result['height']} is below {call.parameters}"
+
+
+def build_height_lookup(history: History) -> Callable[[float], int]:
+    """Returns a function from a time to the highest certified height that was shown until then."""
+    shown = sorted((call.received_at, commit.height) for call, commit in history.commits)
+    highest = [0, *accumulate((height for _, height in shown), max)]
+    return lambda time: highest[bisect_right(shown, time, key=lambda item: item[0])]
+
+
+def check_restarts(history: History) -> Iterator[str]:
+    """A restarted node catches up before it answers, also without `minHeight`.
+
+    The newest height may be committed on only one node, so the handshake guarantees only its parent.
+    """
+    get_shown_height = build_height_lookup(history)
+    for call, height, _ in history.balances:
+        start_times = (
+            time for node, time in history.record.starts if node == call.node and time < call.sent_at
+        )
+        shown_height = get_shown_height(max(start_times, default=0))
+        if height + 1 < shown_height and call.node not in history.record.liars:
+            yield f"{describe_call(call)}: height {height}, but {shown_height} was shown before its start"
+
+
+def check_stalls(history: History) -> Iterator[str]:
+    for stall in history.record.stalls:
+        for item in history.confirmations:
+            signed_at = history.transfers[item.id].signed_at
+            if stall.started_at + SIGNAL_DELAY < signed_at and item.call.received_at < stall.ended_at:
+                yield f"{describe_call(item.call)}: confirmed without a quorum"
+        get_shown_height, refusal_time = build_height_lookup(history), stall.started_at + REFUSAL_DELAY
+        if get_shown_height(stall.ended_at) > get_shown_height(refusal_time):
+            yield f"the chain grew during the stall at {stall.started_at:.3f}"
+        refusing_nodes = set()
+        for call in history.record.calls:
+            if (
+                call.method == "sendTransaction"
+                and refusal_time < call.sent_at < call.received_at < stall.ended_at
+            ):
+                is_new = history.transfers[history.get_transaction_id(call) or ""].signed_at > refusal_time
+                if call.error == "ChainStalled":
+                    refusing_nodes.add(call.node)
+                elif call.error is None and is_new and call.node in stall.nodes:
+                    yield f"{describe_call(call)}: accepted in the stall at {stall.started_at:.3f}"
+        for node in set(stall.nodes) - refusing_nodes:
+            yield f"node {node} never answered ChainStalled in the stall at {stall.started_at:.3f}"
+
+
+def check_evidence(history: History) -> Iterator[str]:
+    for node in history.equivocators - set(history.record.liars):
+        yield f"honest validator {node} signed conflicting votes"
+
+
+def check_expectations(history: History) -> Iterator[str]:
+    yield from (f"not met: {item.description}" for item in history.record.expectations if not item.is_met)
+
+
+def check_coverage(history: History) -> Iterator[str]:
+    """A record with too little in it must not pass."""
+    top_height = max(
+        (commit.height for call, commit in history.commits if call.sent_at < history.record.healed_at),
+        default=0,
+    )
+    if missing_heights := set(range(1, top_height + 1)) - set(history.blocks):
+        yield f"no node served {len(missing_heights)} blocks from height {min(missing_heights)}"
+    counts = Counter(confirmation.receipt for confirmation in history.confirmations)
+    sample_counts = counts[SUCCESS_RECEIPT], counts[INSUFFICIENT_BALANCE_RECEIPT], len(history.balances)
+    if min(sample_counts) < MIN_SAMPLE_COUNT:
+        yield f"too few successful transfers, failed transfers or reads: {sample_counts}"
+    if sum(len(ids) for _, ids in history.blocks.values()) < 10 * len(history.own_positions):
+        yield "the background load is missing from the chain"
+
+
+Check = Callable[[History], Iterator[str]]
+CHECKS: list[Check] = [
+    check_proofs,
+    check_agreement,
+    check_durability,
+    check_uniqueness,
+    check_balances,
+    check_statuses,
+    check_reads,
+    check_restarts,
+    check_stalls,
+    check_evidence,
+    check_expectations,
+    check_coverage,
+]
