@@ -12,6 +12,7 @@ use rayon::prelude::*;
 
 const POOL_LENGTH: usize = 1_000_000;
 const BLOCK_LENGTH: usize = 8000;
+const GOSSIP_BATCH_LENGTH: usize = 8;
 const COMMITTED_BLOCK_COUNT: usize = 300;
 const NOW: Now = Now { monotonic: MonotonicTime(1_000_000), wall: Timestamp(1_000_000) };
 
@@ -46,9 +47,12 @@ impl Workload {
     }
 
     fn insert_transactions(&mut self, transactions: Vec<VerifiedTransaction>) {
-        for (index, transaction) in transactions.into_iter().enumerate() {
-            let origin = ValidatorIndex((index % 100) as u16);
-            self.mempool.insert_transaction(transaction, origin, Now::default()).expect("the pool has room");
+        let mut transactions = transactions.into_iter();
+        for index in 0..transactions.len().div_ceil(GOSSIP_BATCH_LENGTH) {
+            let batch = transactions.by_ref().take(GOSSIP_BATCH_LENGTH).collect();
+            let results =
+                self.mempool.insert_transactions(batch, ValidatorIndex((index % 100) as u16), Now::default());
+            assert!(results.iter().all(Result::is_ok));
         }
     }
 

@@ -241,6 +241,12 @@ impl Deref for VerifiedTransaction {
     }
 }
 
+impl std::borrow::Borrow<Transaction> for VerifiedTransaction {
+    fn borrow(&self) -> &Transaction {
+        &self.0
+    }
+}
+
 impl PartialEq for Transaction {
     fn eq(&self, other: &Self) -> bool {
         self.get_id() == other.get_id()

@@ -45,6 +45,8 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
 /// A node is syncing when it lacks more certified blocks than this.
 const MAX_ACTIVE_LAG: u64 = 4;
+/// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
+const REMOVAL_STEP_COUNT: usize = 1024;
 const COUNTER_NAMES: [&str; 9] = [
     "discarded_overlays",
     "equivocations",
@@ -299,6 +301,7 @@ impl Engine {
     fn handle_timeout(&mut self) {
         let now = self.now.monotonic;
         let is_due = |deadline: Option<MonotonicTime>| deadline.is_some_and(|deadline| deadline <= now);
+        self.mempool.remove_committed(REMOVAL_STEP_COUNT);
         if is_due(self.gossip.get_next_deadline()) {
             self.handle_gossip_timeout();
         }
@@ -326,6 +329,7 @@ impl Engine {
             return MonotonicTime(u64::MAX);
         }
         let optional = [
+            self.mempool.has_unfinished_commit().then_some(self.now.monotonic),
             self.current.proposal_due_at,
             self.vote_relay.get_deadline(),
             self.gossip.get_next_deadline(),

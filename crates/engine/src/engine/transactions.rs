@@ -11,21 +11,27 @@ const MAX_LAG_FOR_GOSSIP: u64 = 16;
 
 impl Engine {
     pub(super) fn admit_submissions(&mut self, token: u64, transactions: Vec<VerifiedTransaction>) {
-        let refusal = match self.get_phase() {
-            NodePhase::Active => None,
-            NodePhase::Stalled => Some(SubmissionError::ChainStalled),
-            NodePhase::Recovering | NodePhase::Syncing => Some(SubmissionError::NodeBehind),
-        };
-        let admit_transaction = |transaction: VerifiedTransaction| {
-            refusal.clone().map_or(Ok(()), Err)?;
-            let inserted = self.mempool.insert_transaction(transaction.clone(), self.own_index, self.now)?;
-            if matches!(inserted, Inserted::New) {
-                self.gossip.publish_transaction(transaction.into_inner(), self.now);
+        let results = match self.get_phase() {
+            NodePhase::Active => self.insert_submissions(transactions),
+            NodePhase::Stalled => vec![Err(SubmissionError::ChainStalled); transactions.len()],
+            NodePhase::Recovering | NodePhase::Syncing => {
+                vec![Err(SubmissionError::NodeBehind); transactions.len()]
             }
-            Ok(inserted)
         };
-        let results = transactions.into_iter().map(admit_transaction).collect();
         self.actions.push(Action::Admitted { token, height: self.executed_height, results });
+    }
+
+    fn insert_submissions(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+    ) -> Vec<Result<Inserted, SubmissionError>> {
+        let results = self.mempool.insert_transactions(transactions.clone(), self.own_index, self.now);
+        for (transaction, _) in
+            transactions.into_iter().zip(&results).filter(|item| *item.1 == Ok(Inserted::New))
+        {
+            self.gossip.publish_transaction(transaction.into_inner(), self.now);
+        }
+        results.into_iter().map(|result| Ok(result?)).collect()
     }
 
     pub(super) fn handle_gossip_message(&mut self, from: ValidatorIndex, message: GossipMessage) {
@@ -46,8 +52,8 @@ impl Engine {
             match action {
                 GossipAction::Send { to, message } => self.send_message(to, Message::Gossip(message)),
                 GossipAction::Deliver { .. } if is_far_behind => {}
-                GossipAction::Deliver { origin, mut transactions, .. } => {
-                    transactions.retain(|transaction| self.mempool.needs_verification(transaction));
+                GossipAction::Deliver { origin, transactions, .. } => {
+                    let transactions = self.mempool.filter_unverified(transactions);
                     if !transactions.is_empty() {
                         let source = TransactionSource::Gossip { origin };
                         self.actions.push(Action::VerifyTransactions { source, transactions });
@@ -64,10 +70,8 @@ impl Engine {
     ) {
         match source {
             TransactionSource::Gossip { origin } => {
-                for transaction in results.into_iter().flatten() {
-                    // A refused transaction is repaired from peers if a block includes it.
-                    let _ = self.mempool.insert_transaction(transaction, origin, self.now);
-                }
+                // A refused transaction is repaired from peers if a block includes it.
+                self.mempool.insert_transactions(results.into_iter().flatten().collect(), origin, self.now);
             }
             TransactionSource::Repair { block_id } => {
                 self.update_work_timer(block_id, |timer, now| _ = timer.end_job(now));

@@ -4,15 +4,20 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 
 use foldhash::quality::FixedState;
-use hashbrown::HashTable;
+use prefetch_index::prefetch_index;
+
+use super::table::{Cell, Table};
 
 pub const SHARD_COUNT: usize = 256;
 const PAGE_LENGTH: usize = 4096;
+/// Insertions between the prefetch of a vacant slot and its use.
+const PREFETCH_DISTANCE: usize = 4;
+const MIN_CELL_COUNT: usize = 8;
 
 /// Position of a value in an [`Arena`].
 pub type Slot = u32;
 
-/// Uses the bits of `hash` that `HashTable` uses for neither the bucket nor the tag.
+/// A table inside the shard uses the low 32 bits of `hash`.
 pub fn get_shard_index(hash: u64) -> usize {
     (hash >> 40) as usize % SHARD_COUNT
 }
@@ -36,6 +41,7 @@ impl<T> Arena<T> {
     pub fn insert_value(&mut self, value: T) -> Slot {
         if let Some(slot) = self.vacant_slots.pop() {
             *self.get_cell(slot) = Some(value);
+            self.vacant_slots.iter().nth_back(PREFETCH_DISTANCE).inspect(|slot| self.prefetch_value(**slot));
             return slot;
         }
         if self.slot_count.is_multiple_of(PAGE_LENGTH) {
@@ -49,6 +55,13 @@ impl<T> Arena<T> {
     pub fn remove_value(&mut self, slot: Slot) -> T {
         self.vacant_slots.push(slot);
         self.get_cell(slot).take().expect("slot is occupied")
+    }
+
+    pub fn prefetch_value(&self, slot: Slot) {
+        let (page, index) = (&self.pages[slot as usize / PAGE_LENGTH], slot as usize % PAGE_LENGTH);
+        // The value may extend into the cache line in which the next one starts.
+        prefetch_index(page, index);
+        prefetch_index(page, index + 1);
     }
 
     fn get_cell(&mut self, slot: Slot) -> &mut Option<T> {
@@ -77,17 +90,31 @@ impl<T> IndexMut<Slot> for Arena<T> {
 /// It stores a keyed 32-bit fingerprint in place of the key, so a resize reads no transaction. A lookup
 /// may therefore return slots of other keys: the caller compares the real key.
 pub struct SlotIndex {
-    shards: Vec<HashTable<(u32, Slot)>>,
+    shards: Vec<Table<IndexCell>>,
     hasher: FixedState,
 }
 
-fn expand_fingerprint(fingerprint: u32) -> u64 {
-    u64::from(fingerprint).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+#[derive(Clone, Copy)]
+struct IndexCell {
+    fingerprint: u32,
+    slot: Slot,
+}
+
+impl Cell for IndexCell {
+    const EMPTY: Self = Self { fingerprint: 0, slot: Slot::MAX };
+
+    fn is_empty(&self) -> bool {
+        self.slot == Slot::MAX
+    }
+
+    fn get_hash(&self) -> u32 {
+        self.fingerprint
+    }
 }
 
 impl SlotIndex {
     pub fn new(seed: u64) -> Self {
-        Self { shards: vec![HashTable::new(); SHARD_COUNT], hasher: FixedState::with_seed(seed) }
+        Self { shards: vec![Table::new(0); SHARD_COUNT], hasher: FixedState::with_seed(seed) }
     }
 
     fn locate_key(&self, key: impl Hash) -> (usize, u32) {
@@ -95,22 +122,32 @@ impl SlotIndex {
         (get_shard_index(hash), hash as u32)
     }
 
+    pub fn prefetch_key(&self, key: impl Hash) {
+        let (shard_index, fingerprint) = self.locate_key(key);
+        self.shards[shard_index].prefetch_cells(fingerprint);
+    }
+
     pub fn find_slots<K: Hash>(&self, key: K) -> impl Iterator<Item = Slot> {
         let (shard_index, fingerprint) = self.locate_key(key);
-        let items = self.shards[shard_index].iter_hash(expand_fingerprint(fingerprint));
-        items.filter(move |item| item.0 == fingerprint).map(|item| item.1)
+        self.shards[shard_index].find_items(fingerprint).map(|(_, cell)| cell.slot)
     }
 
     pub fn insert_slot(&mut self, key: impl Hash, slot: Slot) {
         let (shard_index, fingerprint) = self.locate_key(key);
-        let hash = expand_fingerprint(fingerprint);
-        self.shards[shard_index].insert_unique(hash, (fingerprint, slot), |item| expand_fingerprint(item.0));
+        let shard = &mut self.shards[shard_index];
+        if shard.is_full() {
+            // Different sizes, so that the shards do not all grow within one block.
+            let cell_count = shard.get_cell_count() * (2 * SHARD_COUNT + shard_index) / SHARD_COUNT;
+            let old_shard = std::mem::replace(shard, Table::new(cell_count.max(MIN_CELL_COUNT)));
+            old_shard.iter_items().for_each(|cell| shard.insert_item(cell));
+        }
+        shard.insert_item(IndexCell { fingerprint, slot });
     }
 
     pub fn remove_slot(&mut self, key: impl Hash, slot: Slot) {
         let (shard_index, fingerprint) = self.locate_key(key);
-        let entry =
-            self.shards[shard_index].find_entry(expand_fingerprint(fingerprint), |item| item.1 == slot);
-        entry.expect("slot is indexed under key").remove();
+        let shard = &mut self.shards[shard_index];
+        let found = shard.find_items(fingerprint).find(|(_, cell)| cell.slot == slot);
+        shard.remove_item(found.expect("slot is indexed under key").0);
     }
 }

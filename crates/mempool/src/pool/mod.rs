@@ -1,27 +1,30 @@
 //! The pool of pending transactions. No method does work in proportion to the size of the pool.
 //!
 //! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
-//! committed time. Selection relies on it and never reads the replay set.
+//! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
 
 mod containers;
+mod expiry;
 mod origins;
 mod queues;
 mod quota;
 mod replay;
 mod selection;
+mod table;
 
-use std::collections::BTreeSet;
+use std::borrow::Borrow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use jonquil_types::{
-    Block, NonceKey, Now, Priority, Timestamp, Transaction, TransactionId, ValidatorIndex,
-    VerifiedTransaction,
+    Block, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
 use self::containers::{Slot, SlotIndex};
+use self::expiry::ExpiryIndex;
 use self::origins::OriginTable;
 use self::queues::{AccountQueues, Arrival};
 use self::quota::{Quota, Usage};
@@ -34,6 +37,8 @@ pub const MAX_PREFIX_CANDIDATES: usize = 8;
 const MAX_MAINTENANCE_COUNT: usize = 4096;
 /// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
 const EXPIRIES_PER_INSERTION: usize = 2;
+/// Transactions whose cache misses overlap. Their cache lines must fit in the first-level cache.
+const PREFETCH_COUNT: usize = 32;
 /// How far the clock of an origin may be ahead of the local clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
@@ -110,7 +115,9 @@ pub struct Mempool {
     queues: AccountQueues,
     prefix_index: SlotIndex,
     nonce_index: SlotIndex,
-    expiry_index: BTreeSet<(Timestamp, Slot)>,
+    expiry_index: ExpiryIndex,
+    /// The last committed block, and how many of its transactions `remove_committed` has handled.
+    removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
     quota: Quota,
     origins: OriginTable,
@@ -127,7 +134,8 @@ impl Mempool {
             queues: AccountQueues::new(seed),
             prefix_index: SlotIndex::new(seed),
             nonce_index: SlotIndex::new(seed),
-            expiry_index: BTreeSet::new(),
+            expiry_index: ExpiryIndex::default(),
+            removal: None,
             replay_set: ReplaySet::new(seed),
             quota: Quota::new(&config),
             origins: OriginTable::default(),
@@ -176,11 +184,6 @@ impl Mempool {
         self.nonce_index.find_slots(key).find(|slot| self.get_slot_transaction(*slot).get_nonce_key() == key)
     }
 
-    fn iter_expired_slots(&self) -> impl Iterator<Item = Slot> {
-        let committed_time = self.replay_set.get_committed_time();
-        self.expiry_index.iter().take_while(move |item| item.0 <= committed_time).map(|item| item.1)
-    }
-
     pub fn get_transaction(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
         self.find_by_id(id).map(|slot| self.get_slot_transaction(slot))
     }
@@ -192,12 +195,56 @@ impl Mempool {
             return Err(AdmissionError::Expired);
         }
         let key = transaction.get_nonce_key();
+        if self.replay_set.is_nonce_used(key, committed_time) {
+            return Err(AdmissionError::NonceUsed);
+        }
         match self.find_by_nonce(key) {
             Some(slot) if **self.get_slot_transaction(slot) == *transaction => Ok(Inserted::AlreadyPending),
             Some(_) => Err(AdmissionError::NonceConflict),
-            None if self.replay_set.is_nonce_used(key, committed_time) => Err(AdmissionError::NonceUsed),
             None => Ok(Inserted::New),
         }
+    }
+
+    fn prefetch_nonces(&self, transactions: &[impl Borrow<Transaction>]) {
+        transactions.iter().for_each(|item| item.borrow().prefetch_header());
+        transactions.iter().for_each(|item| self.replay_set.prefetch_nonce(item.borrow().get_nonce_key()));
+    }
+
+    fn prefetch_indexes(&self, transaction: &Transaction) {
+        self.nonce_index.prefetch_key(transaction.get_nonce_key());
+        self.prefix_index.prefetch_key(self.get_prefix(&transaction.get_id()));
+        self.queues.prefetch_account_index(transaction.get_signer());
+    }
+
+    /// Calls [`Self::insert_transaction`] for each of `transactions`, and overlaps their cache misses.
+    pub fn insert_transactions(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Vec<Result<Inserted, AdmissionError>> {
+        let (mut results, mut remaining) = (Vec::with_capacity(transactions.len()), transactions.into_iter());
+        while let Some(chunk) = remaining.as_slice().chunks(PREFETCH_COUNT).next() {
+            self.prefetch_nonces(chunk);
+            chunk.iter().for_each(|item| self.prefetch_indexes(item));
+            chunk.iter().for_each(|item| self.queues.prefetch_account(item.get_signer()));
+            let chunk = remaining.by_ref().take(PREFETCH_COUNT);
+            results.extend(chunk.map(|item| self.insert_transaction(item, origin, now)));
+        }
+        results
+    }
+
+    /// Returns those of `transactions` for which [`Self::needs_verification`] holds.
+    pub fn filter_unverified(&self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
+        let mut verdicts = Vec::with_capacity(transactions.len());
+        for chunk in transactions.chunks(PREFETCH_COUNT) {
+            self.prefetch_nonces(chunk);
+            chunk.iter().for_each(|item| self.nonce_index.prefetch_key(item.get_nonce_key()));
+            verdicts.extend(chunk.iter().map(|item| self.needs_verification(item)));
+        }
+        let mut verdicts = verdicts.into_iter();
+        transactions.retain(|_| verdicts.next() == Some(true));
+        transactions
     }
 
     /// Returns false if `transaction` is expired, or its nonce is pending or committed: it would not be added.
@@ -237,51 +284,49 @@ impl Mempool {
         let slot = self.queues.push_entry(Arrival { transaction, origin, priority, weight, now });
         self.prefix_index.insert_slot(prefix, slot);
         self.nonce_index.insert_slot(nonce_key, slot);
-        self.expiry_index.insert((window.expires_at, slot));
+        self.expiry_index.insert_slot(window.expires_at, slot);
         Ok(Inserted::New)
     }
 
-    /// Removes the entries at `slots`, which are distinct. One pass per index overlaps the cache misses.
-    fn remove_slots(&mut self, slots: &[Slot]) {
-        let read_keys = |slot: &Slot| {
-            let item = self.get_slot_transaction(*slot);
-            (*slot, self.get_prefix(&item.get_id()), item.get_nonce_key(), item.get_window().expires_at)
-        };
-        let keys: Vec<_> = slots.iter().map(read_keys).collect();
-        keys.iter().for_each(|&(slot, prefix, ..)| self.prefix_index.remove_slot(prefix, slot));
-        keys.iter().for_each(|&(slot, _, nonce_key, _)| self.nonce_index.remove_slot(nonce_key, slot));
-        for &(slot, .., expires_at) in &keys {
-            self.expiry_index.remove(&(expires_at, slot));
-        }
-        for &slot in slots {
-            let weight = self.quota.get_weight(self.get_slot_transaction(slot).get_size());
-            let entry = self.queues.remove_entry(slot, weight);
-            self.quota.used_weight -= weight;
-            self.origins.get_origin_mut(entry.origin).weight -= weight;
-        }
+    fn remove_slot(&mut self, slot: Slot) {
+        let weight = self.quota.get_weight(self.get_slot_transaction(slot).get_size());
+        let entry = self.queues.remove_entry(slot, weight);
+        self.prefix_index.remove_slot(self.get_prefix(&entry.transaction.get_id()), slot);
+        self.nonce_index.remove_slot(entry.transaction.get_nonce_key(), slot);
+        self.expiry_index.remove_slot(entry.transaction.get_window().expires_at, slot);
+        self.quota.used_weight -= weight;
+        self.origins.get_origin_mut(entry.origin).weight -= weight;
     }
 
     fn remove_expired(&mut self, max_count: usize) {
-        let slots: Vec<_> = self.iter_expired_slots().take(max_count).collect();
-        self.remove_slots(&slots);
+        let time = self.replay_set.get_committed_time();
+        self.expiry_index.sort_slots(time, max_count);
+        for _ in 0..max_count {
+            let Some(slot) = self.expiry_index.find_expired(time) else { return };
+            self.remove_slot(slot);
+        }
     }
 
     /// Calls `visit(position, candidate)` for each pending transaction whose ID agrees with
     /// `prefixes[position]` on the low `prefix_bits` bits, at most [`MAX_PREFIX_CANDIDATES`] times per
     /// position, in ascending position. The prefix of an ID is `u32::from_le_bytes(id[..4])`.
     pub fn visit_candidates(&self, prefixes: &[u32], mut visit: impl FnMut(usize, &VerifiedTransaction)) {
-        // One pass per level of indirection lets the CPU overlap the cache misses of many prefixes.
-        let mut slots = Vec::with_capacity(prefixes.len());
-        for (position, prefix) in prefixes.iter().enumerate() {
-            let matches = self.prefix_index.find_slots(self.mask_prefix(*prefix)).take(MAX_PREFIX_CANDIDATES);
-            slots.extend(matches.map(|slot| (position, slot)));
+        let mut slots = Vec::new();
+        for (chunk, start) in prefixes.chunks(PREFETCH_COUNT).zip((0..).step_by(PREFETCH_COUNT)) {
+            chunk.iter().for_each(|prefix| self.prefix_index.prefetch_key(self.mask_prefix(*prefix)));
+            for (prefix, position) in chunk.iter().zip(start..) {
+                let matches = self.prefix_index.find_slots(self.mask_prefix(*prefix));
+                slots.extend(matches.take(MAX_PREFIX_CANDIDATES).map(|slot| (position, slot)));
+            }
+            slots.iter().for_each(|(_, slot)| self.queues.entries.prefetch_value(*slot));
+            slots.iter().for_each(|(_, slot)| self.get_slot_transaction(*slot).prefetch_header());
+            for (position, slot) in slots.drain(..) {
+                let candidate = self.get_slot_transaction(slot);
+                if self.get_prefix(&candidate.get_id()) == self.mask_prefix(prefixes[position]) {
+                    visit(position, candidate);
+                }
+            }
         }
-        let mut candidates: Vec<_> =
-            slots.into_iter().map(|(position, slot)| (position, self.get_slot_transaction(slot))).collect();
-        candidates.retain(|(position, item)| {
-            self.get_prefix(&item.get_id()) == self.mask_prefix(prefixes[*position])
-        });
-        candidates.into_iter().for_each(|(position, candidate)| visit(position, candidate));
     }
 
     /// Checks the validity windows and nonces of a child of the last committed block. The result depends
@@ -290,40 +335,86 @@ impl Mempool {
         let (time, transactions) = (block.get_header().time, block.get_transactions());
         let mut nonce_keys =
             HashSet::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
-        for transaction in transactions {
-            if !transaction.get_window().contains_time(time) {
-                return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
+        for chunk in transactions.chunks(PREFETCH_COUNT) {
+            self.prefetch_nonces(chunk);
+            for transaction in chunk {
+                if !transaction.get_window().contains_time(time) {
+                    return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
+                }
+                if !nonce_keys.insert(transaction.get_nonce_key()) {
+                    return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
+                }
             }
-            if !nonce_keys.insert(transaction.get_nonce_key()) {
-                return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
+            if let Some(item) =
+                chunk.iter().find(|item| self.replay_set.is_nonce_used(item.get_nonce_key(), time))
+            {
+                return Err(BlockValidityError::ReplayedNonce(item.get_id()));
             }
         }
-        let replayed =
-            transactions.iter().find(|item| self.replay_set.is_nonce_used(item.get_nonce_key(), time));
-        replayed.map_or(Ok(()), |transaction| Err(BlockValidityError::ReplayedNonce(transaction.get_id())))
+        Ok(())
     }
 
     /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.
     /// Call it in ascending height. Heights may jump when the replay set is rebuilt.
     pub fn commit_block(&mut self, block: &Block) {
-        let (time, transactions) = (block.get_header().time, block.get_transactions());
-        self.replay_set.advance_time(time);
-        for transaction in transactions {
-            self.replay_set.insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
-        }
-        self.queues.activate_accounts(time, MAX_MAINTENANCE_COUNT);
-        let mut candidates = Vec::with_capacity(transactions.len());
-        for key in transactions.iter().map(Transaction::get_nonce_key) {
-            candidates.extend(self.nonce_index.find_slots(key).map(|slot| (key, slot)));
-        }
-        candidates.retain(|(key, slot)| self.get_slot_transaction(*slot).get_nonce_key() == *key);
-        // Only an invalid block repeats a nonce, but more than `f` faulty validators can certify one.
-        let mut seen_slots =
-            HashSet::with_capacity_and_hasher(candidates.len(), FixedState::with_seed(self.seed));
-        let slots: Vec<_> =
-            candidates.iter().map(|item| item.1).filter(|slot| seen_slots.insert(*slot)).collect();
-        self.remove_slots(&slots);
+        self.record_nonces(block);
+        self.remove_nonces(block.get_transactions());
         self.remove_expired(MAX_MAINTENANCE_COUNT);
+    }
+
+    /// Like [`Self::commit_block`], but leaves the removal, which no vote waits for, to
+    /// [`Self::remove_committed`]. Until then the transactions still count as pending.
+    pub fn begin_commit(&mut self, block: Arc<Block>) {
+        self.record_nonces(&block);
+        self.removal = Some((block, 0));
+    }
+
+    pub fn has_unfinished_commit(&self) -> bool {
+        self.removal.is_some()
+    }
+
+    /// Continues the work of [`Self::begin_commit`] for at most `max_count` transactions of its block.
+    pub fn remove_committed(&mut self, max_count: usize) {
+        let Some((block, start)) = self.removal.take() else { return };
+        let remaining = &block.get_transactions()[start..];
+        self.remove_nonces(&remaining[..max_count.min(remaining.len())]);
+        if max_count < remaining.len() {
+            self.removal = Some((block, start + max_count));
+        } else {
+            self.remove_expired(MAX_MAINTENANCE_COUNT);
+        }
+    }
+
+    fn record_nonces(&mut self, block: &Block) {
+        self.remove_committed(usize::MAX);
+        self.replay_set.advance_time(block.get_header().time);
+        for chunk in block.get_transactions().chunks(PREFETCH_COUNT) {
+            self.prefetch_nonces(chunk);
+            for transaction in chunk {
+                self.replay_set
+                    .insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
+            }
+        }
+        self.queues.activate_accounts(block.get_header().time, MAX_MAINTENANCE_COUNT);
+    }
+
+    /// Removes the pending transactions that have the nonce of one of `transactions`.
+    fn remove_nonces(&mut self, transactions: &[Transaction]) {
+        for chunk in transactions.chunks(PREFETCH_COUNT) {
+            // One pass per level of indirection, so that the cache misses of each level overlap.
+            chunk.iter().for_each(Transaction::prefetch_header);
+            chunk.iter().for_each(|item| self.prefetch_indexes(item));
+            for transaction in chunk {
+                let slots = self.nonce_index.find_slots(transaction.get_nonce_key());
+                slots.take(1).for_each(|slot| self.queues.entries.prefetch_value(slot));
+                self.queues.prefetch_account(transaction.get_signer());
+            }
+            for transaction in chunk {
+                if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {
+                    self.remove_slot(slot);
+                }
+            }
+        }
     }
 
     /// Notes that a peer had to repair the pending transaction `id`: selection waits longer for its origin.

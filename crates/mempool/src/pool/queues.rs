@@ -4,6 +4,7 @@
 //! yet valid are in `Lane::Deferred`, where selection never visits them.
 
 use std::collections::BTreeSet;
+use std::iter;
 use std::time::Duration;
 
 use jonquil_types::{Address, MonotonicTime, Now, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
@@ -12,6 +13,8 @@ use super::containers::{Arena, Slot, SlotIndex};
 
 /// A `valid_from` this close to the block time or the local clock is not deferred: the next block may reach it.
 const DEFERRAL_MARGIN: Duration = Duration::from_millis(500);
+const NEXT: usize = 0;
+const PREVIOUS: usize = 1;
 
 pub struct Entry {
     pub transaction: VerifiedTransaction,
@@ -21,15 +24,17 @@ pub struct Entry {
     /// Position in the order of arrival.
     pub arrival_index: u64,
     pub next: Option<Slot>,
+    /// A copy, so that scheduling the account does not read the transaction.
+    valid_from: Timestamp,
     previous: Option<Slot>,
     account: Slot,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
-    /// Accounts with a `High` transaction anywhere in their queue, by ticket.
+    /// Accounts with a `High` transaction anywhere in their queue, least recently served first.
     High,
-    /// The other accounts, by ticket.
+    /// The other accounts, in the same order.
     Normal,
     /// By the `valid_from` of the first transaction.
     Deferred,
@@ -42,8 +47,12 @@ struct Account {
     weight: usize,
     entry_count: u32,
     high_count: u32,
-    /// Lane and sort key in `AccountQueues::schedule`.
-    position: (Lane, u64),
+    /// `None` only while the account is being moved.
+    lane: Option<Lane>,
+    /// The sort key in `Lane::Deferred`.
+    deferred_until: Timestamp,
+    /// In the other lanes, indexed by `NEXT` and `PREVIOUS`.
+    neighbors: [Option<Slot>; 2],
 }
 
 /// A transaction that passed admission.
@@ -61,16 +70,12 @@ pub struct AccountQueues {
     pub deferred_count: usize,
     accounts: Arena<Account>,
     account_index: SlotIndex,
-    schedule: BTreeSet<((Lane, u64), Slot)>,
-    next_ticket: u64,
+    /// For `Lane::High` and `Lane::Normal`, the account at which a traversal in each direction starts.
+    lane_ends: [[Option<Slot>; 2]; 2],
+    deferred_accounts: BTreeSet<(Timestamp, Slot)>,
+    arrival_count: u64,
     /// Accounts whose first transaction is valid from a later time are deferred.
     deferral_time: Timestamp,
-}
-
-impl Account {
-    fn count_deferred_entries(&self) -> usize {
-        if self.position.0 == Lane::Deferred { self.entry_count as usize } else { 0 }
-    }
 }
 
 impl AccountQueues {
@@ -80,8 +85,9 @@ impl AccountQueues {
             deferred_count: 0,
             accounts: Arena::new(),
             account_index: SlotIndex::new(seed),
-            schedule: BTreeSet::new(),
-            next_ticket: 0,
+            lane_ends: Default::default(),
+            deferred_accounts: BTreeSet::new(),
+            arrival_count: 0,
             deferral_time: Timestamp(0),
         }
     }
@@ -94,15 +100,20 @@ impl AccountQueues {
         self.find_account(address).map_or(0, |slot| self.accounts[slot].weight)
     }
 
-    /// Returns the first entry of each account in `lane`, least recently served first.
-    pub fn iter_first_entries(&self, lane: Lane) -> impl DoubleEndedIterator<Item = Slot> {
-        let range = ((lane, 0), 0)..=((lane, u64::MAX), Slot::MAX);
-        self.schedule.range(range).map(|(_, account_slot)| self.accounts[*account_slot].first)
+    pub fn prefetch_account_index(&self, address: Address) {
+        self.account_index.prefetch_key(address);
     }
 
-    fn take_ticket(&mut self) -> u64 {
-        self.next_ticket += 1;
-        self.next_ticket
+    pub fn prefetch_account(&self, address: Address) {
+        self.account_index.find_slots(address).take(1).for_each(|slot| self.accounts.prefetch_value(slot));
+    }
+
+    /// Returns the first entry of each account in `lane`, which is not `Lane::Deferred`.
+    pub fn iter_first_entries(&self, lane: Lane, is_reversed: bool) -> impl Iterator<Item = Slot> {
+        let direction = if is_reversed { PREVIOUS } else { NEXT };
+        let get_neighbor = move |slot: &Slot| self.accounts[*slot].neighbors[direction];
+        iter::successors(self.lane_ends[lane as usize][direction], get_neighbor)
+            .map(|slot| self.accounts[slot].first)
     }
 
     pub fn push_entry(&mut self, arrival: Arrival) -> Slot {
@@ -112,13 +123,14 @@ impl AccountQueues {
         let existing_slot = self.find_account(address);
         let account_slot = existing_slot.unwrap_or_else(|| self.create_account(address));
         let previous = existing_slot.map(|slot| self.accounts[slot].last);
-        let arrival_index = self.take_ticket();
+        self.arrival_count += 1;
         let slot = self.entries.insert_value(Entry {
+            valid_from: transaction.get_window().valid_from,
             transaction,
             origin,
             priority,
             arrived_at: now.monotonic,
-            arrival_index,
+            arrival_index: self.arrival_count,
             next: None,
             previous,
             account: account_slot,
@@ -131,9 +143,9 @@ impl AccountQueues {
         account.last = slot;
         account.weight += weight;
         account.entry_count += 1;
-        self.deferred_count += usize::from(account.position.0 == Lane::Deferred);
+        self.deferred_count += usize::from(account.lane == Some(Lane::Deferred));
         account.high_count += u32::from(priority == Priority::High);
-        if previous.is_none() || (priority == Priority::High && account.position.0 == Lane::Normal) {
+        if previous.is_none() || (priority == Priority::High && account.lane == Some(Lane::Normal)) {
             self.reschedule_account(account_slot);
         }
         slot
@@ -147,7 +159,9 @@ impl AccountQueues {
             weight: 0,
             entry_count: 0,
             high_count: 0,
-            position: (Lane::High, 0),
+            lane: None,
+            deferred_until: Timestamp(0),
+            neighbors: [None; 2],
         };
         let slot = self.accounts.insert_value(account);
         self.account_index.insert_slot(address, slot);
@@ -160,12 +174,12 @@ impl AccountQueues {
         let account = &mut self.accounts[entry.account];
         account.weight -= weight;
         account.entry_count -= 1;
-        self.deferred_count -= usize::from(account.position.0 == Lane::Deferred);
+        self.deferred_count -= usize::from(account.lane == Some(Lane::Deferred));
         account.high_count -= u32::from(entry.priority == Priority::High);
         match (entry.previous, entry.next) {
             (None, None) => {
+                self.leave_lane(entry.account);
                 let account = self.accounts.remove_value(entry.account);
-                self.schedule.remove(&(account.position, entry.account));
                 self.account_index.remove_slot(account.address, entry.account);
                 return entry;
             }
@@ -179,33 +193,59 @@ impl AccountQueues {
         if let Some(next) = entry.next {
             self.entries[next].previous = entry.previous;
         }
-        if entry.previous.is_none() || (account.position.0 == Lane::High && account.high_count == 0) {
+        if entry.previous.is_none() || (account.lane == Some(Lane::High) && account.high_count == 0) {
             self.reschedule_account(entry.account);
         }
         entry
     }
 
+    /// Returns the link that leads on in `direction` from the account at `from`, or into `lane` for `None`.
+    fn get_link(&mut self, lane: Lane, from: Option<Slot>, direction: usize) -> &mut Option<Slot> {
+        match from {
+            Some(slot) => &mut self.accounts[slot].neighbors[direction],
+            None => &mut self.lane_ends[lane as usize][direction],
+        }
+    }
+
+    fn link_accounts(&mut self, lane: Lane, previous: Option<Slot>, next: Option<Slot>) {
+        *self.get_link(lane, previous, NEXT) = next;
+        *self.get_link(lane, next, PREVIOUS) = previous;
+    }
+
+    fn leave_lane(&mut self, account_slot: Slot) {
+        let account = &mut self.accounts[account_slot];
+        match (account.lane.take(), account.neighbors) {
+            (None, _) => {}
+            (Some(Lane::Deferred), _) => {
+                self.deferred_accounts.remove(&(account.deferred_until, account_slot));
+                self.deferred_count -= account.entry_count as usize;
+            }
+            (Some(lane), neighbors) => self.link_accounts(lane, neighbors[PREVIOUS], neighbors[NEXT]),
+        }
+    }
+
     /// Moves the account to the end of the lane that its queue calls for.
     fn reschedule_account(&mut self, account_slot: Slot) {
-        let ticket = self.take_ticket();
+        self.leave_lane(account_slot);
         let account = &mut self.accounts[account_slot];
-        self.schedule.remove(&(account.position, account_slot));
-        self.deferred_count -= account.count_deferred_entries();
-        let valid_from = self.entries[account.first].transaction.get_window().valid_from;
-        account.position = if valid_from > self.deferral_time {
-            (Lane::Deferred, valid_from.0)
+        let valid_from = self.entries[account.first].valid_from;
+        if valid_from > self.deferral_time {
+            (account.lane, account.deferred_until) = (Some(Lane::Deferred), valid_from);
+            self.deferred_accounts.insert((valid_from, account_slot));
+            self.deferred_count += account.entry_count as usize;
         } else {
-            (if account.high_count > 0 { Lane::High } else { Lane::Normal }, ticket)
-        };
-        self.deferred_count += account.count_deferred_entries();
-        self.schedule.insert((account.position, account_slot));
+            let lane = if account.high_count > 0 { Lane::High } else { Lane::Normal };
+            account.lane = Some(lane);
+            self.link_accounts(lane, self.lane_ends[lane as usize][PREVIOUS], Some(account_slot));
+            self.link_accounts(lane, Some(account_slot), None);
+        }
     }
 
     /// Activates at most `max_count` deferred accounts that are valid at `time` or shortly after it.
     pub fn activate_accounts(&mut self, time: Timestamp, max_count: usize) {
         self.deferral_time = time + DEFERRAL_MARGIN;
-        let range = ((Lane::Deferred, 0), 0)..=((Lane::Deferred, self.deferral_time.0), Slot::MAX);
-        let account_slots: Vec<_> = self.schedule.range(range).take(max_count).map(|item| item.1).collect();
+        let due_accounts = self.deferred_accounts.range(..=(self.deferral_time, Slot::MAX));
+        let account_slots: Vec<_> = due_accounts.take(max_count).map(|item| item.1).collect();
         account_slots.into_iter().for_each(|slot| self.reschedule_account(slot));
     }
 }

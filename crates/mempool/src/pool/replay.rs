@@ -6,13 +6,21 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hashbrown::HashTable;
 use jonquil_types::{NonceKey, Timestamp};
 
 use super::containers::{SHARD_COUNT, get_shard_index};
+use super::table::{Cell, Table};
 
-/// The first 96 bits of a `NonceKey`. The truncation is part of block validity.
-type ShortKey = [u8; 12];
+/// Room for the next insertion, whatever the number of records.
+const SPARE_CELL_COUNT: usize = 8;
+
+/// Identifies a nonce by the first 96 bits of its `NonceKey`. The truncation is part of block validity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ShortKey {
+    head: [u8; 8],
+    /// The other 32 bits, XORed with a keyed hash of `head`: a table hash from which no bit is lost.
+    hash: u32,
+}
 
 #[derive(Clone, Copy)]
 struct Record {
@@ -21,9 +29,9 @@ struct Record {
     expiry_offset: u32,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Shard {
-    records: HashTable<Record>,
+    records: Table<Record>,
     base_time: Timestamp,
 }
 
@@ -34,8 +42,16 @@ pub struct ReplaySet {
     next_shard_index: usize,
 }
 
-fn truncate_key(key: NonceKey) -> ShortKey {
-    *key.0.first_chunk().expect("NonceKey is longer than ShortKey")
+impl Cell for Record {
+    const EMPTY: Self = Self { key: ShortKey { head: [0; 8], hash: 0 }, expiry_offset: 0 };
+
+    fn is_empty(&self) -> bool {
+        self.expiry_offset == 0
+    }
+
+    fn get_hash(&self) -> u32 {
+        self.key.hash
+    }
 }
 
 impl Shard {
@@ -43,16 +59,19 @@ impl Shard {
         time.0.saturating_sub(self.base_time.0)
     }
 
-    /// Drops the records that expired by `time`. A new table has no tombstones and fits what is left.
-    fn collect_expired(&mut self, time: Timestamp, hasher: &FixedState) {
+    fn find_record(&self, key: ShortKey) -> Option<(usize, Record)> {
+        self.records.find_items(key.hash).find(|(_, record)| record.key == key)
+    }
+
+    /// Drops the records that expired by `time`, and resizes the table to fit what is left.
+    fn collect_expired(&mut self, time: Timestamp, shard_index: usize, spare_cell_count: usize) {
         let elapsed = u32::try_from(self.get_offset(time)).unwrap_or(u32::MAX);
-        let live_records = self.records.iter().filter(|record| record.expiry_offset > elapsed);
-        let live_count = live_records.clone().count();
-        let mut records = HashTable::with_capacity(live_count + live_count / 4);
-        let hash_record = |record: &Record| hasher.hash_one(record.key);
+        let live_records = self.records.iter_items().filter(|record| record.expiry_offset > elapsed);
+        // Different loads, so that the shards do not all fill within one block.
+        let cell_count = live_records.clone().count() * (4 * SHARD_COUNT + shard_index) / (2 * SHARD_COUNT);
+        let mut records = Table::new(cell_count + spare_cell_count);
         for record in live_records {
-            let record = Record { expiry_offset: record.expiry_offset - elapsed, ..*record };
-            records.insert_unique(hash_record(&record), record, hash_record);
+            records.insert_item(Record { expiry_offset: record.expiry_offset - elapsed, ..record });
         }
         *self = Self { records, base_time: time };
     }
@@ -61,7 +80,7 @@ impl Shard {
 impl ReplaySet {
     pub fn new(seed: u64) -> Self {
         Self {
-            shards: vec![Shard::default(); SHARD_COUNT],
+            shards: vec![Shard { records: Table::new(0), base_time: Timestamp(0) }; SHARD_COUNT],
             hasher: FixedState::with_seed(seed),
             committed_time: Timestamp(0),
             next_shard_index: 0,
@@ -72,37 +91,50 @@ impl ReplaySet {
         self.committed_time
     }
 
+    fn locate_key(&self, key: NonceKey) -> (usize, ShortKey) {
+        let (head, tail) = (key.0.as_chunks().0[0], u32::from_le_bytes(key.0.as_chunks().0[2]));
+        let hash = self.hasher.hash_one(u64::from_le_bytes(head));
+        (get_shard_index(hash), ShortKey { head, hash: hash as u32 ^ tail })
+    }
+
+    pub fn prefetch_nonce(&self, key: NonceKey) {
+        let (shard_index, key) = self.locate_key(key);
+        self.shards[shard_index].records.prefetch_cells(key.hash);
+    }
+
     /// Returns whether a committed transaction with `key` expires after `time` and the committed time.
     pub fn is_nonce_used(&self, key: NonceKey, time: Timestamp) -> bool {
-        let key = truncate_key(key);
-        let hash = self.hasher.hash_one(key);
-        let shard = &self.shards[get_shard_index(hash)];
+        let (shard_index, key) = self.locate_key(key);
+        let shard = &self.shards[shard_index];
         let offset = shard.get_offset(time.max(self.committed_time));
-        let record = shard.records.find(hash, |record| record.key == key);
-        record.is_some_and(|record| u64::from(record.expiry_offset) > offset)
+        shard.find_record(key).is_some_and(|(_, record)| u64::from(record.expiry_offset) > offset)
     }
 
     /// Advances the committed time, and collects one shard so that memory returns after a burst.
     pub fn advance_time(&mut self, block_time: Timestamp) {
         self.committed_time = self.committed_time.max(block_time);
-        self.shards[self.next_shard_index].collect_expired(self.committed_time, &self.hasher);
+        self.shards[self.next_shard_index].collect_expired(self.committed_time, self.next_shard_index, 0);
         self.next_shard_index = (self.next_shard_index + 1) % SHARD_COUNT;
     }
 
     /// Records a nonce of the block that was last passed to `advance_time`.
     pub fn insert_nonce(&mut self, key: NonceKey, expires_at: Timestamp) {
-        let key = truncate_key(key);
-        let hash = self.hasher.hash_one(key);
-        let shard = &mut self.shards[get_shard_index(hash)];
-        if shard.records.len() == shard.records.capacity() || shard.get_offset(expires_at) > u32::MAX.into() {
-            shard.collect_expired(self.committed_time, &self.hasher);
+        // Only an invalid block has such a transaction. No lookup would find its record.
+        if expires_at <= self.committed_time {
+            return;
+        }
+        let (shard_index, key) = self.locate_key(key);
+        let shard = &mut self.shards[shard_index];
+        if shard.records.is_full() || shard.get_offset(expires_at) > u32::MAX.into() {
+            shard.collect_expired(self.committed_time, shard_index, SPARE_CELL_COUNT);
         }
         // In a valid block `expires_at` is at most 120 s ahead, and the offset has a range of 71 minutes.
-        let expiry_offset = u32::try_from(shard.get_offset(expires_at)).unwrap_or(u32::MAX);
-        let entry =
-            shard.records.entry(hash, |record| record.key == key, |record| self.hasher.hash_one(record.key));
-        let record = entry.or_insert(Record { key, expiry_offset }).into_mut();
-        record.expiry_offset = record.expiry_offset.max(expiry_offset);
+        let mut expiry_offset = u32::try_from(shard.get_offset(expires_at)).unwrap_or(u32::MAX);
+        if let Some((index, earlier)) = shard.find_record(key) {
+            expiry_offset = expiry_offset.max(earlier.expiry_offset);
+            shard.records.remove_item(index);
+        }
+        shard.records.insert_item(Record { key, expiry_offset });
     }
 }
 
@@ -118,7 +150,7 @@ mod tests {
     fn memory_follows_the_live_nonces() {
         let mut set = ReplaySet::new(1);
         let get_capacity =
-            |set: &ReplaySet| set.shards.iter().map(|shard| shard.records.capacity()).sum::<usize>();
+            |set: &ReplaySet| set.shards.iter().map(|shard| shard.records.get_cell_count()).sum::<usize>();
         let build_key = |index: u64| NonceKey(*hash_value("nonce", &index).0.first_chunk().unwrap());
         for second in 0..600 {
             let time = Timestamp(second * 1_000_000);

@@ -22,6 +22,7 @@ const TURN_BYTES: usize = 512;
 const MAX_SKIPPED_COUNT: usize = 65_536;
 /// The block counts as full after this many transactions did not fit in `max_bytes`.
 const MAX_OVERSIZED_COUNT: usize = 64;
+const READ_AHEAD_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SelectionRequest<'a> {
@@ -59,6 +60,7 @@ impl Mempool {
     pub fn select_transactions(&mut self, mut request: SelectionRequest<'_>, now: Now) -> Vec<Transaction> {
         request.max_count = request.max_count.min(MAX_BLOCK_TRANSACTIONS);
         request.max_bytes = request.max_bytes.min(MAX_BLOCK_BYTES);
+        self.remove_committed(usize::MAX);
         self.queues.activate_accounts(request.block_time, request.max_count);
         let mut parent_nonces = HashSet::with_hasher(FixedState::with_seed(self.seed));
         let parent_transactions = request.uncommitted_parent.map_or(&[][..], Block::get_transactions);
@@ -80,23 +82,36 @@ impl Mempool {
     /// Returns the first entry of each active account, in the order in which the accounts are served.
     fn iter_scheduled_entries(&self) -> impl Iterator<Item = Slot> {
         // After a mass expiry the front of each lane is garbage until enough commits have removed it.
-        let is_reversed = self.iter_expired_slots().next().is_some();
-        let mut lanes = [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane));
+        let is_reversed = self.expiry_index.find_expired(self.replay_set.get_committed_time()).is_some();
+        let mut lanes =
+            [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane, is_reversed).fuse());
         let mut turn = 0;
         iter::from_fn(move || {
             turn += 1;
             let preferred_index = usize::from(turn % (HIGH_ACCOUNTS_PER_NORMAL + 1) == 0);
-            [preferred_index, 1 - preferred_index]
-                .into_iter()
-                .find_map(|index| if is_reversed { lanes[index].next_back() } else { lanes[index].next() })
+            [preferred_index, 1 - preferred_index].into_iter().find_map(|index| lanes[index].next())
         })
     }
+}
+
+/// Yields the same items, and takes each from `items` early, so that its prefetch has time to finish.
+fn read_ahead<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    let (mut items, mut buffer) = (items.fuse(), VecDeque::new());
+    iter::from_fn(move || {
+        buffer.extend(items.by_ref().take(READ_AHEAD_COUNT - buffer.len()));
+        buffer.pop_front()
+    })
 }
 
 impl Selection<'_> {
     /// Fills `selected`, and returns the number of accounts visited.
     fn allocate_space(&mut self) -> usize {
-        let mut first_entries = self.mempool.iter_scheduled_entries().fuse();
+        let entries = &self.mempool.queues.entries;
+        let first_entries =
+            self.mempool.iter_scheduled_entries().inspect(|slot| entries.prefetch_value(*slot));
+        let mut first_entries = read_ahead(
+            read_ahead(first_entries).inspect(|slot| entries[*slot].transaction.prefetch_header()),
+        );
         let mut cursors = VecDeque::new();
         let mut account_count = 0;
         while self.selected.len() < self.request.max_count
@@ -108,7 +123,10 @@ impl Selection<'_> {
                 Cursor { slot, account_number: account_count - 1, owed_turn_count: 0 }
             });
             let Some(cursor) = new_cursor.or_else(|| cursors.pop_front()) else { break };
-            cursors.extend(self.take_turn(cursor));
+            if let Some(upcoming) = cursors.get(READ_AHEAD_COUNT) {
+                entries[upcoming.slot].transaction.prefetch_header();
+            }
+            cursors.extend(self.take_turn(cursor).inspect(|cursor| entries.prefetch_value(cursor.slot)));
         }
         account_count
     }
