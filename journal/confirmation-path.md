@@ -32,6 +32,30 @@ at least 13%, JSON scanning 7%, hex 3%, and the rest mostly waking one task per 
 system allocator. Not tried: one Borsh blob instead of the JSON list, which callers without the library could not
 read, and splitting a large notification so that its stages overlap. A hot client can use several connections.
 
+## Packets per connection
+
+On 2-core VMs a TCP packet costs about 130 µs of CPU, and `jsonrpsee` writes every message to the socket separately.
+That saturated a validator with 5,700 tx/s and 1,400 reads/s on one connection. Both ends now write through
+`CoalescingWriter`, and the client's `coalescing_interval` went from 1 to 4 ms. Three runs each, side by side, per second:
+
+| | 200 tx/s, before | after | 6,000 tx/s, 1,500 reads/s, before | after |
+|---|---|---|---|---|
+| TCP segments from the client, with ACKs | 205-206 | 192-196 | 2,330-2,560 | 261-281 |
+| TCP segments from the server, with ACKs | 210-211 | 191-196 | 2,270-2,340 | 279-283 |
+| Wake-ups of the server's runtime threads | 206-212 | 198-204 | 1,250-1,410 | 930-1,180 |
+| Cores of those threads | 0.03-0.04 | 0.03-0.04 | 0.21-0.27 | 0.16-0.20 |
+| Commit to verified, p50 | 3.0 ms | 3.1 ms | 11-16 ms | 14-18 ms |
+| Verified read, p50 (with 50 reads/s added at 200 tx/s) | 0.6 ms | 0.5-0.6 ms | 0.6-0.8 ms | 5.8-6.7 ms |
+
+These are loopback figures, where a packet is cheap and holds up to 64 KB; with a smaller MTU the byte rate sets a
+floor. The effect on the VMs is not measured here. Wake-ups fall much less than packets; each call is still its own task.
+
+- The limit is a token bucket, not a minimum gap, so that a read right behind a submission is not delayed on a quiet
+  connection. At 200 tx/s it therefore saves almost nothing; a longer `coalescing_interval` would, at its cost in latency.
+- A task owns the write half, because buffered bytes must leave even if the library never polls the stream again.
+- HTTP is exempt: with one call in progress per connection, a delay would merge nothing.
+- Nagle's algorithm was not tried: it bounds writes per round trip, which on a local network is no bound.
+
 ## The transaction index
 
 12 million random 16-byte keys in blocks of 4,000, which is ten minutes at 20,000 tx/s:

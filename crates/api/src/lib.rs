@@ -1,7 +1,8 @@
-//! Parameters, results and errors of the JSON-RPC interface, shared by the server and the client.
+//! Parameters, results, errors and write coalescing of the JSON-RPC interface, for server and client.
 //!
 //! Nothing here is verified: a value of these types is what a node claims.
 
+pub mod coalescing;
 mod encoding;
 mod error;
 pub mod limits;

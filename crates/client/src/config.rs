@@ -29,7 +29,7 @@ impl Default for ClientConfig {
         Self {
             connect_timeout: Duration::from_secs(2),
             request_timeout: Duration::from_millis(1500),
-            coalescing_interval: Duration::from_millis(1),
+            coalescing_interval: jonquil_api::coalescing::FLUSH_INTERVAL,
             resend_timeout: Duration::from_secs(1),
             max_send_count: 8,
             max_refusal_count: 3,

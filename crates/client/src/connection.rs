@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
+use jonquil_api::coalescing::wrap_stream;
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, methods};
 use jsonrpsee::client_transport::ws::{Url, WsTransportClientBuilder};
@@ -53,7 +54,7 @@ impl Connection {
         let (sender, receiver) = WsTransportClientBuilder::default()
             .max_request_size(MAX_REQUEST_BYTES)
             .max_response_size(MAX_RESPONSE_BYTES)
-            .build_with_stream(url.clone(), stream)
+            .build_with_stream(url.clone(), wrap_stream(stream, Arc::new(true.into())))
             .await?;
         let client = json_rpc::Client::builder()
             .request_timeout(config.request_timeout)

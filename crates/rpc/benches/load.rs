@@ -41,6 +41,27 @@ fn read_thread_times() -> BTreeMap<String, f64> {
     times
 }
 
+/// Returns the voluntary context switches of the live threads, summed by thread name.
+fn read_wakeup_counts() -> BTreeMap<String, u64> {
+    let mut counts = BTreeMap::new();
+    for task in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
+        let name = std::fs::read_to_string(task.path().join("comm")).unwrap_or_default();
+        let file = format!("task/{}/status", task.file_name().display());
+        *counts.entry(name.trim().to_owned()).or_default() +=
+            read_proc_field(&file, "voluntary_ctxt_switches:");
+    }
+    counts
+}
+
+/// Prints the TCP segment counters of the server's sockets. Requires `ss` from iproute2.
+fn print_segment_counts(port: u16) {
+    let filter = format!("sport = :{port}");
+    let Ok(output) = std::process::Command::new("ss").args(["-tinH", &filter]).output() else { return };
+    let text = String::from_utf8_lossy(&output.stdout);
+    let counters: Vec<_> = text.split_whitespace().filter(|field| field.contains("segs_")).collect();
+    println!("server TCP segments in {LOAD_SECONDS} s: {}", counters.join(" "));
+}
+
 fn print_percentiles(name: &str, mut samples: Vec<Duration>) {
     samples.sort();
     if let Some(max) = samples.last() {
@@ -122,6 +143,8 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
         .collect();
     let client = Client::new(&chain.genesis, &[node.get_endpoint()], ClientConfig::default()).unwrap();
     let (reader, address) = (client.clone(), get_address(1));
+    // Keeps the socket open until its counters are read.
+    let _connection_owner = client.clone();
     chain.commit_block(Vec::new());
     let submissions = client_runtime.spawn(run_open_loop(transaction_rate, move || {
         let outcome = client.submit_transaction(transactions.pop().unwrap());
@@ -137,6 +160,8 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
         commit_times.insert(chain.commit_block(Vec::new()), Instant::now());
     }
     println!("CPU seconds in {LOAD_SECONDS} s: {:.2?}", read_thread_times());
+    println!("thread wake-ups in {LOAD_SECONDS} s: {:?}", read_wakeup_counts());
+    print_segment_counts(node.get_endpoint().rsplit(':').next().unwrap().parse().unwrap());
     let confirmations = client_runtime.block_on(submissions).unwrap().into_iter();
     print_percentiles(
         "commit to verified",

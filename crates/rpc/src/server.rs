@@ -4,11 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use jonquil_api::coalescing::wrap_stream;
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_types::{ChainId, ValidatorIndex};
 use jsonrpsee::Methods;
+use jsonrpsee::server::ws::is_upgrade_request;
 use jsonrpsee::server::{
     BatchRequestConfig, HttpRequest, Server, ServerConfig, serve_with_graceful_shutdown, stop_channel,
 };
@@ -119,8 +122,12 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
         let Ok((stream, connection)) = prepare_connection(stream, permit) else { continue };
         service.add_connection(&connection);
+        // HTTP/1.1 has one call in progress per connection, so a delay would coalesce nothing.
+        let is_websocket = Arc::new(AtomicBool::new(false));
+        let stream = wrap_stream(stream, is_websocket.clone());
         let handler = builder.clone().build(methods.clone(), stop_handle.clone());
         let handler = handler.map_request(move |mut request: HttpRequest<_>| {
+            is_websocket.store(is_upgrade_request(&request), Ordering::Relaxed);
             request.extensions_mut().insert(connection.clone());
             request
         });

@@ -1,0 +1,120 @@
+//! Bounds the rate of socket writes on one connection, because a packet costs far more CPU than a byte.
+//!
+//! Writes go into a bounded buffer that a task copies to the socket. After an idle period the task
+//! makes [`MAX_BURST_WRITES`] socket writes without delay, and then one per [`FLUSH_INTERVAL`]. The
+//! write of a full buffer does not count, so the rate limit does not bound the throughput.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedReadHalf;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Mean time between two socket writes under load, and so the longest delay that coalescing adds.
+pub const FLUSH_INTERVAL: Duration = Duration::from_millis(4);
+/// Socket writes that are not delayed after an idle period.
+pub const MAX_BURST_WRITES: u32 = 4;
+/// Buffered bytes, not counting the socket write in progress. Further writes wait.
+pub const MAX_BUFFERED_BYTES: usize = 128 << 10;
+/// Bytes that the socket has not accepted this long after the writer was dropped are discarded.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A TCP stream whose writes are coalesced.
+pub type CoalescingStream = Join<OwnedReadHalf, CoalescingWriter>;
+
+/// Wraps `stream`, which should have `TCP_NODELAY` set. See [`CoalescingWriter::new`].
+pub fn wrap_stream(stream: TcpStream, is_rate_limited: Arc<AtomicBool>) -> CoalescingStream {
+    let (reader, writer) = stream.into_split();
+    tokio::io::join(reader, CoalescingWriter::new(writer, is_rate_limited))
+}
+
+/// `flush` does not wait for the socket, since WebSocket libraries flush after each message.
+/// `shutdown` does. A socket error is returned by the next write or by `shutdown`.
+pub struct CoalescingWriter {
+    buffer: DuplexStream,
+    /// `None` once its result has been returned.
+    task: Option<JoinHandle<io::Result<()>>>,
+    _drop_signal: oneshot::Sender<()>,
+}
+
+impl CoalescingWriter {
+    /// Spawns the task on the current Tokio runtime. No write is delayed while `is_rate_limited` is false.
+    pub fn new(socket: impl AsyncWrite + Send + Unpin + 'static, is_rate_limited: Arc<AtomicBool>) -> Self {
+        let (buffer, source) = tokio::io::duplex(MAX_BUFFERED_BYTES);
+        let (drop_signal, dropped) = oneshot::channel();
+        let task = tokio::spawn(async move {
+            let linger = async {
+                let _ = dropped.await;
+                sleep(LINGER_TIMEOUT).await;
+            };
+            tokio::select! {
+                result = copy_to_socket(source, socket, &is_rate_limited) => result,
+                () = linger => Err(io::ErrorKind::TimedOut.into()),
+            }
+        });
+        Self { buffer, task: Some(task), _drop_signal: drop_signal }
+    }
+
+    fn poll_task(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Some(task) = &mut self.task else { return Poll::Ready(Ok(())) };
+        let result = ready!(Pin::new(task).poll(context));
+        self.task = None;
+        Poll::Ready(result?)
+    }
+}
+
+impl AsyncWrite for CoalescingWriter {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let result = ready!(Pin::new(&mut self.buffer).poll_write(context, bytes));
+        if result.is_err() {
+            // The task has closed the buffer, and holds the error of the socket.
+            ready!(self.poll_task(context))?;
+        }
+        Poll::Ready(result)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.buffer).poll_shutdown(context))?;
+        self.poll_task(context)
+    }
+}
+
+/// Runs until `source` ends. While it sleeps, writes to `source` wake no task.
+async fn copy_to_socket(
+    mut source: DuplexStream,
+    mut socket: impl AsyncWrite + Unpin,
+    is_rate_limited: &AtomicBool,
+) -> io::Result<()> {
+    let mut chunk = Vec::with_capacity(MAX_BUFFERED_BYTES);
+    // A token bucket, stored as the time at which it is full again.
+    let mut refill_time = Instant::now();
+    while source.read_buf(&mut chunk).await? > 0 {
+        socket.write_all(&chunk).await?;
+        if chunk.len() < MAX_BUFFERED_BYTES && is_rate_limited.load(Ordering::Relaxed) {
+            let now = Instant::now();
+            refill_time = refill_time.max(now) + FLUSH_INTERVAL;
+            let delay = (refill_time - now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
+            if !delay.is_zero() {
+                sleep_until(now + delay).await;
+            }
+        }
+        chunk.clear();
+    }
+    socket.shutdown().await
+}

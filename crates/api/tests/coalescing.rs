@@ -1,0 +1,120 @@
+//! `CoalescingWriter` on paused time, over an in-memory socket.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_api::coalescing::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn create_writer(socket_capacity: usize, is_rate_limited: bool) -> (CoalescingWriter, DuplexStream) {
+    let (socket, peer) = duplex(socket_capacity);
+    (CoalescingWriter::new(socket, Arc::new(is_rate_limited.into())), peer)
+}
+
+/// Returns the time since this call and the bytes of each read of `peer`, up to the end of the stream.
+fn record_reads(mut peer: DuplexStream) -> JoinHandle<Vec<(Duration, Vec<u8>)>> {
+    let start = Instant::now();
+    tokio::spawn(async move {
+        let (mut reads, mut bytes) = (Vec::new(), vec![0; MAX_BUFFERED_BYTES]);
+        while let length @ 1.. = peer.read(&mut bytes).await.unwrap() {
+            reads.push((start.elapsed(), bytes[..length].to_vec()));
+        }
+        reads
+    })
+}
+
+/// Writes one byte per `period`. Returns the number of socket writes and the longest delay of a byte.
+async fn measure_writes(count: u8, period: Duration, is_rate_limited: bool) -> (u32, Duration) {
+    let (mut writer, peer) = create_writer(1024, is_rate_limited);
+    let reads = record_reads(peer);
+    for index in 0..count {
+        writer.write_u8(index).await.unwrap();
+        writer.flush().await.unwrap();
+        sleep(period).await;
+    }
+    // The last bytes must arrive although the writer is not polled.
+    sleep(FLUSH_INTERVAL * 100).await;
+    drop(writer);
+    let reads = reads.await.unwrap();
+    assert!(reads.iter().flat_map(|(_, bytes)| bytes).copied().eq(0..count));
+    let delays = reads.iter().map(|(time, bytes)| *time - period * bytes[0].into());
+    (reads.len() as u32, delays.max().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_within_the_rate_limit_are_not_delayed() {
+    assert_eq!(measure_writes(50, FLUSH_INTERVAL, true).await, (50, Duration::ZERO));
+    assert_eq!(
+        measure_writes(MAX_BURST_WRITES as u8, MILLISECOND, true).await,
+        (MAX_BURST_WRITES, Duration::ZERO)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_writes_are_coalesced_with_a_bounded_delay() {
+    let (write_count, max_delay) = measure_writes(200, MILLISECOND, true).await;
+    assert!(write_count <= 200 / FLUSH_INTERVAL.as_millis() as u32 + MAX_BURST_WRITES, "{write_count}");
+    assert!(max_delay <= FLUSH_INTERVAL, "{max_delay:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_is_delayed_without_the_rate_limit() {
+    assert_eq!(measure_writes(200, MILLISECOND, false).await, (200, Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_buffers_are_not_rate_limited() {
+    let (mut writer, peer) = create_writer(MAX_BUFFERED_BYTES, true);
+    let reads = record_reads(peer);
+    let expected: Vec<_> = (0..MAX_BUFFERED_BYTES * 20 + 7).map(|index| (index % 251) as u8).collect();
+    writer.write_all(&expected).await.unwrap();
+    writer.shutdown().await.unwrap();
+    let (times, chunks): (Vec<_>, Vec<_>) = reads.await.unwrap().into_iter().unzip();
+    assert!(chunks.concat() == expected);
+    assert_eq!(times.last(), Some(&Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocked_socket_blocks_writes_and_shutdown() {
+    let (mut writer, _peer) = create_writer(1, true);
+    let mut accepted_bytes = 0;
+    while let Ok(result) = timeout(LINGER_TIMEOUT * 2, writer.write(&[0; 1000])).await {
+        accepted_bytes += result.unwrap();
+        assert!(accepted_bytes <= 2 * MAX_BUFFERED_BYTES);
+    }
+    assert!(timeout(LINGER_TIMEOUT * 2, writer.shutdown()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn socket_error_reaches_a_blocked_write_and_shutdown() {
+    let (mut writer, peer) = create_writer(1, true);
+    let bytes = vec![0; 3 * MAX_BUFFERED_BYTES];
+    let (result, ()) = tokio::join!(writer.write_all(&bytes), async {
+        sleep(FLUSH_INTERVAL).await;
+        drop(peer);
+    });
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::BrokenPipe);
+    assert!(writer.write_u8(0).await.is_err());
+
+    let (mut writer, _) = create_writer(1, true);
+    writer.write_u8(0).await.unwrap();
+    assert_eq!(writer.shutdown().await.unwrap_err().kind(), ErrorKind::BrokenPipe);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_writer_delivers_its_buffer_until_the_linger_timeout() {
+    for (read_delay, expected) in [(LINGER_TIMEOUT / 2, "abc"), (LINGER_TIMEOUT * 2, "a")] {
+        let (mut writer, mut peer) = create_writer(1, true);
+        writer.write_all(b"abc").await.unwrap();
+        drop(writer);
+        sleep(read_delay).await;
+        let mut received = String::new();
+        peer.read_to_string(&mut received).await.unwrap();
+        assert_eq!(received, expected);
+    }
+}
