@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use jonquil_types::{ChainId, Genesis, Height};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::endpoint::Endpoint;
 use crate::expiry::IdListCache;
@@ -31,6 +32,8 @@ pub(crate) struct Context {
     pub waiters: Waiters,
     pub resend_timer: ResendTimer,
     pub retry_budget: RetryBudget,
+    /// When the newest transaction was sent that was confirmed without a resend.
+    pub newest_confirmed_send: Mutex<Option<Instant>>,
     highest_height: AtomicU64,
 }
 
@@ -74,6 +77,7 @@ impl Client {
             config,
             chain,
             waiters: Waiters::default(),
+            newest_confirmed_send: Mutex::default(),
             highest_height: 0.into(),
         });
         let endpoints: Arc<[_]> =

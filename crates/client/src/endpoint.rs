@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Context;
 use crate::connection::{Connection, receive_confirmations};
+use crate::drop_record::DropRecord;
 use crate::{ClientError, TransactionLookup, VerificationError};
 
 /// A submission past this fails with `QueueFull`, and goes to the next endpoint.
@@ -51,6 +52,7 @@ struct Health {
     /// Suspensions since the last timely confirmation.
     failure_count: u32,
     last_confirmation_at: Option<Instant>,
+    drops: DropRecord,
 }
 
 struct QueuedSubmission {
@@ -84,11 +86,14 @@ impl Endpoint {
         }))
     }
 
-    /// Returns false while the endpoint is suspended, and starts a probe when one is due.
+    /// Returns false while the endpoint is suspended or avoided, and starts a probe when one is due.
     pub fn check_availability(self: &Arc<Self>) -> bool {
         let mut health = self.health.lock();
-        let Some(next_probe_at) = &mut health.next_probe_at else { return true };
         let now = Instant::now();
+        if health.drops.is_avoided(now) {
+            return false;
+        }
+        let Some(next_probe_at) = &mut health.next_probe_at else { return true };
         if now >= *next_probe_at {
             *next_probe_at = now + MAX_PROBE_INTERVAL;
             tokio::spawn(self.clone().probe_status());
@@ -118,6 +123,12 @@ impl Endpoint {
     pub fn record_confirmation(&self) {
         let mut health = self.health.lock();
         (health.failure_count, health.last_confirmation_at) = (0, Some(Instant::now()));
+        health.drops.record_confirmation();
+    }
+
+    /// Records that a transaction needed another node, while later ones were confirmed without a resend.
+    pub fn record_drop(&self) {
+        self.health.lock().drops.record_drop(Instant::now());
     }
 
     /// Suspends a node that has confirmed nothing since `sent_at`: it is silent or drops submissions.

@@ -6,6 +6,7 @@
 mod client;
 mod config;
 mod connection;
+mod drop_record;
 mod endpoint;
 mod error;
 mod expiry;

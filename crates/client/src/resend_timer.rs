@@ -27,6 +27,11 @@ impl ResendTimer {
         self.min_timeout * self.scale.load(Ordering::Relaxed) / UNIT_SCALE
     }
 
+    /// Whether most confirmations take much longer than usual.
+    pub(crate) fn is_chain_slow(&self) -> bool {
+        self.scale.load(Ordering::Relaxed) > 2 * UNIT_SCALE
+    }
+
     /// Moves the timeout toward 1.5 times the median `latency`, which counts from the first send.
     pub(crate) fn record_latency(&self, latency: Duration) {
         let scale = self.scale.load(Ordering::Relaxed);

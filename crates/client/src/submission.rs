@@ -15,6 +15,8 @@ use crate::{Client, ClientError, Confirmation, TransactionLookup};
 
 /// Sends that wait only `resend_timeout` for a confirmation; each later one waits twice as long.
 const PROMPT_SEND_COUNT: usize = 3;
+/// A transaction is overtaken by one that was sent at least `resend_timeout` divided by this later.
+const OVERTAKING_DIVISOR: u32 = 4;
 /// How long an outstanding reply is still awaited once its endpoint is suspended.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(250);
 
@@ -70,6 +72,8 @@ struct Submission {
     tried: Vec<usize>,
     /// Whether a node has refused it for lack of capacity.
     was_throttled: bool,
+    /// The first endpoint, if it did not confirm the transaction while a later one was confirmed.
+    overtaken_endpoint: Option<Arc<Endpoint>>,
 }
 
 impl Waiters {
@@ -124,8 +128,13 @@ impl Client {
         transaction: Transaction,
     ) -> impl Future<Output = Outcome> + Send + use<> {
         let registration = Registration::new(self.clone(), transaction.get_id());
-        let mut submission =
-            Submission { client: self.clone(), transaction, tried: Vec::new(), was_throttled: false };
+        let mut submission = Submission {
+            client: self.clone(),
+            transaction,
+            tried: Vec::new(),
+            was_throttled: false,
+            overtaken_endpoint: None,
+        };
         let first_attempt = submission.send_to_next_endpoint();
         let sent_at = first_attempt.sent_at;
         async move {
@@ -141,7 +150,10 @@ impl Client {
             // Only a confirmation that needed no resend says something about its endpoint.
             if let [index] = submission.tried[..] {
                 submission.client.endpoints[index].record_confirmation();
+                let mut newest_send = submission.client.context.newest_confirmed_send.lock();
+                *newest_send = newest_send.max(Some(sent_at));
             }
+            submission.overtaken_endpoint.inspect(|endpoint| endpoint.record_drop());
             Outcome::Confirmed(confirmation)
         }
     }
@@ -183,6 +195,7 @@ impl Submission {
         loop {
             let doubling_count = (send_count + 1usize).saturating_sub(PROMPT_SEND_COUNT).min(8);
             let deadline = attempt.sent_at + context.resend_timer.get_timeout() * (1 << doubling_count);
+            let (endpoint, sent_at) = (attempt.endpoint.clone(), attempt.sent_at);
             let result = attempt.wait_for_result(deadline).await;
             let is_pass_complete = self.tried.len() == self.client.endpoints.len();
             let mut was_sent = true;
@@ -191,7 +204,14 @@ impl Submission {
                     context.raise_highest_height(confirmation.get_height());
                     return Outcome::Confirmed(confirmation);
                 }
-                AttemptResult::Unconfirmed => may_be_pending = true,
+                AttemptResult::Unconfirmed => {
+                    may_be_pending = true;
+                    let overtaken_at = sent_at + config.resend_timeout / OVERTAKING_DIVISOR;
+                    let is_overtaken = *context.newest_confirmed_send.lock() > Some(overtaken_at);
+                    if is_overtaken && send_count == 0 && !context.resend_timer.is_chain_slow() {
+                        self.overtaken_endpoint = Some(endpoint);
+                    }
+                }
                 AttemptResult::NotAccepted(error) => {
                     was_sent = error.get_rpc_error().is_some();
                     refusal_count += usize::from(was_sent);

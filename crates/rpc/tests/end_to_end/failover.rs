@@ -96,3 +96,26 @@ fn invalid_endpoints_are_named() {
         assert!(matches!(build(&[text.into()]), Some(ClientError::InvalidEndpoint { .. })), "{text}");
     }
 }
+
+#[tokio::test]
+async fn a_node_that_drops_some_submissions_is_avoided() {
+    let chain = Chain::new(4);
+    let (dropping, healthy) = (chain.start_node().await, chain.start_node().await);
+    chain.start_producing(Duration::from_millis(20));
+    let client = chain.build_client(&[dropping.get_endpoint(), healthy.get_endpoint()]);
+    let count_submissions = || dropping.backend.submitted_ids.lock().len();
+    // The confirmations in between keep the node from being suspended as silent.
+    let (mut outcomes, deadline) = (Vec::new(), tokio::time::Instant::now() + Duration::from_secs(30));
+    let mut unused_count = 0;
+    while unused_count < 100 {
+        assert!(tokio::time::Instant::now() < deadline, "the client still submits to the dropping node");
+        let previous_count = count_submissions();
+        dropping.backend.behavior.lock().drops_submissions = outcomes.len() % 2 == 0;
+        outcomes.push(tokio::spawn(client.submit_transaction(chain.sign_transfer(1))));
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        unused_count = if count_submissions() == previous_count { unused_count + 1 } else { 0 };
+    }
+    for outcome in outcomes {
+        expect_confirmed(outcome.await.unwrap());
+    }
+}
