@@ -55,13 +55,15 @@ threads. The first three have a test that failed before the fix; the fourth has 
 
 ## Open weaknesses
 
-These are from reading the code, and are not measured.
+[slow-proposers.md](slow-proposers.md) closes the six that the first review found. These remain.
 
-- Validly signed votes have no rate limit. One read of 16 KiB per peer bounds a pass, but 33 liars that
-  saturate their links add about 5,000 signatures to each pass of the consensus network thread.
-- A peer may draw 16 MB/s of repair replies and 250 blocks a second, so `f` liars can fill an uplink.
-- One liar's repair requests count as misses, which adds up to `max_extra_age` (100 ms) to inclusion.
-- A proposer that is late or empty but never fails a round keeps its turn.
-- A relay can name any origin, so it can use up that origin's share of its group's mempools and
-  verification queues.
-- When the honest peers offer two different checkpoints, `f` equal false manifests can be the largest group.
+- Each liar can spoil one turn before it is skipped, and again after each suspension.
+- Liars that gossip junk and fill their blocks with it draw no complaint for omissions.
+- Liars that hide more than twice the honest load from an honest proposer get it skipped. On an idle chain
+  nine transactions are enough. At most `f` validators are skipped, so liars never get half of the turns.
+- A liar that votes but drops relayed votes stays a relay, and costs the relay timeout whenever both
+  relays of a group lie.
+- Signatures on the bulk channel (sync responses, proposals on fragments) have no CPU quota.
+- A relay can still charge a false origin with up to 2 MiB/s plus ten times the median relay's volume.
+- More than a third of one group can raise the minimum age at that group's proposers, by at most 100 ms.
+- After four collections without `f + 1` equal manifests, the largest group wins, and may be the liars'.

@@ -18,8 +18,10 @@ enum Command {
         jonquil-chaos scenario gossip-lag --validators 16 --accounts 2000000 --rate 20000 --report report.json")]
     Scenario(Box<scenario::ScenarioArguments>),
     /// Run a validator that lies or has a fault.
-    #[command(after_help = "Examples:\n  jonquil-chaos node --home net/validator-0 --behavior equivocation\n  \
-        jonquil-chaos node --home net/validator-1 --fault gossip-lag --share 0.1")]
+    #[command(
+        after_help = "Examples:\n  jonquil-chaos node --home net/validator-0 --behavior equivocation\n  \
+        jonquil-chaos node --home net/validator-1 --fault gossip-lag --share 0.1"
+    )]
     Node(scenario::NodeArguments),
     /// Fill the mempools of a test network with post-dated transactions, and send lookalikes.
     #[command(after_help = "Example:\n  \
@@ -27,6 +29,8 @@ enum Command {
     Fill(scenario::FillArguments),
     /// Run seeded fault simulations on virtual time.
     Simulate(simulator::SimulateArguments),
+    /// Measure latency on virtual time, with or without lying validators.
+    Measure(simulator::MeasureArguments),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -36,6 +40,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => scenario::run_node(arguments),
         Command::Fill(arguments) => scenario::run_fill(&arguments),
         Command::Simulate(arguments) => simulator::run_simulate(&arguments),
+        Command::Measure(arguments) => simulator::run_measure(&arguments),
     }
 }
 

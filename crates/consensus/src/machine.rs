@@ -363,6 +363,10 @@ impl RoundMachine {
         self.tally.count_ballots(self.round, ballot)
     }
 
+    pub fn iter_prevotes(&self, round: Round) -> impl Iterator<Item = SignedVote> {
+        self.tally.iter_votes(round, VoteKind::Prevote)
+    }
+
     pub fn iter_precommits(&self, round: Round) -> impl Iterator<Item = SignedVote> {
         self.tally.iter_votes(round, VoteKind::Precommit)
     }

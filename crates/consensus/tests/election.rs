@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jonquil_consensus::{FIRST_PLAIN_ROUND, Rotation, Schedule, update_reputation};
+use jonquil_consensus::{FIRST_PLAIN_ROUND, Rotation, Schedule, has_complaint, update_reputation};
 use jonquil_types::testing::build_genesis;
 use jonquil_types::{
     Ballot, Certificate, Hash, Height, ReputationEntry, Round, Signature, ValidatorIndex, ValidatorSet, Vote,
@@ -18,12 +18,22 @@ fn build_certificate(signers: impl Iterator<Item = ValidatorIndex>) -> Certifica
     Certificate { vote, signatures: signers.map(|signer| (signer, Signature([0; 64]))).collect() }
 }
 
-/// Returns the schedule and the deciding round of each height.
 fn run_chain(
     validators: &ValidatorSet,
     height_count: u64,
     is_signing: impl Fn(Height, ValidatorIndex) -> bool,
     is_proposing: impl Fn(Height, ValidatorIndex) -> bool,
+) -> Vec<(Schedule, Round)> {
+    run_chain_with_complaints(validators, height_count, is_signing, is_proposing, |_, _, _| false)
+}
+
+/// Returns the schedule and the deciding round of each height. `is_accusing` takes the proposer first.
+fn run_chain_with_complaints(
+    validators: &ValidatorSet,
+    height_count: u64,
+    is_signing: impl Fn(Height, ValidatorIndex) -> bool,
+    is_proposing: impl Fn(Height, ValidatorIndex) -> bool,
+    is_accusing: impl Fn(ValidatorIndex, Height, ValidatorIndex) -> bool,
 ) -> Vec<(Schedule, Round)> {
     let rotation = Rotation::new(validators);
     let mut reputations: [Vec<ReputationEntry>; 2] = Default::default();
@@ -32,7 +42,11 @@ fn run_chain(
         let round =
             (0..).map(Round).find(|round| is_proposing(height, schedule.get_proposer(*round))).unwrap();
         let certificate = build_certificate(validators.iter_indexes().filter(|it| is_signing(height, *it)));
-        reputations[0] = update_reputation(&reputations[1], &schedule, round, Some(&certificate));
+        let is_accused = |validator| is_accusing(schedule.get_proposer(round), height, validator);
+        reputations[0] = update_reputation(&reputations[1], &schedule, round, Some(&certificate), is_accused);
+        for validator in validators.iter_indexes() {
+            assert_eq!(has_complaint(&reputations[1], &reputations[0], validator), is_accused(validator));
+        }
         reputations.swap(0, 1);
         (schedule, round)
     };
@@ -45,8 +59,8 @@ fn collect_proposers(heights: &[(Schedule, Round)]) -> BTreeSet<ValidatorIndex> 
 
 #[test]
 fn healthy_rotation_elects_everyone_and_alternates_regions() {
-    let heights = run_chain(&build_validators(100), 100, |_, _| true, |_, _| true);
-    assert_eq!(collect_proposers(&heights).len(), 100);
+    let heights = run_chain(&build_validators(100), 300, |_, _| true, |_, _| true);
+    assert!(heights[99..].chunks_exact(100).all(|rotation| collect_proposers(rotation).len() == 100));
     let regions: Vec<_> =
         heights.iter().map(|(schedule, _)| schedule.get_proposer(Round(0)).0 / 25).collect();
     assert!(regions.windows(2).all(|pair| pair[0] != pair[1]));
@@ -58,7 +72,7 @@ fn dead_validators_are_skipped_and_return_after_a_restart() {
     let heights = run_chain(&build_validators(100), 2000, is_up, is_up);
     assert!(heights[..4].iter().any(|(_, round)| *round > Round(0)));
     assert!(heights[4..].iter().all(|(_, round)| *round == Round(0)));
-    assert_eq!(collect_proposers(&heights[1900..]).len(), 100);
+    assert_eq!(collect_proposers(&heights[1899..]).len(), 100);
 }
 
 #[test]
@@ -76,6 +90,47 @@ fn one_certificate_that_omits_a_validator_does_not_skip_it() {
     assert!(heights.chunks(4).all(|rotation| collect_proposers(rotation).len() == 4));
 }
 
+#[test]
+fn validators_with_consecutive_turns_are_scattered_in_the_next_rotations() {
+    let heights = run_chain(&build_validators(100), 5000, |_, _| true, |_, _| true);
+    let liars = collect_proposers(&heights[..33]);
+    let is_honest = |(schedule, round): &(Schedule, Round)| !liars.contains(&schedule.get_proposer(*round));
+    let longest_run = heights[99..].split(is_honest).map(<[_]>::len).max().unwrap();
+    assert!(longest_run <= 9, "{longest_run} turns in a row");
+}
+
+#[test]
+fn failed_round_goes_to_a_recent_proposer() {
+    let heights = run_chain(&build_validators(100), 99, |_, _| true, |_, _| true);
+    assert!(heights.windows(3).all(|run| run[2].0.get_proposer(Round(1)) == run[0].0.get_proposer(Round(0))));
+}
+
+#[test]
+fn successes_between_failures_do_not_prevent_the_doubling() {
+    // Validator 2 fails in every other rotation.
+    let is_proposing = |height: Height, validator: ValidatorIndex| validator.0 != 2 || height.0 % 8 < 4;
+    let heights = run_chain(&build_validators(4), 4000, |_, _| true, is_proposing);
+    let failure_count = heights.iter().filter(|(_, round)| *round > Round(0)).count();
+    assert!((1..=8).contains(&failure_count), "{failure_count} failed rounds");
+}
+
+#[test]
+fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
+    for count in [4, 7, 31, 100] {
+        let validators = build_validators(count);
+        let is_liar = |validator: ValidatorIndex| validator.0 % 3 == 2;
+        let is_accusing = |proposer, height, accused| match is_liar(proposer) {
+            true => !is_liar(accused),
+            false => is_liar(accused) && height < Height(400),
+        };
+        let heights = run_chain_with_complaints(&validators, 3000, |_, _| true, |_, _| true, is_accusing);
+        let honest: BTreeSet<_> = validators.iter_indexes().filter(|it| !is_liar(*it)).collect();
+        assert_eq!(collect_proposers(&heights[100..400]), honest);
+        let mut rotations = heights[5 * count.max(100) / count * count - 1..].chunks_exact(count);
+        assert!(rotations.all(|rotation| collect_proposers(rotation).len() == count), "{count} validators");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -84,7 +139,7 @@ proptest! {
         let validators = build_validators(count);
         let build_entry = |validator| ReputationEntry { validator, absence_count, ..ReputationEntry::default() };
         let reputation: Vec<_> = validators.iter_indexes().map(build_entry).collect();
-        let rotation = Rotation::new(&validators);
+        let (rotation, height) = (Rotation::new(&validators), height * count as u64);
         let get_proposer = |offset: u64, round| rotation.build_schedule(Height(height + offset), &reputation).get_proposer(round);
         let early: BTreeSet<_> = (0..count as u64).map(|offset| get_proposer(offset, Round(0))).collect();
         prop_assert!(early.len() >= count - validators.get_fault_tolerance());

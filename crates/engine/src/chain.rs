@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use jonquil_consensus::{Rotation, Schedule, update_reputation};
+use jonquil_consensus::{Rotation, Schedule, has_complaint, update_reputation};
 use jonquil_types::{
     Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Header, Height, ReputationEntry,
-    Round, SignedVote, Timestamp,
+    Round, SignedVote, Timestamp, ValidatorIndex,
 };
 
 /// Largest accepted difference between a new block's time and the local clock, in round 0.
@@ -97,11 +97,21 @@ impl Chain {
     }
 
     /// Builds the metadata of a child of `parent`, which is the tip or an undecided child of the tip.
-    pub(crate) fn build_metadata(&self, parent: Option<&Block>, round: Round) -> Option<BlockMetadata> {
+    pub(crate) fn build_metadata(
+        &self,
+        parent: Option<&Block>,
+        round: Round,
+        has_complaint: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<BlockMetadata> {
         let height = parent.map_or(Height(0), Block::get_height) + 1;
         let certificate = self.get_grandparent_certificate(height);
-        let reputation =
-            update_reputation(get_reputation(parent), self.get_schedule(height)?, round, certificate);
+        let reputation = update_reputation(
+            get_reputation(parent),
+            self.get_schedule(height)?,
+            round,
+            certificate,
+            has_complaint,
+        );
         Some(BlockMetadata { certificate: certificate.cloned(), reputation })
     }
 
@@ -111,7 +121,9 @@ impl Chain {
         let (header, metadata, schedule) =
             (block.get_header(), block.get_metadata(), self.get_next_schedule());
         let get_subject = |certificate: &Certificate| (certificate.vote.height, certificate.get_decision());
-        let certificate = metadata.certificate.as_ref();
+        let (certificate, parent_reputation) =
+            (metadata.certificate.as_ref(), get_reputation(self.get_tip()));
+        let is_accused = |validator| has_complaint(parent_reputation, &metadata.reputation, validator);
         header.height == self.get_next_height()
             && header.parent_id == self.get_tip_id()
             && header.time > self.get_tip_time()
@@ -119,7 +131,7 @@ impl Chain {
             && certificate.map(get_subject)
                 == self.get_grandparent_certificate(header.height).map(get_subject)
             && metadata.reputation
-                == update_reputation(get_reputation(self.get_tip()), schedule, header.round, certificate)
+                == update_reputation(parent_reputation, schedule, header.round, certificate, is_accused)
     }
 
     /// Whether the time of a child of the tip is plausible for a block that arrived at `arrived_at`.

@@ -5,6 +5,7 @@
 
 mod block_budget;
 mod chain;
+mod complaints;
 mod config;
 mod download;
 mod engine;

@@ -22,6 +22,13 @@ const MAX_CHUNK_COUNT: u32 = 1 << 20;
 #[derive(Clone, Debug)]
 pub struct VerifiedMessage(Message);
 
+/// What the verification of one message cost. A signature that a batch repeats is new only once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct VerificationWork {
+    pub new_signature_count: u32,
+    pub cached_signature_count: u32,
+}
+
 /// Shared by any number of threads. It caches valid signatures, so that a certificate of votes seen
 /// earlier, or a proposal repeated in every shard, costs only lookups.
 pub struct Verifier {
@@ -34,6 +41,12 @@ pub struct Verifier {
 enum Statement {
     Vote(SignedVote),
     Proposal(SignedProposal),
+}
+
+#[derive(Default)]
+struct Verdicts {
+    forged: HashSet<Statement>,
+    uncached: HashSet<Statement>,
 }
 
 impl VerifiedMessage {
@@ -54,14 +67,30 @@ impl Verifier {
     /// Verifies `messages` as one signature batch. Returns `Event::Message` or `Event::InvalidMessage`
     /// for each, in order.
     pub fn verify_messages(&self, messages: Vec<(ValidatorIndex, Message)>) -> Vec<Event> {
+        self.verify_metered_messages(messages).into_iter().map(|(event, _)| event).collect()
+    }
+
+    /// Like `verify_messages`, and also returns the work that each message caused.
+    pub fn verify_metered_messages(
+        &self,
+        messages: Vec<(ValidatorIndex, Message)>,
+    ) -> Vec<(Event, VerificationWork)> {
         let statements: Vec<_> =
             messages.iter().map(|(_, message)| self.collect_statements(message)).collect();
-        let forged = self.find_forged_statements(statements.iter().flatten().flatten().copied());
+        let Verdicts { forged, mut uncached } =
+            self.verify_statements(statements.iter().flatten().flatten().copied());
         let build_event = |((from, message), statements): (_, Option<Vec<Statement>>)| {
+            let mut work = VerificationWork::default();
+            for statement in statements.iter().flatten() {
+                match uncached.remove(statement) {
+                    true => work.new_signature_count += 1,
+                    false => work.cached_signature_count += 1,
+                }
+            }
             if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
-                Event::Message { from, message: VerifiedMessage(message) }
+                (Event::Message { from, message: VerifiedMessage(message) }, work)
             } else {
-                Event::InvalidMessage(from)
+                (Event::InvalidMessage(from), work)
             }
         };
         messages.into_iter().zip(statements).map(build_event).collect()
@@ -69,7 +98,7 @@ impl Verifier {
 
     pub fn is_valid_certificate(&self, certificate: &Certificate) -> bool {
         certificate.check_signers(&self.committee).is_ok()
-            && self.find_forged_statements(certificate.iter_votes().map(Statement::Vote)).is_empty()
+            && self.verify_statements(certificate.iter_votes().map(Statement::Vote)).forged.is_empty()
     }
 
     /// Returns the signed statements of `message`, or `None` if its structure is invalid.
@@ -112,11 +141,11 @@ impl Verifier {
         Some(statements)
     }
 
-    fn find_forged_statements(&self, statements: impl Iterator<Item = Statement>) -> HashSet<Statement> {
+    fn verify_statements(&self, statements: impl Iterator<Item = Statement>) -> Verdicts {
         let mut statements = statements.peekable();
         let mut forged = HashSet::new();
         if statements.peek().is_none() {
-            return forged;
+            return Verdicts::default();
         }
         let mut pending = HashMap::new();
         let cache = self.cache.lock();
@@ -131,14 +160,14 @@ impl Verifier {
         let verdicts = verify_signatures(&checks);
         let generation_size = CACHED_STATEMENTS_PER_VALIDATOR * self.committee.validators.get_count();
         let mut cache = self.cache.lock();
-        for (statement, is_valid) in statements.into_iter().zip(verdicts) {
+        for (statement, is_valid) in statements.iter().copied().zip(verdicts) {
             if cache[0].len() >= generation_size {
                 cache.swap(0, 1);
                 cache[0].clear();
             }
             if is_valid { &mut cache[0] } else { &mut forged }.insert(statement);
         }
-        forged
+        Verdicts { forged, uncached: statements.into_iter().collect() }
     }
 
     fn build_signature_check(&self, statement: &Statement) -> Option<SignatureCheck> {

@@ -1,15 +1,17 @@
 //! One engine against peers that misuse valid messages.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::{
-    Action, BootState, Engine, EngineConfig, Event, Message, Progress, SyncRequest, Verifier,
+    Action, BootState, Engine, EngineConfig, Event, ExecutionJob, Message, Progress, SnapshotManifest,
+    SyncRequest, SyncResponse, Verifier,
 };
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
 use jonquil_types::{
-    Ballot, BlockId, Certificate, Committee, Decision, Hash, Height, Now, Priority, Round, ValidatorIndex,
-    Vote,
+    Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedHeader, Committee, Decision,
+    ExecutionResult, Hash, Height, MonotonicTime, Now, Priority, Round, ValidatorIndex, Vote,
 };
 
 /// Validator 0, connected to all others.
@@ -87,4 +89,41 @@ fn honest_peers_are_the_majority_of_those_asked_for_a_manifest() {
         "asked {} peers",
         peers.len()
     );
+}
+
+#[test]
+fn equal_false_manifests_of_f_peers_do_not_start_a_restore() {
+    let mut fixture = Fixture::new(10);
+    let certify_header = |height| {
+        let position = BlockPosition { height: Height(height), ..BlockPosition::default() };
+        let header = Block::new(position, Default::default(), Vec::new()).get_header().clone();
+        let result = ExecutionResult::default();
+        let decision = Decision { block_id: header.compute_id(), result_hash: result.compute_hash() };
+        let vote = Vote { height: header.height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+        CertifiedHeader { header, result, certificate: fixture.sign_certificate(vote) }
+    };
+    let [first, older, newer] = [1, 5000, 6000].map(certify_header);
+    let build_manifest = |checkpoint: &CertifiedHeader, chunk_count| SnapshotManifest {
+        checkpoint: checkpoint.clone(),
+        chunk_count,
+        history_header: first.header.clone(),
+        history_certificate: first.certificate.clone(),
+    };
+    let manifests = [build_manifest(&newer, 99), build_manifest(&older, 1), build_manifest(&newer, 1)];
+    fixture.deliver_message(1, Message::Certificate(newer.certificate.clone()));
+    // Indexes into `manifests` by peer; peers 1 to 3 lie.
+    let collections = [([0, 0, 0, 1, 1, 1, 2, 2, 2], None), ([0, 0, 0, 1, 1, 2, 2, 2, 2], Some(2))];
+    for (step, (offers, expected_index)) in (1..).zip(collections) {
+        for (peer, index) in (1..).zip(offers) {
+            let response = SyncResponse::Manifest(Some(Arc::new(manifests[index].clone())));
+            fixture.deliver_message(peer, Message::SyncResponse(response));
+        }
+        let now = Now { monotonic: MonotonicTime(step * 400_000), ..Now::default() };
+        fixture.engine.handle_event(Event::Timeout, now);
+        let restored = fixture.engine.drain_actions().into_iter().find_map(|action| match action {
+            Action::Execute(ExecutionJob::BeginRestore(manifest)) => Some(manifest),
+            _ => None,
+        });
+        assert_eq!(restored.as_deref(), expected_index.map(|index| &manifests[index]));
+    }
 }

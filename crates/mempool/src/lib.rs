@@ -7,6 +7,6 @@ mod pool;
 
 pub use gossip::{Batch, BatchNumber, Gossip, GossipAction, GossipConfig, GossipMessage};
 pub use pool::{
-    AdmissionError, BlockValidityError, Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig,
+    AdmissionError, BlockValidityError, Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, MissReport,
     SelectionRequest,
 };

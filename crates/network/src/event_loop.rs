@@ -21,7 +21,7 @@ const MAX_EVENTS_PER_POLL: usize = 1024;
 /// Small, because a consensus byte can cost far more CPU time (signatures) than a bulk byte.
 const CONSENSUS_READ_QUANTUM_BYTES: usize = 16 << 10;
 const BULK_READ_QUANTUM_BYTES: usize = 128 << 10;
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// As few as tolerate a late one: with relayed votes most connections carry nothing else.
 const HEARTBEATS_PER_TIMEOUT: u32 = 3;
 /// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
@@ -249,7 +249,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
     }
 
     fn maintain_connection(&mut self, index: usize, now: Instant) {
-        self.slots[index].quota.clear_throttle();
+        self.slots[index].quota.advance_throttle();
         self.schedule_read(index);
         let Some(connection) = &mut self.slots[index].connection else { return };
         connection.send_queue.release_idle_memory();

@@ -2,10 +2,12 @@
 //! slows that peer alone, and the queues behind the network need no overflow policy of their own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use jonquil_types::ValidatorIndex;
 
+use crate::event_loop::MAINTENANCE_INTERVAL;
 use crate::mailbox::{Command, Mailbox};
 
 /// Charged on top of each frame's length, so that the quota also bounds the number of frames.
@@ -16,7 +18,8 @@ pub(crate) struct InboundQuota {
     peer: ValidatorIndex,
     limit_bytes: usize,
     used_bytes: AtomicUsize,
-    is_throttled: AtomicBool,
+    /// Maintenance passes until the peer is read again.
+    throttled_pass_count: AtomicU32,
     mailbox: Arc<Mailbox>,
 }
 
@@ -28,7 +31,7 @@ pub struct InboundPermit {
 
 impl InboundQuota {
     pub(crate) fn new(peer: ValidatorIndex, limit_bytes: usize, mailbox: Arc<Mailbox>) -> Self {
-        Self { peer, limit_bytes, used_bytes: 0.into(), is_throttled: false.into(), mailbox }
+        Self { peer, limit_bytes, used_bytes: 0.into(), throttled_pass_count: 0.into(), mailbox }
     }
 
     /// Always succeeds: the frames of a read that has started may exceed the limit.
@@ -40,19 +43,22 @@ impl InboundQuota {
 
     pub(crate) fn allows_reading(&self) -> bool {
         self.used_bytes.load(Ordering::Relaxed) < self.limit_bytes
-            && !self.is_throttled.load(Ordering::Relaxed)
+            && self.throttled_pass_count.load(Ordering::Relaxed) == 0
     }
 
-    pub(crate) fn clear_throttle(&self) {
-        self.is_throttled.store(false, Ordering::Relaxed);
+    pub(crate) fn advance_throttle(&self) {
+        let _ = self
+            .throttled_pass_count
+            .try_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1));
     }
 }
 
 impl InboundPermit {
-    /// Stops reading from the sender for up to 100 ms. For invalid frames, whose rejection costs CPU
-    /// time but occupies no queue.
-    pub fn throttle_sender(&self) {
-        self.quota.is_throttled.store(true, Ordering::Relaxed);
+    /// Stops reading from the sender for `duration`, give or take 100 ms. For frames that cost CPU time
+    /// but occupy no queue.
+    pub fn throttle_sender(&self, duration: Duration) {
+        let pass_count = duration.div_duration_f64(MAINTENANCE_INTERVAL).ceil() as u32;
+        self.quota.throttled_pass_count.fetch_max(pass_count, Ordering::Relaxed);
     }
 }
 

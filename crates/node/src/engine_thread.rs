@@ -70,8 +70,12 @@ impl Clock {
 }
 
 /// Encodes `message` once for all of `to`.
-pub(crate) fn queue_message(sender: &mut FrameSender, to: Vec<ValidatorIndex>, message: &Message) {
-    sender.queue_frame(to, message.get_channel(), encode_value(message).into());
+/// Returns the size of the frame.
+pub(crate) fn queue_message(sender: &mut FrameSender, to: Vec<ValidatorIndex>, message: &Message) -> usize {
+    let frame = encode_value(message);
+    let byte_count = frame.len();
+    sender.queue_frame(to, message.get_channel(), frame.into());
+    byte_count
 }
 
 impl<P: Protocol> EngineThread<P> {
@@ -142,7 +146,7 @@ impl<P: Protocol> EngineThread<P> {
     fn dispatch_action(&mut self, action: Action) -> Result<()> {
         let workers = &self.ports.workers;
         match action {
-            Action::Send { to, message } => queue_message(&mut self.ports.frame_sender, to, &message),
+            Action::Send { to, message } => _ = queue_message(&mut self.ports.frame_sender, to, &message),
             Action::VerifyTransactions { source: TransactionSource::Gossip { origin }, transactions } => {
                 self.gossip_jobs.push((origin, transactions));
             }

@@ -2,17 +2,23 @@
 //! transactions, and one signature batch for the votes that arrived together.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use jonquil_engine::{Event, Message, Verifier};
 use jonquil_network::{FrameHandler, InboundPermit};
 use jonquil_types::{Channel, ValidatorIndex};
 
+use crate::cpu_quota::CpuQuota;
 use crate::inbox::{Inbox, Input, Lane};
+
+const INVALID_MESSAGE_THROTTLE: Duration = Duration::from_millis(100);
 
 pub(crate) struct MessageDecoder {
     channel: Channel,
     verifier: Arc<Verifier>,
     inbox: Arc<Inbox>,
+    /// Applies to the consensus channel.
+    cpu_quota: CpuQuota,
     messages: Vec<(ValidatorIndex, Message)>,
     /// One for each of `messages`.
     permits: Vec<InboundPermit>,
@@ -20,11 +26,17 @@ pub(crate) struct MessageDecoder {
 }
 
 impl MessageDecoder {
-    pub(crate) fn new(channel: Channel, verifier: Arc<Verifier>, inbox: Arc<Inbox>) -> Self {
+    pub(crate) fn new(
+        channel: Channel,
+        cpu_quota: CpuQuota,
+        verifier: Arc<Verifier>,
+        inbox: Arc<Inbox>,
+    ) -> Self {
         Self {
             channel,
             verifier,
             inbox,
+            cpu_quota,
             messages: Vec::new(),
             permits: Vec::new(),
             undecodable_frames: Vec::new(),
@@ -46,8 +58,17 @@ impl FrameHandler for MessageDecoder {
     }
 
     fn finish_batch(&mut self) {
-        let events = self.verifier.verify_messages(std::mem::take(&mut self.messages));
-        let events = events.into_iter().zip(self.permits.drain(..)).chain(self.undecodable_frames.drain(..));
+        let results = self.verifier.verify_metered_messages(std::mem::take(&mut self.messages));
+        let now = Instant::now();
+        let events = results.into_iter().zip(self.permits.drain(..)).map(|((event, work), permit)| {
+            if let Event::Message { from, .. } | Event::InvalidMessage(from) = event
+                && self.channel == Channel::Consensus
+            {
+                permit.throttle_sender(self.cpu_quota.charge_message(from, work, now));
+            }
+            (event, permit)
+        });
+        let events = events.chain(self.undecodable_frames.drain(..));
         self.inbox.push_inputs(events.map(|(event, permit)| {
             let lane = match &event {
                 Event::Message { .. } if self.channel == Channel::Consensus => Lane::Consensus,
@@ -56,7 +77,7 @@ impl FrameHandler for MessageDecoder {
                 }
                 Event::Message { .. } => Lane::BlockData,
                 _ => {
-                    permit.throttle_sender();
+                    permit.throttle_sender(INVALID_MESSAGE_THROTTLE);
                     Lane::Gossip
                 }
             };

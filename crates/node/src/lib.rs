@@ -11,6 +11,7 @@
 mod admission;
 mod backend;
 mod config;
+mod cpu_quota;
 mod engine_thread;
 mod home;
 mod inbound;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use jonquil_engine::{BootState, Engine, Event, Verifier};
@@ -18,6 +18,7 @@ use tokio::runtime::Runtime;
 
 use crate::admission::AdmissionVerifier;
 use crate::backend::NodeBackend;
+use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
 use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
@@ -63,7 +64,8 @@ impl Node {
             verification_thread_count,
             inbox.clone(),
         ));
-        let network = start_network(network_config, &verifier, &inbox)?;
+        let cpu_quota = CpuQuota::new(&home.genesis, own_index, Instant::now());
+        let network = start_network(network_config, &cpu_quota, &verifier, &inbox)?;
         let status = Arc::new(RwLock::default());
         let backend = NodeBackend {
             admission: admission.clone(),
@@ -196,8 +198,14 @@ fn build_network_config(home: &Home, own_index: ValidatorIndex) -> Result<Networ
     })
 }
 
-fn start_network(config: NetworkConfig, verifier: &Arc<Verifier>, inbox: &Arc<Inbox>) -> Result<Network> {
-    let build_decoder = |channel| MessageDecoder::new(channel, verifier.clone(), inbox.clone());
+fn start_network(
+    config: NetworkConfig,
+    cpu_quota: &CpuQuota,
+    verifier: &Arc<Verifier>,
+    inbox: &Arc<Inbox>,
+) -> Result<Network> {
+    let build_decoder =
+        |channel| MessageDecoder::new(channel, cpu_quota.clone(), verifier.clone(), inbox.clone());
     let inbox = inbox.clone();
     let handle_peer_event = move |event| {
         inbox.push_event(match event {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased};
@@ -39,6 +39,8 @@ const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Signatures per batch of a repair job. Certificates are verified between batches.
 const REPAIR_BATCH_SIGNATURES: usize = 256;
+/// Limit on the sync responses to all peers together, so that they cannot fill the uplink.
+const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
 
 pub(crate) struct WorkerQueues {
     pub(crate) vote_log: Sender<(u64, SigningState)>,
@@ -195,8 +197,9 @@ fn run_serving(
     evidence_store: &EvidenceStore,
     new_evidence: &Receiver<Evidence>,
 ) -> Result<()> {
-    let mut queue = RequestQueue::default();
+    let (mut queue, mut next_response_at) = (RequestQueue::default(), Instant::now());
     loop {
+        let pause = next_response_at.saturating_duration_since(Instant::now());
         select_biased! {
             recv(new_evidence) -> evidence => {
                 let Ok(evidence) = evidence else { return Ok(()) };
@@ -209,9 +212,13 @@ fn run_serving(
                 queue.push_request(peer, request);
             }
             // Only once the channel is empty, so that it never fills with the requests of one peer.
-            default(if queue.is_empty() { Duration::MAX } else { Duration::ZERO }) => {
+            default(if queue.is_empty() { Duration::MAX } else { pause }) => {
                 let Some((to, request)) = queue.pop_request() else { continue };
-                queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(answer_request(request)));
+                let started_at = Instant::now();
+                let response = Message::SyncResponse(answer_request(request));
+                let byte_count = queue_message(&mut frame_sender, vec![to], &response);
+                next_response_at =
+                    started_at + Duration::from_secs_f64(byte_count as f64 / MAX_SERVED_BYTES_PER_SECOND);
                 frame_sender.flush_frames();
             }
         }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{BlockId, Counters, Topology, ValidatorIndex, hash_value};
+use jonquil_types::{BlockId, Counters, PeerRateLimiter, Topology, ValidatorIndex, hash_value};
 
-use crate::serving::RateLimiter;
+use crate::serving::SERVING_LIMIT;
 use crate::{Context, PropagationConfig};
 
 const INITIAL_GROUP_ROUND_TRIP: Duration = Duration::from_millis(3);
@@ -20,7 +20,7 @@ pub(crate) struct Environment {
     pub config: PropagationConfig,
     pub topology: Arc<Topology>,
     pub own_index: ValidatorIndex,
-    pub limiter: RateLimiter,
+    pub limiter: PeerRateLimiter,
     pub statistics: Statistics,
     seed: u64,
     /// Smoothed round trip to each group.
@@ -50,7 +50,7 @@ impl Environment {
     ) -> Self {
         let mut round_trips = vec![INITIAL_REMOTE_ROUND_TRIP; topology.get_groups().len()];
         round_trips[topology.get_group_index(own_index)] = INITIAL_GROUP_ROUND_TRIP;
-        let (limiter, statistics) = Default::default();
+        let (limiter, statistics) = (PeerRateLimiter::new(SERVING_LIMIT), Statistics::default());
         Self { config, topology, own_index, limiter, statistics, seed, round_trips }
     }
 

@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{Block, MonotonicTime, Round, ValidatorIndex, encode_value};
+use jonquil_mempool::MissReport;
+use jonquil_types::{Block, MonotonicTime, PeerRateLimit, Round, ValidatorIndex, encode_value};
 
 use crate::environment::Environment;
 use crate::message::split_by_size;
 use crate::{Announcement, BlockKey, Context, FragmentReply, FragmentRequest, PropagationMessage};
 
-/// Sustained rate at which one requester is served: 16 MB/s. Requests beyond it are dropped.
-const SERVED_BYTES_PER_MICROSECOND: usize = 16;
-/// A requester may be this far ahead of the sustained rate: a burst of 8 MB.
-const BURST_DURATION: Duration = Duration::from_millis(500);
+/// Requests beyond it are dropped.
+pub(crate) const SERVING_LIMIT: PeerRateLimit = PeerRateLimit {
+    peer_bytes_per_second: 16_000_000,
+    total_bytes_per_second: 48_000_000,
+    burst_duration: Duration::from_millis(500),
+};
 /// Charges for the work that a request causes even if its reply is empty.
 const REQUEST_COST_BYTES: usize = 2048;
 const FRAGMENT_COST_BYTES: usize = 64;
@@ -22,24 +25,6 @@ const MIN_PROPOSER_BUDGET_BYTES: usize = 16 << 10;
 const BUDGET_DOUBLING_INTERVAL: Duration = Duration::from_millis(200);
 /// With this many doublings the budget exceeds what the rate limit allows.
 const MAX_BUDGET_DOUBLINGS: u32 = 24;
-
-/// A token bucket per requester, stored as the time at which the bucket is full again.
-#[derive(Default)]
-pub(crate) struct RateLimiter {
-    refilled_at: BTreeMap<ValidatorIndex, MonotonicTime>,
-}
-
-impl RateLimiter {
-    pub fn has_quota(&self, requester: ValidatorIndex, now: MonotonicTime) -> bool {
-        self.refilled_at.get(&requester).is_none_or(|refilled_at| *refilled_at - now < BURST_DURATION)
-    }
-
-    pub fn charge_bytes(&mut self, requester: ValidatorIndex, byte_count: usize, now: MonotonicTime) {
-        let refilled_at = self.refilled_at.entry(requester).or_default();
-        let cost = Duration::from_micros(byte_count.div_ceil(SERVED_BYTES_PER_MICROSECOND) as u64);
-        *refilled_at = now.max(*refilled_at) + cost;
-    }
-}
 
 /// Charges for a request of `fragment_count` fragments. Returns false if it must be dropped.
 pub(crate) fn admit_request(
@@ -70,8 +55,11 @@ pub(crate) fn serve_fragment(
         return FragmentReply::new_empty(request.index);
     };
     environment.limiter.charge_bytes(requester, reply.get_size(), now);
+    // Most requests come from the own group, of which a third may lie.
+    let tolerated_requester_count = environment.topology.get_group(environment.own_index).len() / 3;
+    let report = MissReport { requester, tolerated_requester_count };
     for transaction in &reply.transactions {
-        context.mempool.record_miss(&transaction.get_id(), context.now);
+        context.mempool.record_miss(&transaction.get_id(), report, context.now);
     }
     reply
 }

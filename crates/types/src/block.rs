@@ -44,10 +44,12 @@ pub struct ReputationEntry {
     pub validator: ValidatorIndex,
     /// Consecutive included certificates that lack its precommit.
     pub absence_count: u16,
-    /// Failed rounds as proposer, less its successful ones.
+    /// Failed rounds as proposer, less the successful ones long after its suspension.
     pub failure_count: u8,
     /// A failed round suspends it as proposer up to this height.
     pub suspended_until: Height,
+    /// Rises with each proposer that found its blocks late or incomplete, and falls with each other one.
+    pub complaint_count: u8,
 }
 
 /// Input to the proposer election, certified through `Header::metadata_hash`.

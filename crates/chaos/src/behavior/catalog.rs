@@ -22,6 +22,12 @@ pub enum Behavior {
     LateProposal,
     /// Proposes blocks without transactions.
     EmptyProposal,
+    /// Proposes an empty block shortly before the propose timeout.
+    LateEmptyProposal,
+    /// Proposes late, and only transactions of its own.
+    CensoringProposal,
+    /// Proposes slightly late and omits a fixed half of the transactions, which draws no complaint.
+    MarginalProposal,
     /// Sends its proposal to too few validators for a quorum.
     UnspreadProposal,
     /// Proposes only transactions that it never gossiped.
@@ -50,6 +56,8 @@ pub enum Behavior {
     OmittedSigners,
     /// Proposes reputation records that suspend honest validators.
     FalseReputation,
+    /// Complains about every honest validator and about no liar, as all forged proposals also do.
+    FalseComplaints,
     /// Sends and includes certificates with a repeated signer, one signer too few or a forged signature.
     InvalidCertificate,
     /// Sends conflicting votes.
@@ -78,7 +86,7 @@ pub enum Behavior {
     WrongIndex,
     /// Gossips its clients' transactions to one relay group only.
     SelectiveGossip,
-    /// Forwards neither gossip nor shards.
+    /// Forwards no gossip, shards or votes.
     DroppingRelay,
     /// Alters the gossip batches that it forwards.
     CorruptingRelay,

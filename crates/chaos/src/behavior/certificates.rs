@@ -17,13 +17,19 @@ impl LyingEngine {
         } else {
             self.invalidate_certificate(certificate);
         }
+        self.falsify_complaints(draft)
+    }
+
+    /// Recomputes the reputation with a complaint about every honest validator and about no liar.
+    pub(super) fn falsify_complaints(&self, draft: &mut Draft) -> Option<()> {
         let parent = self.engine.find_block(draft.position.parent_id)?;
         let schedule = self.engine.get_schedule(draft.position.height)?;
         draft.metadata.reputation = update_reputation(
             &parent.get_metadata().reputation,
             schedule,
             draft.position.round,
-            Some(certificate),
+            draft.metadata.certificate.as_ref(),
+            |validator| self.is_honest(validator),
         );
         Some(())
     }

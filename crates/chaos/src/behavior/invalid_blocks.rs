@@ -46,6 +46,7 @@ impl LyingEngine {
                     absence_count: u16::MAX,
                     failure_count: u8::MAX,
                     suspended_until: Height(u64::MAX),
+                    complaint_count: u8::MAX,
                 };
                 draft.metadata.reputation = self.honest_validators.iter().map(suspend_validator).collect();
             }

@@ -18,6 +18,9 @@ const UNSEEN_TRANSACTION_COUNT: usize = FRAGMENT_TRANSACTIONS + 6;
 const PRIVATE_TRANSACTION_COUNT: usize = 4;
 /// Surrounds the default propose timeout.
 const LATE_PROPOSAL_DELAYS_MS: std::ops::Range<u64> = 150..450;
+/// With the network delay, this still precedes the default propose timeout at most validators.
+const LONGEST_SAFE_DELAY: Duration = Duration::from_millis(250);
+const MARGINAL_DELAY: Duration = Duration::from_millis(120);
 
 impl LyingEngine {
     /// Returns whether `message` spreads a proposal of the engine that a behaviour has replaced.
@@ -34,9 +37,10 @@ impl LyingEngine {
         if let Some((_, is_replaced)) = self.forger.engine_proposal.filter(|(known, _)| known == signed) {
             return is_replaced;
         }
-        let Some(draft) = self.engine.find_block(signed.proposal.block_id).map(Draft::from_block) else {
+        let Some(mut draft) = self.engine.find_block(signed.proposal.block_id).map(Draft::from_block) else {
             return false;
         };
+        self.falsify_complaints(&mut draft);
         let mut behaviors = self.active_behaviors.clone().into_iter();
         let is_replaced = behaviors.any(|behavior| self.forge_proposal(behavior, draft.clone()).is_some());
         self.forger.engine_proposal = Some((*signed, is_replaced));
@@ -61,6 +65,18 @@ impl LyingEngine {
             Behavior::EmptyProposal => {
                 draft.transactions.pop()?;
                 self.build_forgery(Draft { transactions: Vec::new(), ..draft })
+            }
+            Behavior::LateEmptyProposal | Behavior::CensoringProposal => {
+                let omitted_count = std::mem::take(&mut draft.transactions).len();
+                if behavior == Behavior::CensoringProposal {
+                    self.append_private_transactions(&mut draft, omitted_count.min(FRAGMENT_TRANSACTIONS));
+                }
+                Forgery { delay: LONGEST_SAFE_DELAY, ..self.build_forgery(draft) }
+            }
+            Behavior::FalseComplaints => self.build_forgery(draft),
+            Behavior::MarginalProposal => {
+                draft.transactions.retain(|transaction| transaction.get_id().0[0] % 2 == 0);
+                Forgery { delay: MARGINAL_DELAY, ..self.build_forgery(draft) }
             }
             Behavior::UnspreadProposal => {
                 let recipients = self.split_at_quorum().0.get(1..)?.to_vec();

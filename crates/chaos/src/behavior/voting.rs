@@ -76,10 +76,13 @@ impl LyingEngine {
     }
 
     pub(super) fn rewrite_consensus(&mut self, behavior: Behavior, outgoing: &mut Outgoing) {
-        use Behavior::{HiddenCommit, HiddenQuorum, ReplayedVote, SplitBrain, WithheldVotes};
+        use Behavior::{DroppingRelay, HiddenCommit, HiddenQuorum, ReplayedVote, SplitBrain, WithheldVotes};
         match (behavior, &mut outgoing.message) {
             (SplitBrain | WithheldVotes, Message::Votes(_) | Message::Certificate(_))
             | (HiddenQuorum | HiddenCommit, Message::Certificate(_)) => self.drop_honest_recipients(outgoing),
+            (DroppingRelay, Message::Votes(votes)) if votes.iter().any(|it| it.signer != self.own_index) => {
+                self.drop_honest_recipients(outgoing)
+            }
             (ReplayedVote, Message::ChallengeAnswer(answer)) if answer.certificate.is_some() => {
                 // Conceals a rollback, which the replayed votes reveal after the handshake.
                 let oldest_vote = self.voting.recorded_votes.get(&outgoing.to[0]).and_then(VecDeque::front);

@@ -179,7 +179,7 @@ impl Simulation<'_> {
         self.submit_transactions(node, transactions);
     }
 
-    fn create_transaction(&mut self, lifetime: Duration) -> Transaction {
+    pub fn create_transaction(&mut self, lifetime: Duration) -> Transaction {
         let transaction = self.sign_transaction(self.clients.submitted.len(), lifetime);
         self.clients.submitted.push(transaction.clone());
         transaction
@@ -196,7 +196,7 @@ impl Simulation<'_> {
             .expect("the window is within the limit")
     }
 
-    fn submit_transactions(&mut self, node: NodeIndex, transactions: Vec<Transaction>) {
+    pub fn submit_transactions(&mut self, node: NodeIndex, transactions: Vec<Transaction>) {
         if self.nodes[node].process.is_some() && !transactions.is_empty() {
             self.clients
                 .endpoints
@@ -215,6 +215,9 @@ impl Simulation<'_> {
 
     /// `block` is the committed state of `node`, and its receipts are checked.
     pub fn confirm_transactions(&mut self, node: NodeIndex, block: &Block) {
+        if let Some(measurement) = &mut self.measurement {
+            measurement.record_commit(node, block, self.scheduler.now);
+        }
         for id in block.get_transactions().iter().map(Transaction::get_id) {
             if self.clients.endpoints.get(&id) == Some(&node) {
                 self.clients.endpoints.remove(&id);

@@ -11,6 +11,7 @@ mod defects;
 mod driver;
 mod faults;
 mod healing;
+mod measurement;
 mod network;
 mod node;
 mod plan;
@@ -20,6 +21,9 @@ mod violation;
 
 pub use command::{SimulateArguments, SimulationReport, run_simulate, simulate_seeds};
 pub use defects::Defect;
+pub use measurement::{
+    LatencyReport, MeasureArguments, Percentiles, Placement, measure_latency, run_measure,
+};
 pub use plan::{Fault, RunOptions};
 pub use simulation::{RunReport, simulate_seed};
 pub use violation::{Violation, ViolationKind};

@@ -17,6 +17,7 @@ use serde::Serialize;
 use super::checker::Checker;
 use super::clients::{Clients, build_genesis_state};
 use super::healing::Healing;
+use super::measurement::{LatencyReport, MeasureArguments, Measurement};
 use super::network::Network;
 use super::node::Node;
 use super::plan::{Plan, Role, get_value_name};
@@ -58,6 +59,8 @@ pub(super) struct Simulation<'a> {
     pub checker: Checker,
     /// `None` while faults are being injected.
     pub healing: Option<Healing>,
+    /// Replaces the faults and the clients with a steady load.
+    pub measurement: Option<Measurement>,
     /// Nothing starts before this time, because every process is paused.
     pub all_paused_until: MonotonicTime,
     /// The true wall-clock time at virtual time zero. A time jump advances it.
@@ -70,13 +73,20 @@ pub(super) struct Simulation<'a> {
 
 /// Runs one seed to its end or to its first violation.
 pub fn simulate_seed(options: &RunOptions) -> RunReport {
-    let mut simulation = Simulation::new(options);
+    let mut simulation = Simulation::new(options, None);
     let result = catch_unwind(AssertUnwindSafe(|| simulation.run_tasks())).unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message");
         Err(ViolationKind::Panic.with_detail(message))
     });
     simulation.into_report(result)
+}
+
+pub(super) fn measure_seed(options: &RunOptions, arguments: &MeasureArguments) -> Checked<LatencyReport> {
+    let mut simulation = Simulation::new(options, Some(arguments));
+    simulation.run_tasks()?;
+    let measurement = simulation.measurement.take().expect("the constructor received arguments");
+    Ok(simulation.build_latency_report(measurement))
 }
 
 pub(super) fn add_count(counters: &mut Counters, name: &str, count: u64) {
@@ -87,9 +97,12 @@ pub(super) fn add_count(counters: &mut Counters, name: &str, count: u64) {
 }
 
 impl<'a> Simulation<'a> {
-    fn new(options: &'a RunOptions) -> Self {
+    fn new(options: &'a RunOptions, arguments: Option<&MeasureArguments>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-        let plan = Plan::new(options, &mut rng);
+        let plan = match arguments {
+            Some(arguments) => arguments.build_plan(&mut rng),
+            None => Plan::new(options, &mut rng),
+        };
         let genesis_state = build_genesis_state(plan.has_fault(Fault::LargeState), &mut rng);
         let genesis =
             build_genesis(options.seed, plan.roles.len(), plan.block_interval, genesis_state.get_root());
@@ -106,6 +119,7 @@ impl<'a> Simulation<'a> {
             checker: Checker::new(&genesis, genesis_state.clone(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,
+            measurement: arguments.map(|arguments| Measurement::new(arguments, &plan)),
             epoch: START_TIME,
             all_paused_until: MonotonicTime(0),
             fault_counts: vec![0; Fault::list_all().len()],
@@ -121,7 +135,9 @@ impl<'a> Simulation<'a> {
     /// Returns the recovery time.
     fn run_tasks(&mut self) -> Checked<Duration> {
         self.write_trace(format_args!("{:?}", self.plan));
-        self.start_faults();
+        if self.measurement.is_none() {
+            self.start_faults();
+        }
         for node in 0..self.nodes.len() {
             self.scheduler.schedule_within(0..=50, Task::Restart(node));
         }
@@ -139,6 +155,13 @@ impl<'a> Simulation<'a> {
                 Task::RollBack(node, disk) => self.roll_back_disk(node, disk, Fault::OldDisk),
                 Task::InjectFault => self.inject_next_fault(),
                 Task::Heal => self.heal_quorum(),
+                Task::StepClient if let Some(mut measurement) = self.measurement.take() => {
+                    let is_complete = self.step_load(&mut measurement);
+                    self.measurement = Some(measurement);
+                    if is_complete {
+                        return Ok(Duration::ZERO);
+                    }
+                }
                 Task::StepClient => self.step_client()?,
                 Task::CheckProgress => {
                     if let Some(recovery_time) = self.check_progress()? {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_types::{Ballot, Certificate, Height, MonotonicTime, Round, SignedVote, ValidatorIndex};
 
-use super::Engine;
+use super::{Engine, TICK_INTERVAL};
 use crate::peers::{Peer, RateLimit};
 use crate::{Message, Progress};
 
@@ -21,6 +21,8 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(250);
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
 /// Peers asked at once. Several, since a liar can claim to be ahead and then not answer.
 const CATCH_UP_PEER_COUNT: usize = 3;
+/// About this many validators send a new commit certificate to the next proposer.
+const COMMIT_SENDER_COUNT: usize = 8;
 pub(super) const CERTIFICATE_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(50), burst: 4 };
 
 #[derive(Default)]
@@ -54,8 +56,12 @@ impl Engine {
     }
 
     pub(super) fn send_own_vote(&mut self, signed: SignedVote) {
-        let (now, mut route) =
-            (self.now.monotonic, self.vote_relay.route_vote(&signed.vote, self.peers.get_reachable()));
+        // All senders agree on the election, so they can also agree not to use the validators that it skips.
+        let (now, schedule) = (self.now.monotonic, self.chain.get_next_schedule());
+        let peers = (0..).map(ValidatorIndex).zip(self.peers.get_reachable());
+        let is_usable: Vec<_> =
+            peers.map(|(peer, reachable)| *reachable && !schedule.is_skipped(peer)).collect();
+        let mut route = self.vote_relay.route_vote(&signed.vote, &is_usable);
         self.liveness.last_broadcast_at = now;
         self.liveness.relayed_vote = (!route.relays.is_empty()).then_some((signed.vote.height, now));
         if route.relays.contains(&self.own_index) {
@@ -80,6 +86,11 @@ impl Engine {
     fn send_to_connected(&mut self, mut to: Vec<ValidatorIndex>, message: Message) {
         to.retain(|peer| self.peers.is_connected(*peer));
         self.send_message(to, message);
+    }
+
+    /// Returns the time by which `bypass_silent_relays` acts on the newest own vote.
+    pub(super) fn get_relay_deadline(&self) -> Option<MonotonicTime> {
+        self.liveness.relayed_vote.map(|(_, sent_at)| sent_at + RELAY_TIMEOUT + TICK_INTERVAL)
     }
 
     /// The relays may have withheld this validator's vote from others, or the others' votes from it.
@@ -182,6 +193,21 @@ impl Engine {
                 .try_acquire(CERTIFICATE_LIMIT, self.now.monotonic)
         {
             self.send_valid_certificate(vec![signer]);
+        }
+    }
+
+    /// Liars that withhold their votes from the next proposer could otherwise keep it behind until its
+    /// round has failed, and so get it suspended. One that has precommitted can already propose.
+    pub(super) fn send_commit_to_next_proposer(&mut self, certificate: &Certificate) {
+        let height = certificate.vote.height;
+        let Some(schedule) = self.chain.get_schedule(height + 1) else { return };
+        let proposer = schedule.get_proposer(Round(0));
+        let stride = self.committee.validators.get_count().div_ceil(COMMIT_SENDER_COUNT) as u64;
+        if height.0 % stride == u64::from(self.own_index.0) % stride
+            && proposer != self.own_index
+            && certificate.iter_signers().all(|signer| signer != proposer)
+        {
+            self.send_to_connected(vec![proposer], Message::Certificate(certificate.clone()));
         }
     }
 

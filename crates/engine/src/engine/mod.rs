@@ -20,8 +20,8 @@ use jonquil_mempool::{Gossip, Mempool};
 use jonquil_propagation::{PropagationAction, Propagator};
 use jonquil_types::{
     Block, BlockId, BlockRecord, Certificate, Committee, Counters, EngineStatus, Genesis, Height,
-    MonotonicTime, NodePhase, Now, PublicKey, Round, SignedProposal, SignedVote, SigningKey, SigningState, Topology,
-    ValidatorIndex,
+    MonotonicTime, NodePhase, Now, PublicKey, Round, SignedProposal, SignedVote, SigningKey, SigningState,
+    Topology, ValidatorIndex,
 };
 
 use self::liveness::Liveness;
@@ -31,6 +31,7 @@ use self::speculation::Candidate;
 use self::sync::BlockSync;
 use crate::block_budget::BlockBudget;
 use crate::chain::Chain;
+use crate::complaints::Complaints;
 use crate::download::Downloader;
 use crate::future_messages::FutureMessages;
 use crate::peers::Peers;
@@ -120,6 +121,7 @@ pub struct Engine {
     candidates: BTreeMap<(Height, BlockId), Candidate>,
     block_log: BlockLogProgress,
     block_budget: BlockBudget,
+    complaints: Complaints,
     signer: Signer,
     last_vote_height: Height,
 
@@ -197,6 +199,7 @@ impl Engine {
             block_budget: BlockBudget::new(
                 config.consensus.block_work_limit.max(genesis.block_interval * 3 / 4),
             ),
+            complaints: Complaints::new(committee.validators.get_count(), config.mempool.min_age, seed),
             signer,
             last_vote_height: Height(0),
             peers: Peers::new(committee.validators.get_count(), own_index),

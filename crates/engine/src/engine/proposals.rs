@@ -64,6 +64,12 @@ impl Engine {
         if !is_admissible || self.is_state_stale() {
             return false;
         }
+        let is_conflicting = |old: &SignedProposal| {
+            (old.proposal.height, old.proposal.round, old.proposal.parent_id) == (height, round, parent_id)
+        };
+        if self.proposals.iter().any(is_conflicting) {
+            self.complaints.add_complaint(signed.signer, height);
+        }
         self.proposals.push(*signed);
         let arrival_time = self.now.wall;
         self.track_candidate(height, block_id).timeline.first_shard_at.get_or_insert(arrival_time);

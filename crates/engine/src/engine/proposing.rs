@@ -108,7 +108,8 @@ impl Engine {
     fn build_block(&mut self, slot: &ProposalSlot) -> Option<Block> {
         let uncommitted_parent = slot.undecided_parent.as_deref();
         let parent = uncommitted_parent.or(self.chain.get_tip());
-        let metadata = self.chain.build_metadata(parent, slot.round)?;
+        let has_complaint = |validator| self.complaints.has_complaint(validator, slot.height);
+        let metadata = self.chain.build_metadata(parent, slot.round, has_complaint)?;
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);
         let time = self.now.wall.max(earliest_time.unwrap_or_default());
         let request = SelectionRequest {

@@ -19,6 +19,9 @@ const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for block sync between two attempts.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Collections in a row without `f + 1` equal manifests, after which a smaller group is accepted: the few
+/// honest peers that have a checkpoint may be needed for a quorum.
+const MAX_INCONCLUSIVE_COLLECTIONS: u32 = 4;
 /// Chunks that are requested or being verified at once.
 const CHUNK_WINDOW: usize = 16;
 
@@ -28,6 +31,7 @@ pub(super) struct SnapshotSync {
     /// When the stage ends: the next attempt, the choice of a manifest, or the end of a stuck restore.
     deadline: MonotonicTime,
     distrusted_peers: BTreeSet<ValidatorIndex>,
+    inconclusive_count: u32,
     /// The height of a restored state whose checkpoint is not durable yet.
     unsynced_height: Option<Height>,
 }
@@ -114,9 +118,8 @@ impl Engine {
     }
 
     fn request_manifests(&mut self) {
-        // With fewer, liars could outnumber the honest offers and impose a history that starts at height 1.
-        let peer_count = 2 * self.committee.validators.get_fault_tolerance() + 1;
-        let peers = self.peers.select_peers(peer_count, |_| true);
+        // Every honest offer may be needed to outnumber the liars.
+        let peers = self.peers.select_peers(usize::MAX, |_| true);
         self.send_message(peers, Message::SyncRequest(SyncRequest::Manifest));
         self.set_snapshot_stage(Stage::CollectingManifests(BTreeMap::new()), MANIFEST_TIMEOUT);
     }
@@ -129,7 +132,8 @@ impl Engine {
         }
     }
 
-    /// Takes the manifest that most peers offer: a liar can misstate only the chunk count and pad the history.
+    /// Takes a manifest that `f + 1` peers offer, and so an honest one. A liar can misstate the chunk count,
+    /// pad the history, or name a checkpoint that no honest peer has.
     fn choose_manifest(&mut self) {
         let Stage::CollectingManifests(mut manifests) = std::mem::take(&mut self.snapshot_sync.stage) else {
             return;
@@ -140,16 +144,25 @@ impl Engine {
         if manifests.keys().all(|peer| distrusted_peers.contains(peer)) {
             distrusted_peers.clear();
         }
+        let get_offer = |manifest: &SnapshotManifest| {
+            (manifest.checkpoint.header.height, manifest.history_header.height, manifest.chunk_count)
+        };
         let mut offers: BTreeMap<_, Vec<ValidatorIndex>> = BTreeMap::new();
         for (peer, manifest) in manifests.iter().filter(|(peer, _)| !distrusted_peers.contains(peer)) {
-            let key =
-                (manifest.checkpoint.header.height, manifest.history_header.height, manifest.chunk_count);
-            offers.entry(key).or_default().push(*peer);
+            offers.entry(get_offer(manifest)).or_default().push(*peer);
         }
         let Some(sources) = offers.into_values().max_by_key(Vec::len) else {
             return self.set_snapshot_stage(Stage::Idle, RETRY_DELAY);
         };
         let manifest = manifests[&sources[0]].clone();
+        let offer_count = manifests.values().filter(|other| get_offer(other) == get_offer(&manifest)).count();
+        if offer_count <= self.committee.validators.get_fault_tolerance()
+            && self.snapshot_sync.inconclusive_count < MAX_INCONCLUSIVE_COLLECTIONS
+        {
+            self.snapshot_sync.inconclusive_count += 1;
+            return self.request_manifests();
+        }
+        self.snapshot_sync.inconclusive_count = 0;
         self.actions.push(Action::Execute(ExecutionJob::BeginRestore(manifest.clone())));
         let restore = Restore { manifest, sources, open_chunks: BTreeMap::new(), next_chunk_index: 0 };
         self.set_snapshot_stage(Stage::Restoring(restore), RESTORE_TIMEOUT);

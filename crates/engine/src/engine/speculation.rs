@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use jonquil_consensus::{BlockStatus, Input};
+use jonquil_consensus::{BlockStatus, Input, Step};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ExecutionOutput, Height,
-    MonotonicTime, Round, Vote,
+    MonotonicTime, NodePhase, Now, Round, Vote,
 };
 
 use super::{Engine, Task};
 use crate::block_budget::WorkTimer;
+use crate::complaints::Observation;
 use crate::{Action, ExecutionJob, HaltReason};
 
 /// Commits pause while this many block log writes are not durable, which bounds the disk's queue.
@@ -27,6 +28,8 @@ enum Verdict {
 pub(super) struct Candidate {
     pub(super) block: Option<Arc<Block>>,
     pub(super) arrived_at: MonotonicTime,
+    /// When `block` was set.
+    completed_at: Option<Now>,
     pub(super) timeline: BlockTimeline,
     verdict: Verdict,
     /// The block log write that holds the body.
@@ -41,6 +44,7 @@ impl Engine {
         self.candidates.entry((height, block_id)).or_insert_with(|| Candidate {
             block: None,
             arrived_at: self.now.monotonic,
+            completed_at: None,
             timeline: BlockTimeline::default(),
             verdict: Verdict::Unchecked,
             body_sequence: None,
@@ -74,6 +78,7 @@ impl Engine {
         let (height, block_id) = (block.get_height(), block.get_id());
         let Some(candidate) = self.candidates.get_mut(&(height, block_id)) else { return };
         candidate.timeline.reconstructed_at.get_or_insert(self.now.wall);
+        candidate.completed_at.get_or_insert(self.now);
         candidate.block.get_or_insert(block);
         self.advance_candidate(block_id);
     }
@@ -265,7 +270,8 @@ impl Engine {
         let certified = CertifiedBlock { block: block.clone(), certificate: certificate.clone() };
         let (output, arrived_at, round) = (output.clone(), *arrived_at, timeline.round);
 
-        self.candidates.remove(&key);
+        let observation = self.candidates.remove(&key).and_then(|it| self.observe_commit(&it, round));
+        self.complaints.record_block(&certified.block, observation, &self.mempool);
         self.actions.push(Action::Execute(ExecutionJob::Commit(certified.clone())));
         self.actions.push(Action::RecordTimeline(timeline));
         self.append_to_chain(certified, Some(output));
@@ -274,6 +280,30 @@ impl Engine {
         self.last_commit_at = Some(self.now.monotonic);
         self.start_height(arrived_at);
         true
+    }
+
+    /// Returns `None` unless this validator took part in `commit_round` and another one built the block.
+    fn observe_commit(&self, candidate: &Candidate, commit_round: Round) -> Option<Observation> {
+        let (header, completed_at) = (candidate.block.as_ref()?.get_header(), candidate.completed_at?);
+        let machine = &self.current.machine;
+        // Liars alone can make a round fail after its prevotes, which is not the fault of the proposer.
+        let nil_prevotes =
+            machine.iter_prevotes(header.round).filter(|it| it.vote.ballot == Ballot::Prevote(None));
+        let is_attributable = header.round == commit_round
+            || nil_prevotes.count() > self.committee.validators.get_fault_tolerance();
+        let is_observed = is_attributable
+            && header.proposer != self.own_index
+            && candidate.timeline.first_shard_at.is_some()
+            && machine.is_started()
+            && machine.get_round() == commit_round
+            && self.get_phase() == NodePhase::Active;
+        let due_at =
+            self.current.propose_deadline - self.config.consensus.get_timeout(Step::Propose, commit_round);
+        is_observed.then(|| Observation {
+            completed_at,
+            delay: (header.round == commit_round).then(|| completed_at.monotonic - due_at),
+            transaction_limit: self.block_budget.get_transaction_limit(header.round),
+        })
     }
 
     pub(super) fn append_to_chain(

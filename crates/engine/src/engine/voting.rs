@@ -102,7 +102,9 @@ impl Engine {
                 }
                 Output::Decided(certificate) => {
                     self.current.decided_at = Some(self.now.monotonic);
-                    self.record_commit_certificate(&certificate);
+                    if self.record_commit_certificate(&certificate) {
+                        self.send_commit_to_next_proposer(&certificate);
+                    }
                     self.require_certified_block(&certificate);
                 }
                 Output::Equivocation(evidence) => {
@@ -143,6 +145,9 @@ impl Engine {
         if step == Step::Propose {
             // The parent's time is not used here, so that a skewed clock cannot shorten the wait.
             start = start.max(self.current.parent_arrived_at + self.block_interval);
+        } else if let Some(deadline) = self.get_relay_deadline() {
+            // Otherwise lying relays could fail a round by withholding honest votes until the timeout.
+            start = start.max(deadline);
         }
         self.current.deadlines.insert(step, start + self.config.consensus.get_timeout(step, round));
         if step == Step::Propose {

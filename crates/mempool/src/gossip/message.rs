@@ -48,7 +48,8 @@ pub enum GossipAction {
         message: GossipMessage,
     },
     /// Unverified transactions, to be verified and inserted in order. `sender` is the authenticated peer;
-    /// `origin` is a valid index, but only the claim of `sender`.
+    /// `origin` is a valid index, but only the claim of `sender`; it is `sender` if that peer relays far
+    /// more than the others.
     Deliver {
         sender: ValidatorIndex,
         origin: ValidatorIndex,

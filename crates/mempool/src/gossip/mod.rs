@@ -1,6 +1,7 @@
 //! Spreads admitted transactions in two hops: from the origin to one relay in each group, and from each
 //! relay to its group. Delivery is best effort; block repair covers what gossip loses.
 
+mod attribution;
 mod message;
 mod publisher;
 mod rate_limiter;
@@ -11,13 +12,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{Counters, MonotonicTime, Now, Topology, Transaction, ValidatorIndex, hash_value};
+use jonquil_types::{
+    Counters, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, Topology, Transaction, ValidatorIndex,
+    hash_value,
+};
 use serde::{Deserialize, Serialize};
 
+use self::attribution::Attribution;
 pub use self::message::{Batch, BatchNumber, GossipAction, GossipMessage};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
 use self::publisher::Publisher;
-use self::rate_limiter::RateLimiter;
 use self::relay::Relay;
 use self::stream::Stream;
 
@@ -25,8 +29,12 @@ const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
 /// Limit on the batches that all streams store. Beyond it, a stream above its equal share stores no more.
 const MAX_STORED_BYTES: usize = 64 << 20;
-/// Limit on the pull replies to one peer. The excess is not answered.
-const MAX_REPLY_BYTES_PER_SECOND: usize = 4 << 20;
+/// Limit on the pull replies. The excess is not answered.
+const REPLY_LIMIT: PeerRateLimit = PeerRateLimit {
+    peer_bytes_per_second: 4 << 20,
+    total_bytes_per_second: 16 << 20,
+    burst_duration: Duration::from_secs(1),
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -60,6 +68,7 @@ struct Context<'a> {
     reachable: &'a [bool],
     actions: &'a mut Vec<GossipAction>,
     statistics: &'a mut Statistics,
+    attribution: &'a mut Attribution,
 }
 
 impl Context<'_> {
@@ -136,7 +145,8 @@ pub struct Gossip {
     publisher: Publisher,
     relay: Relay,
     receiver: Receiver,
-    reply_limiters: Vec<RateLimiter>,
+    reply_limiter: PeerRateLimiter,
+    attribution: Attribution,
     statistics: Statistics,
 }
 
@@ -159,7 +169,8 @@ impl Gossip {
             publisher: Publisher::new(tick, epoch, validator_count),
             relay: Relay::new(members, validator_count, tick),
             receiver: Receiver { streams, deadlines: BTreeSet::new(), stored_bytes: 0 },
-            reply_limiters: vec![RateLimiter::default(); validator_count],
+            reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
+            attribution: Attribution::default(),
             statistics: Statistics::default(),
             topology,
             own_index,
@@ -182,7 +193,8 @@ impl Gossip {
         reachable: &[bool],
         actions: &mut Vec<GossipAction>,
     ) {
-        let Self { topology, own_index, publisher, relay, receiver, reply_limiters, statistics } = self;
+        let Self { topology, own_index, publisher, relay, receiver, reply_limiter, attribution, statistics } =
+            self;
         if from == *own_index || from.to_usize() >= topology.get_validator_count() {
             return;
         }
@@ -193,6 +205,7 @@ impl Gossip {
             reachable,
             actions,
             statistics,
+            attribution,
         };
         match message {
             GossipMessage::Publish(batch) => {
@@ -218,21 +231,13 @@ impl Gossip {
             }
             GossipMessage::Pull { origin, epoch, sequences } => {
                 let numbers = sequences.into_iter().map(|sequence| BatchNumber { epoch, sequence });
-                answer_pull(
-                    from,
-                    origin,
-                    numbers,
-                    publisher,
-                    receiver,
-                    &mut reply_limiters[from.to_usize()],
-                    context,
-                );
+                answer_pull(from, origin, numbers, publisher, receiver, reply_limiter, context);
             }
         }
     }
 
     pub fn handle_timeout(&mut self, now: Now, reachable: &[bool], actions: &mut Vec<GossipAction>) {
-        let Self { topology, own_index, publisher, relay, receiver, statistics, .. } = self;
+        let Self { topology, own_index, publisher, relay, receiver, attribution, statistics, .. } = self;
         let context = &mut Context {
             topology,
             own_index: *own_index,
@@ -240,6 +245,7 @@ impl Gossip {
             reachable,
             actions,
             statistics,
+            attribution,
         };
         publisher.handle_timeout(relay, context);
         relay.handle_timeout(context);
@@ -281,7 +287,7 @@ fn answer_pull(
     numbers: impl Iterator<Item = BatchNumber>,
     publisher: &mut Publisher,
     receiver: &Receiver,
-    limiter: &mut RateLimiter,
+    limiter: &mut PeerRateLimiter,
     context: &mut Context,
 ) {
     let (is_own_stream, now) = (origin == context.own_index, context.now);
@@ -292,7 +298,13 @@ fn answer_pull(
     let batches: Vec<_> = numbers
         .take(MAX_MESSAGE_ITEMS)
         .filter_map(find_batch)
-        .take_while(|batch| limiter.try_charge_bytes(batch.get_size(), MAX_REPLY_BYTES_PER_SECOND, now))
+        .take_while(|batch| {
+            let has_quota = limiter.has_quota(requester, now);
+            if has_quota {
+                limiter.charge_bytes(requester, batch.get_size(), now);
+            }
+            has_quota
+        })
         .collect();
     if !batches.is_empty() {
         context.send_message([requester], GossipMessage::Forward(batches));

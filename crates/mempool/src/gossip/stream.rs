@@ -161,8 +161,11 @@ impl Stream {
     fn deliver_batch(&mut self, received: Received, context: &mut Context) {
         let Batch { origin, number, previous_digest, ref transactions } = *received.batch;
         if !transactions.is_empty() {
+            let (sender, size) = (received.sender, received.batch.get_size());
+            let member_count = context.topology.get_group(context.own_index).len();
+            let origin = context.attribution.attribute_batch(sender, origin, size, member_count, context.now);
             let transactions = transactions.clone();
-            context.actions.push(GossipAction::Deliver { sender: received.sender, origin, transactions });
+            context.actions.push(GossipAction::Deliver { sender, origin, transactions });
         }
         self.check_predecessor(number, previous_digest, context.now);
         self.recent.push_back(received);

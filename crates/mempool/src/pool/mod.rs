@@ -5,6 +5,7 @@
 
 mod containers;
 mod expiry;
+mod misses;
 mod origins;
 mod queues;
 mod quota;
@@ -19,12 +20,15 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use jonquil_types::{
-    Block, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+    Block, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex,
+    VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
 use self::containers::{Slot, SlotIndex};
 use self::expiry::ExpiryIndex;
+use self::misses::MissFilter;
+pub use self::misses::MissReport;
 use self::origins::OriginTable;
 use self::queues::{AccountQueues, Arrival};
 use self::quota::{Quota, Usage};
@@ -121,6 +125,7 @@ pub struct Mempool {
     replay_set: ReplaySet,
     quota: Quota,
     origins: OriginTable,
+    miss_filter: MissFilter,
 }
 
 impl Mempool {
@@ -139,6 +144,7 @@ impl Mempool {
             replay_set: ReplaySet::new(seed),
             quota: Quota::new(&config),
             origins: OriginTable::default(),
+            miss_filter: MissFilter::default(),
             config,
         }
     }
@@ -186,6 +192,10 @@ impl Mempool {
 
     pub fn get_transaction(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
         self.find_by_id(id).map(|slot| self.get_slot_transaction(slot))
+    }
+
+    pub fn get_arrival_time(&self, id: &TransactionId) -> Option<MonotonicTime> {
+        self.find_by_id(id).map(|slot| self.queues.entries[slot].arrived_at)
     }
 
     /// Checks `transaction` against the committed chain and the pending nonces.
@@ -417,9 +427,12 @@ impl Mempool {
         }
     }
 
-    /// Notes that a peer had to repair the pending transaction `id`: selection waits longer for its origin.
-    pub fn record_miss(&mut self, id: &TransactionId, now: Now) {
-        if let Some(slot) = self.find_by_id(id) {
+    /// Notes that a peer had to repair the pending transaction `id`. Once enough peers have, selection waits
+    /// longer for its origin.
+    pub fn record_miss(&mut self, id: &TransactionId, report: MissReport, now: Now) {
+        if let Some(slot) = self.find_by_id(id)
+            && self.miss_filter.add_report(self.queues.entries[slot].origin, report, now.monotonic)
+        {
             let origin = self.origins.get_origin_mut(self.queues.entries[slot].origin);
             origin.record_miss(self.config.max_extra_age, now.monotonic);
         }

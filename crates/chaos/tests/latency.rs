@@ -1,0 +1,38 @@
+//! Latency on virtual time: costly proposers lose their turns, and honest ones keep theirs.
+
+use jonquil_chaos::behavior::Behavior;
+use jonquil_chaos::simulator::{LatencyReport, MeasureArguments, Placement, measure_latency};
+
+const VALIDATOR_COUNT: u16 = 7;
+
+fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
+    let arguments = MeasureArguments {
+        validators: VALIDATOR_COUNT,
+        behavior,
+        placement: Placement::Consecutive,
+        seconds: 30,
+        warm_up_seconds: 22,
+        rate: 300,
+        honest_endpoints: false,
+        seed: 0,
+    };
+    measure_latency(&arguments).unwrap()
+}
+
+#[test]
+fn timely_proposers_keep_their_turns_despite_false_complaints() {
+    for behavior in [None, Some(Behavior::FalseComplaints)] {
+        let report = measure_behavior(behavior);
+        assert_eq!(report.honest_proposer_count + report.lying_proposer_count, usize::from(VALIDATOR_COUNT));
+        assert_eq!(report.failed_round_count, 0);
+    }
+}
+
+#[test]
+fn late_and_incomplete_blocks_cost_their_proposers_their_turns() {
+    for behavior in [Behavior::EmptyProposal, Behavior::LateEmptyProposal, Behavior::CensoringProposal] {
+        let report = measure_behavior(Some(behavior));
+        assert_eq!((report.honest_proposer_count, report.lying_proposer_count), (5, 0), "{behavior}");
+        assert!(report.latency_after_warm_up.p99 < 700, "{behavior}: {report:?}");
+    }
+}

@@ -1,0 +1,182 @@
+//! This validator's opinion of the proposers that fail no round, but are late, omit transactions or
+//! sign conflicting proposals.
+//!
+//! The opinion changes no vote. It goes into the reputation records of own blocks, and a validator is
+//! skipped only while most proposers complain about it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use jonquil_mempool::Mempool;
+use jonquil_types::limits::MAX_BLOCK_BYTES;
+use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex};
+
+/// A block is late if its delay exceeds the median by this much. The reference network explains 113 ms.
+const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
+/// A transaction that was pending this long before a block was complete had reached its proposer too.
+const OVERDUE_AGE: Duration = Duration::from_millis(150);
+/// A block must omit this many overdue transactions per included one. Liars therefore need a multiple of
+/// the honest load to get an honest proposer blamed for transactions that they hid from it.
+const OMISSION_RATIO: usize = 2;
+const MIN_OMITTED_COUNT: usize = 8;
+/// Blocks that form the median, and whose omissions later blocks can reveal.
+const WINDOW_BLOCK_COUNT: usize = 32;
+/// Transactions of a block that are looked up in the mempool.
+const SAMPLE_COUNT: usize = 64;
+/// A first complaint lasts this many rotations, of at least `MIN_ROTATION_HEIGHTS` each.
+const COMPLAINT_ROTATIONS: u64 = 8;
+const MIN_ROTATION_HEIGHTS: u64 = 100;
+/// The duration doubles if the next complaint follows within this many durations.
+const REPETITION_DURATIONS: u64 = 4;
+const MAX_DOUBLING_COUNT: u32 = 8;
+/// Good blocks in a row during a complaint that withdraw it: the other proposers evidently disagree.
+const WITHDRAWAL_BLOCK_COUNT: u32 = 3;
+
+/// How this validator received a block that it then committed.
+#[derive(Clone, Copy)]
+pub(crate) struct Observation {
+    pub(crate) completed_at: Now,
+    /// From the start of the propose timeout to `completed_at`; `None` if the block's own round failed.
+    pub(crate) delay: Option<Duration>,
+    /// The size of block that this validator would have proposed at most.
+    pub(crate) transaction_limit: usize,
+}
+
+/// A block with room for more transactions.
+struct PartialBlock {
+    proposer: ValidatorIndex,
+    completed_at: Now,
+    /// Counts only gossiped transactions, so that padding with private ones hides nothing.
+    included_count: usize,
+    /// Overdue transactions that later blocks included, which proves that they were includable.
+    omitted_count: usize,
+}
+
+struct Complaint {
+    ends_at: Height,
+    doubling_count: u32,
+    good_block_count: u32,
+}
+
+/// The sampled transactions of a block that are in the mempool.
+struct Sample {
+    /// Time of arrival and `valid_from`.
+    times: Vec<(MonotonicTime, Timestamp)>,
+    /// Transactions that each sampled one stands for.
+    stride: usize,
+    byte_count: usize,
+}
+
+pub(crate) struct Complaints {
+    /// In heights.
+    base_duration: u64,
+    overdue_age: Duration,
+    /// Hides from proposers which transactions are sampled.
+    seed: u64,
+    delays: VecDeque<Duration>,
+    partial_blocks: VecDeque<PartialBlock>,
+    complaints: BTreeMap<ValidatorIndex, Complaint>,
+}
+
+impl Sample {
+    fn new(block: &Block, mempool: &Mempool, seed: u64) -> Self {
+        let transactions = block.get_transactions();
+        let stride = transactions.len().div_ceil(SAMPLE_COUNT).max(1);
+        let mut sample = Self { times: Vec::new(), stride, byte_count: 0 };
+        for transaction in transactions.iter().skip((seed % stride as u64) as usize).step_by(stride) {
+            if let Some(arrived_at) = mempool.get_arrival_time(&transaction.get_id()) {
+                sample.times.push((arrived_at, transaction.get_window().valid_from));
+                sample.byte_count += transaction.get_size() * stride;
+            }
+        }
+        sample
+    }
+
+    fn count_older(&self, age: Duration, now: Now) -> usize {
+        let is_older = |time: &&(_, _)| time.0 + age <= now.monotonic && time.1 + age <= now.wall;
+        self.times.iter().filter(is_older).count() * self.stride
+    }
+}
+
+impl Complaints {
+    /// `min_age` is that of the mempool's configuration.
+    pub(crate) fn new(validator_count: usize, min_age: Duration, seed: u64) -> Self {
+        let (delays, partial_blocks, complaints) = Default::default();
+        let base_duration = COMPLAINT_ROTATIONS * MIN_ROTATION_HEIGHTS.max(validator_count as u64);
+        Self { base_duration, overdue_age: OVERDUE_AGE + min_age, seed, delays, partial_blocks, complaints }
+    }
+
+    pub(crate) fn has_complaint(&self, validator: ValidatorIndex, height: Height) -> bool {
+        self.complaints.get(&validator).is_some_and(|complaint| height < complaint.ends_at)
+    }
+
+    /// Call it before `mempool` commits `block`. `observation` is `None` for an own or a synced block.
+    pub(crate) fn record_block(
+        &mut self,
+        block: &Block,
+        observation: Option<Observation>,
+        mempool: &Mempool,
+    ) {
+        let (height, proposer) = (block.get_height(), block.get_header().proposer);
+        let sample = Sample::new(block, mempool, self.seed);
+        self.record_omissions(&sample, height);
+        let Some(Observation { completed_at, delay, transaction_limit }) = observation else { return };
+        if delay.is_none_or(|delay| self.record_delay(delay)) {
+            return self.add_complaint(proposer, height);
+        }
+        self.record_good_block(proposer, height);
+        let included_count = sample.times.len() * sample.stride;
+        if included_count < transaction_limit / 2 && sample.byte_count < MAX_BLOCK_BYTES / 2 {
+            self.partial_blocks.truncate(WINDOW_BLOCK_COUNT - 1);
+            let partial = PartialBlock { proposer, completed_at, included_count, omitted_count: 0 };
+            self.partial_blocks.push_front(partial);
+        }
+    }
+
+    fn record_omissions(&mut self, sample: &Sample, height: Height) {
+        let mut proposers = Vec::new();
+        self.partial_blocks.retain_mut(|block| {
+            block.omitted_count += sample.count_older(self.overdue_age, block.completed_at);
+            let is_excessive =
+                block.omitted_count > MIN_OMITTED_COUNT + OMISSION_RATIO * block.included_count;
+            proposers.extend(is_excessive.then_some(block.proposer));
+            !is_excessive
+        });
+        proposers.into_iter().for_each(|proposer| self.add_complaint(proposer, height));
+    }
+
+    /// Returns whether `delay` is excessive. The median excuses all blocks while this node is overloaded.
+    fn record_delay(&mut self, delay: Duration) -> bool {
+        let mut delays = Vec::from(self.delays.clone());
+        delays.sort_unstable();
+        self.delays.truncate(WINDOW_BLOCK_COUNT - 1);
+        self.delays.push_front(delay);
+        // Missing samples count as zero, so that late blocks at the start do not set the median.
+        let median = delays.len().checked_sub(WINDOW_BLOCK_COUNT / 2 + 1).map(|index| delays[index]);
+        delay > median.unwrap_or_default() + DELAY_TOLERANCE
+    }
+
+    pub(crate) fn add_complaint(&mut self, proposer: ValidatorIndex, height: Height) {
+        let doubling_count = match self.complaints.get(&proposer) {
+            Some(old) if height < old.ends_at => old.doubling_count,
+            Some(old)
+                if height
+                    < old.ends_at + ((REPETITION_DURATIONS * self.base_duration) << old.doubling_count) =>
+            {
+                (old.doubling_count + 1).min(MAX_DOUBLING_COUNT)
+            }
+            _ => 0,
+        };
+        let ends_at = height + (self.base_duration << doubling_count);
+        self.complaints.insert(proposer, Complaint { ends_at, doubling_count, good_block_count: 0 });
+    }
+
+    fn record_good_block(&mut self, proposer: ValidatorIndex, height: Height) {
+        if let Some(complaint) = self.complaints.get_mut(&proposer).filter(|it| height < it.ends_at) {
+            complaint.good_block_count += 1;
+            if complaint.good_block_count == WITHDRAWAL_BLOCK_COUNT {
+                self.complaints.remove(&proposer);
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Bounds the CPU time that each peer's consensus messages cost. A peer over its quota is not read for a
+//! while, so nothing is dropped and TCP slows that peer alone.
+
+use std::time::{Duration, Instant};
+
+use jonquil_engine::VerificationWork;
+use jonquil_types::{Genesis, Topology, ValidatorIndex};
+
+/// Estimates, including the engine's work. They are not measured, so a busy machine throttles nobody.
+const MESSAGE_COST: Duration = Duration::from_micros(5);
+const CACHED_SIGNATURE_COST: Duration = Duration::from_micros(1);
+const NEW_SIGNATURE_COST: Duration = Duration::from_micros(20);
+/// The peers share this fraction of one core equally.
+const BASE_CORE_FRACTION: f64 = 0.5;
+/// A member of the own group also relays votes. Its extra share covers this many equal shares of all
+/// votes: there are two relays per vote, and a relay also takes the turns of unusable members.
+const RELAY_SHARE_MULTIPLIER: f64 = 20.0;
+const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(1);
+/// A peer may be ahead of its rate by this duration, and by `BURST_CERTIFICATE_COUNT` new certificates.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+const BURST_CERTIFICATE_COUNT: u32 = 4;
+
+#[derive(Clone)]
+struct Bucket {
+    core_fraction: f64,
+    /// When the bucket is full again.
+    refilled_at: Instant,
+}
+
+#[derive(Clone)]
+pub(crate) struct CpuQuota {
+    burst_cost: Duration,
+    /// By validator.
+    buckets: Vec<Bucket>,
+}
+
+impl CpuQuota {
+    pub(crate) fn new(genesis: &Genesis, own_index: ValidatorIndex, now: Instant) -> Self {
+        let (topology, count) = (Topology::new(&genesis.validators), genesis.validators.get_count());
+        let (group, certificate_cost) = (topology.get_group(own_index), NEW_SIGNATURE_COST * count as u32);
+        let vote_fraction =
+            (certificate_cost * 2).div_duration_f64(genesis.block_interval.max(MIN_BLOCK_INTERVAL));
+        let mut buckets =
+            vec![Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, refilled_at: now }; count];
+        for member in group {
+            buckets[member.to_usize()].core_fraction +=
+                vote_fraction * RELAY_SHARE_MULTIPLIER / group.len() as f64;
+        }
+        Self { burst_cost: certificate_cost * BURST_CERTIFICATE_COUNT, buckets }
+    }
+
+    /// Returns how long `peer` must not be read.
+    pub(crate) fn charge_message(
+        &mut self,
+        peer: ValidatorIndex,
+        work: VerificationWork,
+        now: Instant,
+    ) -> Duration {
+        let cost = MESSAGE_COST
+            + CACHED_SIGNATURE_COST * work.cached_signature_count
+            + NEW_SIGNATURE_COST * work.new_signature_count;
+        let Bucket { core_fraction, refilled_at } = &mut self.buckets[peer.to_usize()];
+        *refilled_at = now.max(*refilled_at) + cost.div_f64(*core_fraction);
+        (*refilled_at - now).saturating_sub(BURST_DURATION + self.burst_cost.div_f64(*core_fraction))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::build_genesis;
+
+    use super::*;
+
+    fn build_quota(validator_count: u32, interval_ms: u64, now: Instant) -> CpuQuota {
+        let interval = Duration::from_millis(interval_ms);
+        let genesis = build_genesis(0, validator_count as usize, interval, Default::default());
+        CpuQuota::new(&genesis, ValidatorIndex(0), now)
+    }
+
+    fn build_work(new_signature_count: u32, cached_signature_count: u32) -> VerificationWork {
+        VerificationWork { new_signature_count, cached_signature_count }
+    }
+
+    #[test]
+    fn flood_is_limited_to_the_share_of_its_sender() {
+        for (liar, expected_rates) in [(99, 240..260), (1, 1030..1070)] {
+            let start = Instant::now();
+            let (mut quota, mut now, mut signature_count) = (build_quota(100, 200, start), start, 0);
+            while now - start < Duration::from_secs(100) {
+                now += quota.charge_message(ValidatorIndex(liar), build_work(150, 0), now);
+                signature_count += 150;
+                assert_eq!(quota.charge_message(ValidatorIndex(98), build_work(1, 0), now), Duration::ZERO);
+            }
+            assert!(expected_rates.contains(&(signature_count / 100)), "{signature_count} signatures");
+        }
+    }
+
+    #[test]
+    fn honest_peers_are_never_throttled() {
+        for (count, interval_ms) in [(8, 2), (32, 10), (100, 100), (400, 130)] {
+            let start = Instant::now();
+            let mut quota = build_quota(count, interval_ms, start);
+            for height in 0..1000 {
+                // Two votes, two shards and a heartbeat; sometimes a certificate of unseen votes.
+                let mut messages = [(1, 0), (1, 0), (1, 0), (0, 1), (0, 0)].to_vec();
+                messages.extend((height % 200 == 0).then_some((count, 0)));
+                let now = start + Duration::from_millis(height * interval_ms);
+                let mut check_message = |peer: u32, (new_count, cached_count)| {
+                    let work = build_work(new_count, cached_count);
+                    let pause = quota.charge_message(ValidatorIndex(peer as u16), work, now);
+                    assert_eq!(pause, Duration::ZERO, "peer {peer} of {count}, height {height}");
+                };
+                for message in messages {
+                    check_message(1, message);
+                    check_message(count - 1, message);
+                }
+                // The group member relays half of all votes, as it does behind 5 unreachable members.
+                check_message(1, (count, 0));
+            }
+        }
+    }
+}
