@@ -19,7 +19,7 @@ pub enum ErrorKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum RetryHint {
-    /// Every honest node gives the same answer.
+    /// The request is at fault. A transaction with a contested nonce or a future window may still execute.
     Never,
     /// Waiting does not help on this node.
     OtherNode,

@@ -68,6 +68,9 @@ fn dispatch_blocks(service: &Weak<Service>, receiver: &mpsc::Receiver<CommittedB
 
 /// The block is queryable before any client hears of it.
 fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
+    if block.summary.height > *service.dispatched_height.borrow() + 1 {
+        service.tracker.forget_acceptances();
+    }
     service.recent_blocks.insert_block(block.clone());
     service.index.insert_block(block.summary.height, &block.ids);
     for (connection, indexes) in service.tracker.remove_committed(&block.ids) {

@@ -95,7 +95,9 @@ impl Service {
     ) -> Result<TransactionResult, RpcError> {
         let height = self.begin_read(min_height, &known_heights).await?;
         // The tracker is read first, because a commit enters the index before it leaves the tracker.
-        let status = self.tracker.get_status(&id);
+        // It knows only the dispatched blocks, and a restored snapshot moves `height` past them.
+        let is_tracked = height <= *self.dispatched_height.borrow();
+        let status = if is_tracked { self.tracker.get_status(&id) } else { TransactionStatus::Unknown };
         match self.find_inclusions(vec![id], height).await.remove(0) {
             Ok(Some(inclusion)) => Ok(build_confirmed_result(
                 &inclusion,

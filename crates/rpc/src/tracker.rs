@@ -101,14 +101,22 @@ impl Tracker {
         groups.into_values().collect()
     }
 
+    /// Makes every pending transaction unknown, after a gap in the feed. It may be in a skipped block,
+    /// which a node that restored a snapshot never indexes. Its subscribers are still notified.
+    pub fn forget_acceptances(&self) {
+        for shard in &self.shards {
+            shard.lock().pending.values_mut().for_each(|tracked| tracked.is_accepted = false);
+        }
+    }
+
     /// Marks as expired what no block at `block_time` or later can include.
     pub fn expire_transactions(&self, block_time: Timestamp) {
         for shard in &self.shards {
             let Shard { pending, expired, expiry_order } = &mut *shard.lock();
             let is_expired =
                 |_: &_, item: &mut Tracked| item.open_call_count == 0 && item.expires_at <= block_time;
-            for (id, _) in pending.extract_if(is_expired) {
-                if expired.insert(id) {
+            for (id, tracked) in pending.extract_if(is_expired) {
+                if tracked.is_accepted && expired.insert(id) {
                     expiry_order.push_back(id);
                 }
                 if expiry_order.len() > MAX_EXPIRED_TRANSACTIONS / SHARD_COUNT

@@ -1,11 +1,15 @@
 //! Stored blocks and the transaction index across restarts.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use jonquil_api::Base64;
 use jonquil_client::{BlockDetail, Client, ErrorKind, TransactionLookup};
-use jonquil_types::{Height, Transaction};
+use jonquil_types::{Height, Timestamp, Transaction};
+use serde_json::json;
 
 use crate::mock_chain::*;
+use crate::proxy::RawConnection;
 
 /// Returns the first answer that is not an error; `NodeBehind` is the only error allowed before it.
 async fn look_up_height(client: &Client, transaction: &Transaction) -> Option<Height> {
@@ -59,6 +63,35 @@ async fn the_index_survives_a_restart_a_rollback_damage_and_loss() {
 
     std::fs::write(directory.path().join("index/version"), b"damaged").unwrap();
     check_node(chain.restart_node(directory, 0, tip).await).await;
+}
+
+#[tokio::test]
+async fn a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor_expired() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let window = Duration::from_secs(2);
+    let transaction = chain.sign_expiring_transfer(1, Timestamp::read_system_clock() + window);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"transaction": Base64::from_bytes(transaction.as_bytes())});
+    assert_eq!(connection.call_method("sendTransaction", parameters).await["result"]["status"], "pending");
+    chain.commit_block(Vec::new());
+    assert_eq!(chain.count_inclusions(&transaction), 1);
+    let snapshot_height = chain.commit_block(Vec::new());
+    node.restore_snapshot();
+
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let error = client.with_min_height(snapshot_height).get_transaction(transaction.get_id()).await;
+    assert_eq!(error.unwrap_err().get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
+    // The first commit ends the gap in the feed, and the second starts an expiry sweep.
+    for delay in [Duration::ZERO, window] {
+        tokio::time::sleep(delay).await;
+        let client = client.with_min_height(chain.commit_block(Vec::new()));
+        wait_until(async || client.get_transaction(transaction.get_id()).await.is_ok()).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(client.get_transaction(transaction.get_id()).await, Ok(TransactionLookup::Unknown));
+    }
 }
 
 #[tokio::test]

@@ -252,6 +252,15 @@ impl Node {
         self.server.get_local_address().to_string()
     }
 
+    /// Ends a partition as a snapshot restore does: the node has the newest state, and no block before it.
+    pub fn restore_snapshot(&self) {
+        let ledger = self.backend.chain.ledger.lock();
+        let height = self.backend.get_status().height;
+        ledger.blocks.iter().skip(height.0 as usize).for_each(|block| self.backend.store_block(block));
+        self.backend.block_log.lock().retain(|height, _| height.0 == ledger.blocks.len() as u64);
+        self.backend.behavior.lock().is_partitioned = false;
+    }
+
     pub async fn stop_server(self) -> TempDir {
         self.server.stop().await;
         self.directory
