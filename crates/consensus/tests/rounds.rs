@@ -102,10 +102,11 @@ fn lock_yields_only_to_a_later_prevote_quorum() {
 #[test]
 fn later_prevote_quorum_for_another_block_releases_the_lock() {
     let new_block = BlockId([3; 32]);
-    for (quorum_block, expected) in [(SECOND, build_prevote(new_block)), (FIRST, NIL_PREVOTE)] {
+    let cases = [(Some(SECOND), build_prevote(new_block)), (Some(FIRST), NIL_PREVOTE), (None, NIL_PREVOTE)];
+    for (quorum_block, expected) in cases {
         let mut machine = lock_first_block();
         add_votes(&mut machine, &[1, 2], 2, NIL_PREVOTE);
-        machine.handle_input(Input::Certificate(build_certificate(1, build_prevote(quorum_block))));
+        machine.handle_input(Input::Certificate(build_certificate(1, Ballot::Prevote(quorum_block))));
         assert_eq!(collect_ballots(propose_block(&mut machine, 2, new_block, None)), [expected]);
     }
 }

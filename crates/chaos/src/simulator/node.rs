@@ -276,6 +276,13 @@ impl Simulation<'_> {
                 NotDurable,
                 "node {index} voted at {vote_height}, but starts at {height}"
             );
+            // `DurableRecords::bodies` trusts what a start reads, so a later power loss must not remove it.
+            let locked_id = signing_state.as_ref().and_then(|state| {
+                state.lock.as_ref().filter(|lock| lock.vote.height > height)?;
+                Some(state.locked_decision?.block_id)
+            });
+            let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
+            require!(locked_id.is_none_or(is_stored), NotDurable, "node {index} lost the body {locked_id:?}");
         }
         Ok(())
     }
