@@ -2,12 +2,15 @@
 
 use std::fmt;
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use base64::engine::Simd;
+use base64::engine::general_purpose::PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+static ENGINE: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 
 /// Bytes as base64 text. Decoding is a separate step, so that one malformed item fails alone and an
 /// item that the receiver already has is never decoded. A clone copies a pointer.
@@ -27,11 +30,11 @@ pub enum DecodeError {
 
 impl Base64 {
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(STANDARD.encode(bytes).into())
+        Self(ENGINE.encode(bytes).into())
     }
 
     pub fn decode_bytes(&self) -> Result<Vec<u8>, DecodeError> {
-        STANDARD.decode(&*self.0).map_err(|error| DecodeError::Base64(error.to_string()))
+        ENGINE.decode(&*self.0).map_err(|error| DecodeError::Base64(error.to_string()))
     }
 }
 

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::Context;
 use crate::connection::{Connection, receive_confirmations};
 use crate::drop_record::DropRecord;
+use crate::send_window::SendWindow;
 use crate::{ClientError, TransactionLookup, VerificationError};
 
 /// A submission past this fails with `QueueFull`, and goes to the next endpoint.
@@ -57,6 +58,7 @@ struct Health {
 
 struct QueuedSubmission {
     transaction: Transaction,
+    queued_at: Instant,
     reply: oneshot::Sender<Reply>,
 }
 
@@ -218,7 +220,8 @@ impl Endpoint {
             sender
         });
         let (reply, receiver) = oneshot::channel();
-        if let Err(error) = queue.try_send(QueuedSubmission { transaction, reply }) {
+        if let Err(error) = queue.try_send(QueuedSubmission { transaction, queued_at: Instant::now(), reply })
+        {
             let _ =
                 error.into_inner().reply.send(Err(ClientError::QueueFull { endpoint: self.name.clone() }));
         }
@@ -236,7 +239,7 @@ impl Endpoint {
         let results: Vec<SubmissionResult> =
             match self.call_on_connection(&connection, methods::SEND_TRANSACTIONS, parameters).await {
                 Ok(results) => results,
-                Err(error) => return fail_batch(batch, &error),
+                Err(error) => return fail_batch(batch, || error.clone()),
             };
         // A submission without a result sees its reply dropped, which counts as no response.
         for (item, result) in batch.into_iter().zip(results) {
@@ -257,9 +260,9 @@ impl Endpoint {
     }
 }
 
-fn fail_batch(batch: Vec<QueuedSubmission>, error: &ClientError) {
+fn fail_batch(batch: impl IntoIterator<Item = QueuedSubmission>, build_error: impl Fn() -> ClientError) {
     for item in batch {
-        let _ = item.reply.send(Err(error.clone()));
+        let _ = item.reply.send(Err(build_error()));
     }
 }
 
@@ -282,17 +285,26 @@ fn collect_batch(
 
 /// Sends the queued submissions in batches, without waiting for the replies.
 async fn send_queued(endpoint: Weak<Endpoint>, mut queue: mpsc::Receiver<QueuedSubmission>) {
+    let mut window = SendWindow::default();
     while let Some(first) = queue.recv().await {
         let Some(endpoint) = endpoint.upgrade() else { return };
+        window.wait_until_open().await;
         let connection = endpoint.get_connection().await;
-        let batch = collect_batch(first, &mut queue);
+        let mut batch = collect_batch(first, &mut queue);
+        let stale = batch.extract_if(.., |item| window.is_stale(&item.transaction, item.queued_at));
+        fail_batch(stale, || ClientError::QueueFull { endpoint: endpoint.name.clone() });
         let interval = endpoint.context.config.coalescing_interval;
         match connection {
+            Ok(_) if batch.is_empty() => {}
             Ok(connection) => {
+                let transaction_count = batch.len();
                 let sequence = connection.next_sequence.fetch_add(1, Ordering::Relaxed);
-                tokio::spawn(endpoint.send_batch(connection, sequence, batch));
+                window.add_call(
+                    tokio::spawn(endpoint.send_batch(connection, sequence, batch)),
+                    transaction_count,
+                );
             }
-            Err(error) => fail_batch(batch, &error),
+            Err(error) => fail_batch(batch, || error.clone()),
         }
         if queue.len() < MAX_SUBMISSION_COUNT / 8 && !interval.is_zero() {
             sleep(interval).await;

@@ -13,6 +13,7 @@ mod expiry;
 mod reads;
 mod resend_timer;
 mod retry_budget;
+mod send_window;
 mod signing;
 mod submission;
 pub mod verification;

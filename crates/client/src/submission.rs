@@ -1,9 +1,9 @@
 //! The life of one submission: send, resend the same bytes, and report a verified outcome.
 
-use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use jonquil_api::ErrorKind;
 use jonquil_types::{Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
@@ -78,8 +78,12 @@ struct Submission {
 
 impl Waiters {
     pub fn deliver_confirmations(&self, confirmations: Vec<Confirmation>) {
-        for confirmation in confirmations {
-            let slot = self.0.lock().get(&confirmation.transaction_id).cloned();
+        // Separate passes overlap the cache misses of the lookups, and take the lock once.
+        let waiters = self.0.lock();
+        let slots: Vec<_> = confirmations.iter().map(|item| waiters.get(&item.transaction_id)).collect();
+        let slots: Vec<_> = slots.into_iter().map(Option::<&_>::cloned).collect();
+        drop(waiters);
+        for (confirmation, slot) in confirmations.into_iter().zip(slots) {
             if let Some(slot) = slot {
                 let _ = slot.confirmation.set(confirmation);
                 slot.signal.notify_waiters();
@@ -177,7 +181,9 @@ impl Submission {
     /// Returns false if `error` reports a lack of capacity that other nodes probably share.
     fn allows_retry(&mut self, error: &ClientError) -> bool {
         let kind = error.get_rpc_error().map(|error| error.kind);
-        if !matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull)) {
+        if !matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull))
+            && !matches!(error, ClientError::QueueFull { .. })
+        {
             return true;
         }
         let budget = &self.client.context.retry_budget;

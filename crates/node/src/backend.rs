@@ -9,7 +9,7 @@ use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, EngineStatus, Evidence, Height, NodePhase, Transaction,
+    CertifiedBlock, CertifiedHeader, EngineStatus, Evidence, Height, NodePhase, Transaction, TransactionId,
     VerifiedTransaction,
 };
 use jonquil_workers::SharedState;
@@ -35,6 +35,10 @@ pub(crate) struct PendingSubmission {
 }
 
 impl Backend for NodeBackend {
+    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.admission.screen_transactions(transactions)
+    }
+
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
         self.admission.queue_submission(transactions, reply);
     }
@@ -84,10 +88,11 @@ impl Backend for NodeBackend {
 impl PendingSubmission {
     /// Also returns the transactions for `Event::Submit`.
     pub(crate) fn new(
-        verified: Vec<Result<VerifiedTransaction, Refusal>>,
+        verified: Vec<Result<VerifiedTransaction, TransactionId>>,
         reply: oneshot::Sender<Admission>,
     ) -> (Self, Vec<VerifiedTransaction>) {
-        let results = verified.iter().map(|item| item.as_ref().map(drop).map_err(|refusal| *refusal));
+        let results =
+            verified.iter().map(|item| item.as_ref().map(drop).map_err(|_| Refusal::InvalidSignature));
         (Self { results: results.collect(), reply }, verified.into_iter().flatten().collect())
     }
 

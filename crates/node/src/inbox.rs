@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use jonquil_engine::Event;
 use jonquil_network::InboundPermit;
-use jonquil_rpc::{Admission, Refusal};
-use jonquil_types::VerifiedTransaction;
+use jonquil_rpc::Admission;
+use jonquil_types::{TransactionId, VerifiedTransaction};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -35,7 +35,7 @@ pub(crate) enum Input {
     /// The permit of a peer message is released once the engine has handled it.
     Event(Event, Option<InboundPermit>),
     Submission {
-        results: Vec<Result<VerifiedTransaction, Refusal>>,
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
         reply: oneshot::Sender<Admission>,
     },
 }
@@ -57,8 +57,8 @@ struct Lanes {
 impl Input {
     fn get_weight(&self) -> usize {
         match self {
-            Self::Submission { results, .. } => results.iter().flatten().count().max(MIN_INPUT_WEIGHT),
-            Self::Event(Event::TransactionsVerified { results, .. }, _) => {
+            Self::Submission { results, .. }
+            | Self::Event(Event::TransactionsVerified { results, .. }, _) => {
                 results.len().max(MIN_INPUT_WEIGHT)
             }
             Self::Event(..) => MIN_INPUT_WEIGHT,

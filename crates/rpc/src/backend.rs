@@ -14,6 +14,11 @@ pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Only the methods that say so may block: the others run on the async runtime.
 pub trait Backend: Send + Sync + 'static {
+    /// Returns for each of `transactions` whether it may be submitted. The others get `Refusal::Overloaded`.
+    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
+        vec![true; transactions.len()]
+    }
+
     /// Queues `transactions`, whose signatures are not yet verified, for verification and admission.
     /// Successive calls are admitted in order. Dropping `reply` refuses them all with `RateLimited`,
     /// which is the overflow policy of a full queue.

@@ -110,17 +110,13 @@ impl Service {
         let subscriber = connection.is_subscribed(Topic::Confirmations).then(|| Arc::downgrade(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
         let (mut transactions, mut candidates) = (Vec::new(), Vec::new());
-        for (index, item) in encoded.iter().enumerate() {
-            let registered = decode_transaction(item).and_then(|transaction| {
-                let registration = self.tracker.register_transaction(&transaction, subscriber.as_ref());
-                Ok((registration.ok_or_else(|| Refusal::MempoolFull.to_error())?, transaction))
-            });
-            match registered {
-                Ok((registration, transaction)) => {
+        for (index, transaction) in self.screen_transactions(encoded, &mut results) {
+            match self.tracker.register_transaction(&transaction, subscriber.as_ref()) {
+                Some(registration) => {
                     candidates.push(Candidate { index, id: transaction.get_id(), registration });
                     transactions.push(transaction);
                 }
-                Err(error) => results[index] = Some(Err(error)),
+                None => results[index] = Some(Err(Refusal::MempoolFull.to_error())),
             }
         }
         if let Some(admission) = self.request_admission(transactions, sequence, connection).await {
@@ -128,6 +124,31 @@ impl Service {
         }
         let build_overflow_error = || Err(ErrorKind::RateLimited.with_message("the admission queue is full"));
         results.into_iter().map(|result| result.unwrap_or_else(build_overflow_error)).collect()
+    }
+
+    /// Refuses what is malformed or throttled, and returns the rest with their indexes.
+    fn screen_transactions(
+        &self,
+        encoded: &[Base64],
+        results: &mut [Option<ItemResult>],
+    ) -> Vec<(usize, Transaction)> {
+        let (mut indexes, mut transactions) = (Vec::new(), Vec::new());
+        for (index, item) in encoded.iter().enumerate() {
+            match decode_transaction(item) {
+                Ok(transaction) => {
+                    indexes.push(index);
+                    transactions.push(transaction);
+                }
+                Err(error) => results[index] = Some(Err(error)),
+            }
+        }
+        // Any other phase has its own refusal, which makes the client avoid this node.
+        if self.backend.get_phase() == NodePhase::Active {
+            for (index, is_allowed) in indexes.iter().zip(self.backend.screen_transactions(&transactions)) {
+                results[*index] = (!is_allowed).then(|| Err(Refusal::Overloaded.to_error()));
+            }
+        }
+        indexes.into_iter().zip(transactions).filter(|(index, _)| results[*index].is_none()).collect()
     }
 
     /// Returns `None` if the backend dropped the request.

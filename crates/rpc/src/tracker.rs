@@ -2,13 +2,15 @@
 //!
 //! A transaction is registered before the engine sees it, so no commit can pass unnoticed.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Weak;
 
+use foldhash::{HashMap, HashSet};
 use jonquil_api::TransactionStatus;
 use jonquil_types::{Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::connection::Connection;
 use crate::limits::{MAX_EXPIRED_TRANSACTIONS, MAX_SUBSCRIBERS_PER_TRANSACTION, MAX_TRACKED_TRANSACTIONS};
@@ -33,7 +35,7 @@ struct Tracked {
     is_accepted: bool,
     /// Calls that wait for the decision of the engine.
     open_call_count: u32,
-    subscribers: Vec<Weak<Connection>>,
+    subscribers: SmallVec<[Weak<Connection>; 1]>,
 }
 
 /// One open call for one transaction. Dropping it forgets a transaction that was never accepted.
@@ -63,7 +65,7 @@ impl Tracker {
             expires_at: transaction.get_window().expires_at,
             is_accepted: false,
             open_call_count: 0,
-            subscribers: Vec::new(),
+            subscribers: SmallVec::new(),
         });
         tracked.open_call_count += 1;
         if let Some(subscriber) = subscriber
@@ -91,7 +93,7 @@ impl Tracker {
 
     /// Forgets the committed `ids`, and returns each subscriber with the indexes of its own.
     pub fn remove_committed(&self, ids: &[TransactionId]) -> Vec<(Weak<Connection>, Vec<usize>)> {
-        let mut groups: HashMap<*const Connection, (Weak<Connection>, Vec<usize>)> = HashMap::new();
+        let mut groups: HashMap<*const Connection, (Weak<Connection>, Vec<usize>)> = HashMap::default();
         for (index, id) in ids.iter().enumerate() {
             let tracked = self.get_shard(id).lock().pending.remove(id);
             for subscriber in tracked.into_iter().flat_map(|tracked| tracked.subscribers) {

@@ -4,6 +4,37 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+/// The JSON form of a digest. RPC converts three per transaction, so it uses SIMD and no allocation.
+mod hex_text {
+    use serde::de::{Error, Visitor};
+    use serde::{Deserializer, Serializer};
+
+    struct DigestVisitor;
+
+    impl Visitor<'_> for DigestVisitor {
+        type Value = [u8; 32];
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("64 hexadecimal digits")
+        }
+
+        fn visit_str<E: Error>(self, text: &str) -> Result<[u8; 32], E> {
+            if text.len() != 64 {
+                return Err(E::invalid_length(text.len(), &self));
+            }
+            const_hex::decode_to_array(text).map_err(E::custom)
+        }
+    }
+
+    pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(const_hex::Buffer::<32>::new().format(bytes))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+        deserializer.deserialize_str(DigestVisitor)
+    }
+}
+
 macro_rules! define_digest {
     ($(#[$documentation:meta])* $name:ident) => {
         $(#[$documentation])*
@@ -11,7 +42,7 @@ macro_rules! define_digest {
             Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
             BorshSerialize, BorshDeserialize, Serialize, Deserialize,
         )]
-        pub struct $name(#[serde(with = "hex")] pub [u8; 32]);
+        pub struct $name(#[serde(with = "hex_text")] pub [u8; 32]);
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

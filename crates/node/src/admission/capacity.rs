@@ -67,11 +67,11 @@ impl CapacityEstimator {
     }
 
     /// `duration` includes waiting for the processor and for the engine, so it covers those bottlenecks too.
-    pub fn record_batch(&mut self, transaction_count: usize, duration: Duration) {
+    pub fn record_batch(&mut self, signature_count: usize, duration: Duration) {
         // A process that was suspended is not slow.
         let duration = duration.as_secs_f64().min(SPEED_AVERAGING_TIME / 2.0);
         let retention = 1.0 - duration / (SPEED_AVERAGING_TIME * self.thread_count as f64);
-        self.verified_count = self.verified_count * retention + transaction_count as f64;
+        self.verified_count = self.verified_count * retention + signature_count as f64;
         self.verification_time = self.verification_time * retention + duration;
     }
 

@@ -16,13 +16,13 @@ use std::time::{Duration, Instant};
 
 use jonquil_engine::{Event, TransactionSource};
 use jonquil_exchange::classify_payload;
-use jonquil_rpc::{Admission, Refusal};
-use jonquil_types::{Address, CachingVerifier, Counters, EngineStatus, Height, Transaction, ValidatorIndex};
+use jonquil_rpc::Admission;
+use jonquil_types::{CachingVerifier, Counters, EngineStatus, Transaction, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use self::capacity::CapacityEstimator;
-use self::queues::{BATCH_SIGNATURES, Job, Queues, Screening, Source};
+use self::queues::{BATCH_SIGNATURES, Job, Queues, Source};
 use self::throttle::Throttle;
 use self::usage::AccountUsage;
 use crate::inbox::{Inbox, Input, Lane};
@@ -61,17 +61,12 @@ impl AdmissionState {
         self.throttle.update_limit(backlog, || self.queues.take_traffic(now), now);
     }
 
-    fn screen_transaction(&mut self, transaction: &Transaction, is_cached: bool) -> Screening {
+    fn take_token(&mut self, transaction: &Transaction) -> bool {
         let compute_rank =
             || self.usage.compute_rank(transaction.get_signer(), classify_payload(transaction.get_payload()));
-        if is_cached {
-            Screening::Resent
-        } else if self.throttle.take_token(compute_rank) {
-            Screening::Admitted
-        } else {
-            self.refused_transaction_count += 1;
-            Screening::Refused
-        }
+        let is_admitted = self.throttle.take_token(compute_rank);
+        self.refused_transaction_count += u64::from(!is_admitted);
+        is_admitted
     }
 
     fn is_batch_ready(&self, now: Instant) -> bool {
@@ -108,28 +103,22 @@ impl AdmissionVerifier {
         }
     }
 
-    /// Drops `reply` if the queue is full.
-    pub(crate) fn queue_submission(
-        &self,
-        mut transactions: Vec<Transaction>,
-        reply: oneshot::Sender<Admission>,
-    ) {
-        let cached = self.verifier.find_cached(&transactions);
+    /// Returns whether each of `transactions` is admitted. One that is already verified always is.
+    pub(crate) fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
         let mut state = self.state.lock();
-        let now = Instant::now();
-        state.update_throttle(now);
-        let screenings: Vec<_> = (transactions.iter().zip(cached))
-            .map(|(transaction, is_cached)| state.screen_transaction(transaction, is_cached))
-            .collect();
-        let mut remaining = screenings.iter();
-        transactions.retain(|_| remaining.next() != Some(&Screening::Refused));
-        let transaction_count = transactions.len() as u64;
-        if transaction_count == 0 {
-            let results = vec![Err(Refusal::Overloaded); screenings.len()];
-            // The client may have disconnected.
-            let _ = reply.send(Admission { height: Height(0), results });
-        } else if state.is_closed
-            || !state.queues.push_job(Job::new(Source::Client { screenings, reply }, transactions, now))
+        state.update_throttle(Instant::now());
+        if state.throttle.get_rate_limit().is_none() {
+            return vec![true; transactions.len()];
+        }
+        let cached = self.verifier.find_cached(transactions);
+        transactions.iter().zip(cached).map(|(item, is_cached)| is_cached || state.take_token(item)).collect()
+    }
+
+    /// Drops `reply` if the queue is full.
+    pub(crate) fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
+        let (mut state, transaction_count) = (self.state.lock(), transactions.len() as u64);
+        if state.is_closed
+            || !state.queues.push_job(Job::new(Source::Client(reply), transactions, Instant::now()))
         {
             state.refused_transaction_count += transaction_count;
         }
@@ -164,8 +153,8 @@ impl AdmissionVerifier {
     /// The body of each verification thread.
     pub(crate) fn verify_until_closed(&self) {
         while let Some((batch_number, jobs)) = self.wait_for_batch() {
-            let (started_at, transaction_count) = (Instant::now(), count_transactions(&jobs));
-            let inputs = self.verify_batch(jobs);
+            let started_at = Instant::now();
+            let (inputs, signature_count) = self.verify_batch(jobs);
             let mut delivered_count = self.delivered_batch_count.lock();
             self.batch_delivered.wait_while(&mut delivered_count, |count| *count != batch_number);
             self.inbox.wait_for_admission_capacity();
@@ -173,7 +162,7 @@ impl AdmissionVerifier {
             *delivered_count += 1;
             drop(delivered_count);
             self.batch_delivered.notify_all();
-            self.state.lock().throttle.estimator.record_batch(transaction_count, started_at.elapsed());
+            self.state.lock().throttle.estimator.record_batch(signature_count, started_at.elapsed());
         }
     }
 
@@ -199,35 +188,35 @@ impl AdmissionVerifier {
         Some(batch)
     }
 
-    fn verify_batch(&self, mut jobs: Vec<Job>) -> Vec<Input> {
+    /// Also returns the number of signatures checked, which leaves out those that repair has verified.
+    fn verify_batch(&self, mut jobs: Vec<Job>) -> (Vec<Input>, usize) {
         let mut transactions = Vec::with_capacity(2 * BATCH_SIGNATURES);
         let counts: Vec<_> = jobs.iter().map(|job| job.transactions.len()).collect();
         jobs.iter_mut().for_each(|job| transactions.append(&mut job.transactions));
+        let cached = self.verifier.find_cached(&transactions);
+        let signature_count = cached.iter().filter(|is_cached| !**is_cached).count();
+        let mut cached = cached.into_iter();
         let mut all_results = self.verifier.verify_transactions(transactions).into_iter();
-        let mut new_signers: Vec<Address> = Vec::new();
+        let mut new_signers = Vec::new();
         let build_input = |(job, transaction_count): (Job, usize)| {
-            let mut results = all_results.by_ref().take(transaction_count);
-            match job.source {
-                Source::Client { screenings, reply } => {
-                    let merge_result = |screening| {
-                        let result = if screening == Screening::Refused { None } else { results.next() };
-                        let item =
-                            result.ok_or(Refusal::Overloaded)?.map_err(|_| Refusal::InvalidSignature)?;
-                        new_signers.extend((screening == Screening::Admitted).then(|| item.get_signer()));
-                        Ok(item)
-                    };
-                    Input::Submission { results: screenings.into_iter().map(merge_result).collect(), reply }
+            let results: Vec<_> = all_results.by_ref().take(transaction_count).collect();
+            for (result, is_cached) in results.iter().zip(&mut cached) {
+                if let (Source::Client(_), Ok(transaction), false) = (&job.source, result, is_cached) {
+                    new_signers.push(transaction.get_signer());
                 }
+            }
+            match job.source {
+                Source::Client(reply) => Input::Submission { results, reply },
                 Source::Gossip(origin) => {
                     let source = TransactionSource::Gossip { origin };
-                    Input::Event(Event::TransactionsVerified { source, results: results.collect() }, None)
+                    Input::Event(Event::TransactionsVerified { source, results }, None)
                 }
             }
         };
         let inputs = jobs.into_iter().zip(counts).map(build_input).collect();
         let usage = &mut self.state.lock().usage;
         new_signers.into_iter().for_each(|signer| usage.record_transaction(signer));
-        inputs
+        (inputs, signature_count)
     }
 
     pub(crate) fn close_queues(&self) {
@@ -242,8 +231,4 @@ impl AdmissionVerifier {
         counters.insert("verification_dropped_txs".into(), state.dropped_transaction_count);
         counters.insert("admission_rate_limit".into(), state.throttle.get_rate_limit().unwrap_or(0.0) as u64);
     }
-}
-
-fn count_transactions(jobs: &[Job]) -> usize {
-    jobs.iter().map(|job| job.transactions.len()).sum()
 }

@@ -26,21 +26,8 @@ const URGENT_DELAY: Duration = Duration::from_millis(50);
 /// Accounts that share a slot are treated as one, which only makes fewer transactions urgent.
 const ACCOUNT_SLOT_COUNT: usize = 1 << 18;
 
-/// What happened to one transaction of a submission before verification.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Screening {
-    Admitted,
-    /// This process has verified it before, so it costs no signature check and is never throttled.
-    Resent,
-    Refused,
-}
-
 pub enum Source {
-    /// `screenings` also lists the refused transactions, which the job does not hold.
-    Client {
-        screenings: Vec<Screening>,
-        reply: oneshot::Sender<Admission>,
-    },
+    Client(oneshot::Sender<Admission>),
     Gossip(ValidatorIndex),
 }
 
@@ -155,8 +142,8 @@ impl Queues {
     /// Returns false if the queue of `job` is full, and drops it.
     pub fn push_job(&mut self, job: Job) -> bool {
         match job.source {
-            Source::Client { .. } if self.submissions.byte_count >= MAX_SUBMISSION_BYTES => return false,
-            Source::Client { .. } => self.submissions.push_job(job, false),
+            Source::Client(_) if self.submissions.byte_count >= MAX_SUBMISSION_BYTES => return false,
+            Source::Client(_) => self.submissions.push_job(job, false),
             Source::Gossip(origin) => {
                 let share_bytes = MAX_GOSSIP_BYTES / self.gossip.len();
                 let queue = &self.gossip[origin.to_usize()];
@@ -295,7 +282,7 @@ mod tests {
     fn flood_is_bounded_and_does_not_displace_another_origin() {
         let (mut queues, now) = (Queues::new(4), Instant::now());
         let flood = vec![sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &[0; 4_000]); 100];
-        let build_client = || Source::Client { screenings: Vec::new(), reply: oneshot::channel().0 };
+        let build_client = || Source::Client(oneshot::channel().0);
         let mut push_flood = |source| queues.push_job(Job::new(source, flood.clone(), now));
         assert_eq!((0..200).filter(|_| push_flood(Source::Gossip(ValidatorIndex(0)))).count(), 154);
         assert_eq!((0..200).filter(|_| push_flood(build_client())).count(), 77);

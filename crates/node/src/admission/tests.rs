@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use jonquil_types::testing::sign_transaction;
-use jonquil_types::{ChainId, Priority, PublicKey, Timestamp, TransactionVerifier};
+use jonquil_types::{ChainId, Height, Priority, PublicKey, Timestamp, TransactionVerifier};
 
 use super::queues::Traffic;
 use super::*;
@@ -55,11 +55,8 @@ fn overload_refuses_single_items_but_not_a_resend() {
         ..Default::default()
     };
     verifier.record_status(&status);
-    verifier.queue_submission(transactions, oneshot::channel().0);
-    let inputs = verifier.verify_batch(verifier.wait_for_batch().unwrap().1);
-    let [Input::Submission { results, .. }] = &inputs[..] else { panic!("expected one submission") };
-    assert_eq!(results[498], Err(Refusal::Overloaded));
-    assert_eq!([0, 499].map(|index| results[index].as_ref().unwrap().get_nonce()), [0, 499]);
+    let verdicts = verifier.screen_transactions(&transactions);
+    assert_eq!([0, 498, 499].map(|index| verdicts[index]), [true, false, true]);
 }
 
 #[test]
@@ -166,7 +163,7 @@ fn run_model(
             }
             node.verify_transactions(index);
             if step.is_multiple_of(BLOCK_STEPS) && !outage_ms.contains(&time_ms) {
-                node.status.height = node.status.height + 1;
+                node.status.height = Height(step as u64 + 1);
                 let count = &mut node.status.selectable_transaction_count;
                 *count = count.saturating_sub(block_transaction_limit);
             }

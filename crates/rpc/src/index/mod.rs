@@ -6,13 +6,13 @@
 
 mod store;
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use foldhash::{HashMap, HashMapExt};
 use jonquil_types::{ChainId, Height, TransactionId};
 use parking_lot::RwLock;
 

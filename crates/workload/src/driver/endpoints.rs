@@ -12,7 +12,6 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long discovery waits for a node to be active.
 const READY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_COALESCING_FACTOR: usize = 5;
 
 pub(super) struct Endpoints {
     /// One client per endpoint, with no failover.
@@ -124,11 +123,8 @@ impl Endpoints {
 
     /// Returns `count` copies, each of which opens its own connections.
     pub fn create_copies(&self, count: usize, genesis: &Genesis, addresses: &[String]) -> Result<Vec<Self>> {
-        let mut config = ClientConfig::default();
-        // Together they then make about as many calls as one client.
-        config.coalescing_interval *= count.min(MAX_COALESCING_FACTOR) as u32;
         let create_copy = |_| {
-            let client = Client::new(genesis, addresses, config.clone())?;
+            let client = Client::new(genesis, addresses, ClientConfig::default())?;
             Ok(Self::from_orders(&client, addresses.len(), self.orders.clone()))
         };
         (0..count).map(create_copy).collect()
