@@ -60,13 +60,13 @@ class Clients:
         keys = [derive_test_key("independent check", index) for index in range(OWN_ACCOUNT_COUNT)]
         self.keys = {encode_address(bytes(key.verify_key)): key for key in keys}
         self.record.accounts = list(self.keys)
-        self.shown_height = 0
+        self.shown_height = self.archived_height = 0
         self.confirmed_ids: set[str] = set()
         self.statuses: dict[int, Call] = {}
         self.lock, self.stop_event = threading.Lock(), threading.Event()
         self.executor = ThreadPoolExecutor(len(cluster.nodes) + 1)
         self.futures = [self.executor.submit(self.run_client, node) for node in cluster.nodes]
-        self.futures.append(self.executor.submit(self.archive_blocks))
+        self.futures.append(self.executor.submit(self.run_archiver))
 
     def stop_threads(self) -> None:
         self.stop_event.set()
@@ -147,26 +147,33 @@ class Clients:
             call_method("sendTransaction", transaction=earlier.encoded)
             call_method("getTransaction", id=generator.choice(transfers).id)
 
-    def archive_blocks(self) -> None:
-        """Fetches the transaction IDs of each height before retention can delete them."""
+    def archive_shown_blocks(self) -> None:
+        """Fetches the transaction IDs up to the shown height, or up to a block that no node serves."""
         connections = [Connection(self.cluster, node, timeout=0.5) for node in self.cluster.nodes]
-        generator, height = random.Random(0), 1
-        while height <= self.shown_height or not self.stop_event.wait(0.1):
-            if height <= self.shown_height:
-                call = generator.choice(connections).call_method(
-                    "getBlock", height=height, detail="transactionIds"
-                )
-                if call.result:
-                    height += 1
-                elif self.stop_event.wait(0.02) and not self.cluster.processes:
-                    return
+        while self.archived_height < self.shown_height:
+            random.shuffle(connections)
+            height = self.archived_height + 1
+            calls = (
+                item.call_method("getBlock", height=height, detail="transactionIds") for item in connections
+            )
+            if not any(call.result for call in calls):
+                return
+            self.archived_height = height
+
+    def run_archiver(self) -> None:
+        """Follows the chain, because retention deletes blocks before the final reads."""
+        while not self.stop_event.wait(0.2):
+            self.archive_shown_blocks()
 
     def read_final_state(self, node: int, final_height: int) -> None:
         """Reads every header that `node` claims to have, a share of the bodies and confirmed
         transactions, all transactions that it accepted, and all own accounts.
         """
         connection = Connection(self.cluster, node, timeout=10)
-        status = connection.call_method("getStatus").result or {"earliestHeight": 1}
+        status = connection.call_method("getStatus").result
+        if status is None:
+            self.cluster.record_expectation(f"node {node} answers after the last fault", False)
+            return
         for height in range(status["earliestHeight"], final_height + 1):
             detail = "transactionIds" if height % len(self.cluster.nodes) == node else "header"
             connection.call_method("getBlock", height=height, detail=detail, minHeight=final_height)
@@ -176,8 +183,12 @@ class Clients:
             if call.node == node and call.method == "sendTransaction"
         ]
         accepted_ids = {answer["id"] for answer in answers if answer}
-        for transaction_id in accepted_ids.union(sorted(self.confirmed_ids)[node :: len(self.cluster.nodes)]):
-            connection.call_method("getTransaction", id=transaction_id, minHeight=final_height)
+        with self.lock:
+            confirmed_ids = sorted(self.confirmed_ids)[node :: len(self.cluster.nodes)]
+        for transaction_id in accepted_ids.union(confirmed_ids):
+            self.observe_answer(
+                connection.call_method("getTransaction", id=transaction_id, minHeight=final_height)
+            )
         for address in self.record.accounts:
             connection.call_method("getAccount", address=address, minHeight=final_height)
         connection.call_method("getEvidence")

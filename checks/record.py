@@ -56,6 +56,7 @@ class Record:
     genesis: Json
     liars: list[int] = field(default_factory=list)
     accounts: list[str] = field(default_factory=list)
+    has_retention: bool = False
     healed_at: float = 0.0
     calls: list[Call] = field(default_factory=list)
     transfers: list[Transfer] = field(default_factory=list)

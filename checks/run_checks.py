@@ -5,7 +5,6 @@ Example: python checks/run_checks.py target/release/jonquil target/release/jonqu
 
 import argparse
 import shutil
-import subprocess
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -24,14 +23,12 @@ RECORD_FILE_NAME = "record.json.gz"
 
 
 def record_scenario(name: str, binaries: Binaries, directory: Path, base_port: int) -> Record:
-    validator_count, run_schedule = SCENARIOS[name]
+    validator_count, schedule = SCENARIOS[name]
     cluster = Cluster(binaries, directory, validator_count, base_port)
     run = Run(cluster)
     try:
-        run_schedule(run)
+        run.run_schedule(schedule)
         run.read_final_state()
-    except (TimeoutError, subprocess.TimeoutExpired) as error:
-        cluster.record_expectation(str(error), False)
     finally:
         cluster.stop_processes()
         run.clients.stop_threads()

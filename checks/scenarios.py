@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -69,14 +70,23 @@ class Run:
         value = self.get_status(node).get("counters", {}).get(counter, 0)
         self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
 
+    def run_schedule(self, schedule: Callable[["Run"], None]) -> None:
+        """A timeout ends the schedule, and is recorded as a violation."""
+        try:
+            schedule(self)
+            self.cluster.stop_load()
+            self.wait_for_progress("end", block_count=5)
+        except (TimeoutError, subprocess.TimeoutExpired) as error:
+            self.cluster.record_expectation(str(error), False)
+
     def read_final_state(self) -> None:
-        self.cluster.stop_load()
-        self.wait_for_progress("end", block_count=5)
         self.clients.stop_threads()
+        self.clients.archive_shown_blocks()
         self.cluster.record.healed_at = time.monotonic()
         read_node = partial(self.clients.read_final_state, final_height=self.clients.shown_height)
         with ThreadPoolExecutor() as executor:
             list(executor.map(read_node, self.get_honest_nodes()))
+        self.clients.archive_shown_blocks()
 
 
 def run_outages(run: Run) -> None:
@@ -206,6 +216,7 @@ def run_retention(run: Run) -> None:
     """7 validators. A node keeps 120 s of blocks, so the early heavy load is deleted near the end."""
     cluster = run.cluster
     cluster.configure_storage(checkpoint_interval=16, segment_bytes=1 << 20, retained_blocks=10)
+    cluster.record.has_retention = True
     cluster.start_nodes(cluster.nodes)
     run.start_traffic(2 * LOAD_RATE)
     cluster.save_disk(2)

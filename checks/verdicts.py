@@ -42,7 +42,9 @@ def check_durability(history: History) -> Iterator[str]:
         if position != confirmation.position or confirmation.position[0] > final_height:
             yield f"{confirmation.id} was confirmed at {confirmation.position}, and is at {position}"
     for call in history.record.calls:
-        if call.sent_at > healed_at and call.error not in (None, "HistoryPruned"):
+        is_final_read = call.sent_at > healed_at and "minHeight" in call.parameters
+        is_excused = call.error == "HistoryPruned" and history.record.has_retention
+        if is_final_read and call.error and not is_excused:
             yield f"{describe_call(call)} {call.parameters}: {call.error} after the last fault"
 
 
