@@ -415,8 +415,10 @@ impl Mempool {
             chunk.iter().for_each(Transaction::prefetch_header);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             for transaction in chunk {
-                let slots = self.nonce_index.find_slots(transaction.get_nonce_key());
-                slots.take(1).for_each(|slot| self.queues.entries.prefetch_value(slot));
+                if let Some(slot) = self.nonce_index.find_slots(transaction.get_nonce_key()).next() {
+                    self.queues.entries.prefetch_value(slot);
+                    self.expiry_index.prefetch_slot(slot);
+                }
                 self.queues.prefetch_account(transaction.get_signer());
             }
             for transaction in chunk {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fixture::*;
 use jonquil_mempool::*;
-use jonquil_types::{NonceKey, Timestamp, Transaction, VerifiedTransaction};
+use jonquil_types::{NonceKey, Timestamp, Transaction, ValidatorIndex, VerifiedTransaction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -186,4 +186,27 @@ fn configuration_has_defaults_and_rejects_unknown_keys() {
     assert_eq!(config, MempoolConfig { min_age: std::time::Duration::from_millis(7), ..Default::default() });
     assert!(toml::from_str::<MempoolConfig>("max_age = 1").unwrap_err().to_string().contains("max_age"));
     assert!(toml::from_str::<GossipConfig>("tik = 1").unwrap_err().to_string().contains("tik"));
+}
+
+#[test]
+fn unfinished_commit_is_invisible_except_in_the_counts() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let transactions: Vec<_> = (0..100).map(|nonce| sign_payload(nonce % 9, nonce, NORMAL)).collect();
+    let post_dated = [100, 101].map(|nonce| sign_with_window(9, nonce, NORMAL, 50_000..60_000));
+    let arrivals = [&transactions[..], &post_dated].concat();
+    let results = fixture.mempool.insert_transactions(arrivals, ValidatorIndex(1), build_now(0));
+    assert_eq!(results, [Ok(Inserted::New); 102]);
+    assert_eq!(fixture.mempool.get_selectable_count(), 100);
+
+    let committed: Vec<_> = transactions[..70].iter().map(|item| Transaction::clone(item)).collect();
+    fixture.mempool.begin_commit(build_block(200, committed.clone()).into());
+    fixture.mempool.remove_committed(40);
+    assert_eq!(fixture.mempool.get_selectable_count(), 60);
+    assert_eq!(fixture.try_insert(&transactions[69], 1), Err(AdmissionError::NonceUsed));
+    assert!(fixture.mempool.check_block(&build_block(400, committed[69..].to_vec())).is_err());
+    assert_eq!(get_nonces(&fixture.select_at(400, 100)), Vec::from_iter(70..100));
+    assert!(!fixture.mempool.has_unfinished_commit());
+
+    fixture.mempool.commit_block(&build_block(50_000, Vec::new()));
+    assert_eq!(fixture.mempool.get_selectable_count(), 32);
 }
