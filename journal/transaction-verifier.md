@@ -1,0 +1,25 @@
+# The library for transaction signatures
+
+**Problem.** Every validator verifies every transaction. With `ed25519-zebra` that was 0.41 to 0.45 of a core at
+20,000 tx/s on two-core virtual machines, the largest cost of the process. Point decompression alone, which its
+AVX-512 backend does not vectorize, was the top entry of the profile.
+
+**Rule.** `commonware-cryptography-curve25519` is faster, but unaudited and marked alpha. It becomes the default only if
+a target needs it and a differential fuzz run finds no disagreement.
+
+| 100 validators, same machines, 25 s each | Confirm p50 / p99, ms | Cores per validator | Repaired transactions |
+|---|---|---|---|
+| `zebra` | 535 / 1,110 | 0.80 | 1,290,916 |
+| `commonware` | 443 / 624 | 0.67 | 46,739 |
+
+With `zebra` a burst waits in the verification queue, and the block that includes it is repaired instead of rebuilt.
+
+The fuzz target compared the two on 74,433 inputs, singly and in batches of up to 300, with small-order, mixed-order and
+non-canonical cases: no disagreement. It ran only the AVX-512 IFMA backend.
+
+**Decision.** `commonware` is the default for transactions. Votes, proposals and certificates stay on `zebra`, and a
+failed batch is verified again singly by `zebra`, so only it ever rejects a signature. The cost is about 100 more
+dependencies to build.
+
+I expected 5 µs per signature and got about 14 on these machines, whose hosts are shared. Batches average 93 signatures.
+A thread waits 4 ms after a small batch so that they are not smaller; that change was not measured by itself.
