@@ -15,6 +15,8 @@ from formats import BLOCK_INTERVAL_MS
 from record import Expectation, Record
 
 ACCOUNT_COUNT = 30_000
+FRAME_HEADER_BYTES = 12
+RECEIPTS_KIND = 1
 
 
 @dataclass(frozen=True)
@@ -131,6 +133,15 @@ class Cluster:
             if content:
                 content[len(content.rstrip(b"\0")) // 2] ^= 0xFF
                 path.write_bytes(content)
+
+    def corrupt_first_receipts(self, node: int) -> None:
+        """Damages the first receipts frame (docs/storage.md), which a start does not read."""
+        path = min((self.get_data_directory(node) / "blocks").glob("*.log"))
+        content, offset = bytearray(path.read_bytes()), FRAME_HEADER_BYTES
+        while content[offset + FRAME_HEADER_BYTES] != RECEIPTS_KIND:
+            offset += FRAME_HEADER_BYTES + int.from_bytes(content[offset : offset + 4], "little")
+        content[offset + FRAME_HEADER_BYTES + 1] ^= 0xFF
+        path.write_bytes(content)
 
     def exhaust_disk(self, node: int) -> None:
         """Limits the file size so that a block log write is torn, and waits for the node to stop."""

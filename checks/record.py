@@ -57,6 +57,8 @@ class Record:
     liars: list[int] = field(default_factory=list)
     accounts: list[str] = field(default_factory=list)
     has_retention: bool = False
+    damaged_nodes: list[int] = field(default_factory=list)
+    """Nodes whose block log may still hold a damaged block, which a node does not fetch again."""
     healed_at: float = 0.0
     calls: list[Call] = field(default_factory=list)
     transfers: list[Transfer] = field(default_factory=list)

@@ -162,10 +162,12 @@ def run_disks(run: Run) -> None:
     shutil.rmtree(cluster.get_data_directory(5) / "index")
     cluster.start_nodes(cluster.nodes)
     run.wait_for_progress("all killed; an old disk, an empty disk and a deleted index")
-    cluster.kill_nodes([0])
+    cluster.kill_nodes([0, 3])
     cluster.corrupt_files(0, "blocks/*.log")
-    cluster.start_nodes([0])
-    run.wait_for_progress("corrupted segments with intact checkpoints")
+    cluster.corrupt_first_receipts(3)
+    cluster.record.damaged_nodes = [0, 1, 3]
+    cluster.start_nodes([0, 3])
+    run.wait_for_progress("corrupted segments and receipts, with intact checkpoints")
 
 
 def run_liars(run: Run) -> None:

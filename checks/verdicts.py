@@ -44,6 +44,7 @@ def check_durability(history: History) -> Iterator[str]:
     for call in history.record.calls:
         is_final_read = call.sent_at > healed_at and "minHeight" in call.parameters
         is_excused = call.error == "HistoryPruned" and history.record.has_retention
+        is_excused |= call.error == "InternalError" and call.node in history.record.damaged_nodes
         if is_final_read and call.error and not is_excused:
             yield f"{describe_call(call)} {call.parameters}: {call.error} after the last fault"
 

@@ -195,11 +195,16 @@ impl Service {
     ) -> Result<Option<Inclusion>, RpcError> {
         // Read first: the index may advance during the lookup.
         let indexed_height = self.index.get_indexed_height();
+        let unreadable_height = self.index.get_unreadable_height();
         let Some(location) = self.index.find_location(id).map_err(report_disk_error)? else {
             let message =
                 format!("the transaction index is being rebuilt, and is at height {indexed_height}");
             return if indexed_height < height {
                 Err(ErrorKind::NodeBehind.with_message(message))
+            } else if let Some(height) = unreadable_height {
+                let message =
+                    format!("this node cannot read height {height}, which may have the transaction");
+                Err(ErrorKind::InternalError.with_message(message))
             } else {
                 Ok(None)
             };

@@ -6,11 +6,12 @@
 
 mod store;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
 use jonquil_types::{ChainId, Height, TransactionId};
@@ -48,8 +49,10 @@ struct Memory {
     active: Run,
     /// The run that is being written.
     frozen: Option<Arc<Run>>,
-    /// Every block of the log up to this height is indexed.
+    /// Every block of the log up to this height is indexed, except those of `unreadable_heights`.
     indexed_height: Height,
+    /// At most one element per stored block. A damaged block must not hide all later ones.
+    unreadable_heights: BTreeSet<Height>,
     /// The latest consecutive heights given to `insert_block`. Lower ones come from the block log.
     live_heights: std::ops::Range<Height>,
 }
@@ -67,6 +70,7 @@ struct Writer {
     chain_id: ChainId,
     start_height: Height,
     stored_height: Height,
+    next_retry_at: Instant,
 }
 
 fn get_key(id: &TransactionId) -> Key {
@@ -97,7 +101,13 @@ impl TransactionIndex {
     ) -> std::io::Result<(Arc<Self>, IndexWriter)> {
         std::fs::create_dir_all(directory)?;
         let live_heights = start_height + 1..start_height + 1;
-        let memory = Memory { active: Run::new(), frozen: None, indexed_height: Height(0), live_heights };
+        let memory = Memory {
+            active: Run::new(),
+            frozen: None,
+            indexed_height: Height(0),
+            unreadable_heights: BTreeSet::new(),
+            live_heights,
+        };
         let index = Arc::new(Self { memory: RwLock::new(memory), store: RwLock::new(None) });
         let directory = directory.to_owned();
         let writer = Writer {
@@ -107,6 +117,7 @@ impl TransactionIndex {
             chain_id,
             start_height,
             stored_height: Height(0),
+            next_retry_at: Instant::now(),
         };
         let (stop_signal, receiver) = mpsc::channel();
         let thread =
@@ -130,6 +141,11 @@ impl TransactionIndex {
     /// Returns the height up to which a failed lookup means that the block log lacks the transaction.
     pub fn get_indexed_height(&self) -> Height {
         self.memory.read().indexed_height
+    }
+
+    /// Returns the first block that could not be indexed. While there is one, a failed lookup proves nothing.
+    pub fn get_unreadable_height(&self) -> Option<Height> {
+        self.memory.read().unreadable_heights.first().copied()
     }
 
     pub fn find_in_memory(&self, id: &TransactionId) -> Option<Location> {
@@ -178,7 +194,8 @@ impl Writer {
         let store = self.index.store.read().clone();
         let store = store.map_or_else(|| self.open_store(), Ok)?;
         self.write_run(&store)?;
-        self.index_stored_block()
+        self.retry_unreadable_block();
+        Ok(self.index_stored_block())
     }
 
     fn open_store(&mut self) -> Result<Arc<Store>, BackendError> {
@@ -220,30 +237,56 @@ impl Writer {
         };
         let mut entries: Vec<_> = run.iter().map(|(key, location)| (*key, *location)).collect();
         entries.sort_unstable_by_key(|(key, _)| *key);
-        store.write_entries(&entries, progress)?;
+        // The next start must find the unreadable blocks again.
+        let complete_height = self.index.get_unreadable_height().map_or(progress, |height| height - 1);
+        store.write_entries(&entries, progress.min(complete_height))?;
         self.stored_height = progress;
         self.index.memory.write().frozen = None;
         Ok(())
     }
 
     /// Indexes the first block that is missing below the live heights, if the block log has it.
-    fn index_stored_block(&self) -> Result<bool, BackendError> {
+    fn index_stored_block(&self) -> bool {
         let (height, live_start) = {
             let memory = self.index.memory.read();
             (memory.indexed_height + 1, memory.live_heights.start)
         };
         if height >= live_start {
-            return Ok(false);
+            return false;
         }
         let earliest_height = self.backend.get_earliest_height();
         if height < earliest_height {
             self.index.memory.write().advance_height(earliest_height.min(live_start) - 1);
-            return Ok(true);
+            return true;
         }
+        match self.index_block(height) {
+            Ok(false) => return false,
+            Ok(true) => {}
+            Err(error) => {
+                tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
+                self.index.memory.write().unreadable_heights.insert(height);
+            }
+        }
+        self.index.memory.write().advance_height(height);
+        true
+    }
+
+    /// Returns whether the block log has a block at `height`.
+    fn index_block(&self, height: Height) -> Result<bool, BackendError> {
         let Some(stored) = self.backend.read_block(height)? else { return Ok(false) };
-        let mut memory = self.index.memory.write();
-        memory.insert_ids(height, stored.block.get_transactions().iter().map(|item| item.get_id()));
-        memory.advance_height(height);
+        let ids = stored.block.get_transactions().iter().map(|item| item.get_id());
+        self.index.memory.write().insert_ids(height, ids);
         Ok(true)
+    }
+
+    /// The error may have been transient, or retention may have deleted the block since.
+    fn retry_unreadable_block(&mut self) {
+        let is_due = |_: &Height| Instant::now() >= self.next_retry_at;
+        let Some(height) = self.index.get_unreadable_height().filter(is_due) else { return };
+        if self.index_block(height).is_ok() {
+            self.index.memory.write().unreadable_heights.remove(&height);
+        } else {
+            self.next_retry_at = Instant::now() + ERROR_RETRY_INTERVAL;
+        }
     }
 }

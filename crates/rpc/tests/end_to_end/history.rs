@@ -95,6 +95,29 @@ async fn a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor
 }
 
 #[tokio::test]
+async fn a_damaged_block_hides_no_later_transaction_and_is_not_forgotten_by_a_restart() {
+    /// More than the blocks of one index run.
+    const BLOCK_COUNT: u64 = 2100;
+    let chain = Chain::new(1);
+    let transactions: Vec<_> = (0..BLOCK_COUNT).map(|_| chain.sign_transfer(1)).collect();
+    transactions.iter().for_each(|item| _ = chain.commit_block(vec![item.clone()]));
+    let (tip, last) = (Height(BLOCK_COUNT), transactions.last().unwrap());
+    chain.set_damaged_height(Some(Height(2)));
+    let mut node = chain.start_node().await;
+    for next_damaged_height in [Some(Height(2)), None] {
+        let client = chain.build_client(&[node.get_endpoint()]);
+        assert_eq!(look_up_height(&client, last).await, Some(tip));
+        let error = client.get_transaction(transactions[1].get_id()).await.unwrap_err();
+        assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::InternalError);
+        let directory = node.stop_server().await;
+        chain.set_damaged_height(next_damaged_height);
+        node = chain.restart_node(directory, 0, tip).await;
+    }
+    let client = chain.build_client(&[node.get_endpoint()]);
+    assert_eq!(look_up_height(&client, &transactions[1]).await, Some(Height(2)));
+}
+
+#[tokio::test]
 async fn blocks_are_served_in_each_detail_until_they_are_pruned() {
     let chain = Chain::new(4);
     let transactions: Vec<_> = (0..130).map(|_| chain.sign_transfer(1)).collect();

@@ -35,6 +35,7 @@ struct Ledger {
     pending_nonces: HashSet<NonceKey>,
     used_nonces: HashSet<NonceKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
+    damaged_height: Option<Height>,
 }
 
 pub struct MockBackend {
@@ -196,6 +197,11 @@ impl Chain {
         });
     }
 
+    /// No node can read the block at `height` from its disk.
+    pub fn set_damaged_height(&self, height: Option<Height>) {
+        self.ledger.lock().damaged_height = height;
+    }
+
     pub fn count_inclusions(&self, transaction: &Transaction) -> usize {
         let ledger = self.ledger.lock();
         ledger
@@ -327,6 +333,9 @@ impl Backend for MockBackend {
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
         self.block_read_count.fetch_add(1, Ordering::Relaxed);
+        if self.chain.ledger.lock().damaged_height == Some(height) {
+            return Err(std::io::Error::other("the block is damaged").into());
+        }
         Ok(self.block_log.lock().get(&height).cloned())
     }
 
