@@ -34,13 +34,18 @@ Cells are frames per validator per second, then p50 / p99 delivery in ms.
   lost or reordered, p99 was 411 ms in the first 1.5 s, and latency was normal once the relays were suspended.
 - Sequence numbers do not expose a relay that replaces a batch's content, so batches form a digest chain. The real
   batch then arrives after its successor: 3,800 of 297,000 deliveries were out of order in that test.
-- With 5% loss on every link, pulls included, 23 of 495,000 deliveries were missing and 472 out of order.
+- With 5% loss on every link, pulls included, 34 of 495,000 deliveries were missing and 654 out of order.
 
 ## What failed
 
 The first rate limit was one message per 9/8 tick at any group size. In groups of four, every member relays on every
 tick, so the limit engaged with perfect clocks: the slowest delivery at 16 validators took 154 ms. Limiting frames
 instead of messages made it 138 ms.
+
+Pulls after 25 and 40 ms caused about 60 needless pulls per second and node on real two-core machines, and suspensions
+of honest relays. They now follow after 45 and 65 ms, and relays combine for 4 ms instead of 2. A dropped last batch then
+took over 800 ms to recover, so the first `Head` moved from 500 to 475 ms. That run lost 30 of 15,000 deliveries at 4
+validators and 5% loss: a group of one skipped both member pulls. It now sends them to the origin, and lost none.
 
 ## Known limits
 

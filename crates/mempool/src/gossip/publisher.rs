@@ -21,7 +21,8 @@ const TARGET_BATCHES_PER_TICK: usize = 8;
 /// A queue of this size is due at once.
 const MAX_QUEUE_BYTES: usize = 2 << 20;
 /// Delays from the last batch to the first `Head` broadcast, and from that to the second.
-const HEAD_DELAYS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
+/// The first, a pull delay and 1.5 round trips bound the recovery of a dropped last batch.
+const HEAD_DELAYS: [Duration; 2] = [Duration::from_millis(475), Duration::from_secs(2)];
 /// Sent batches answer pulls until either limit drops them, oldest first.
 const MAX_HISTORY_AGE: Duration = Duration::from_secs(5);
 const MAX_HISTORY_BYTES: usize = 32 << 20;

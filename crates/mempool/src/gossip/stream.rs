@@ -283,10 +283,12 @@ impl Stream {
             !is_abandoned
         });
         let needs_head = self.head_request_at.take_if(|time| *time <= context.now).is_some();
-        if !member_sequences.is_empty()
-            && let Some(member) = context.choose_member()
-        {
-            self.send_pull(member, member_sequences, context);
+        if !member_sequences.is_empty() {
+            match context.choose_member() {
+                Some(member) => self.send_pull(member, member_sequences, context),
+                // A receiver without a reachable member would otherwise have only half of the attempts.
+                None => origin_sequences.append(&mut member_sequences),
+            }
         }
         if needs_head || !origin_sequences.is_empty() {
             self.send_pull(self.origin, origin_sequences, context);

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// One tick, the longest one-way delay, the combine delay, the hop inside the group, and jitter.
-const MAX_HEALTHY_LATENCY_MS: u128 = 20 + 113 + 2 + 2 + 2;
+const MAX_HEALTHY_LATENCY_MS: u128 = 20 + 113 + 4 + 2 + 2;
 
 fn is_faulty(index: usize) -> bool {
     index % 3 == 1
