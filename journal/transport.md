@@ -19,7 +19,7 @@ The alternatives in this table were rejected by reasoning. Only the chosen desig
 | Vote signatures | On the consensus loop, one batch per pass | A verifier thread: one more hand-off for every vote |
 | Identity | Raw Ed25519 public keys; ALPN carries the wire version, chain ID and channel | Self-signed certificates: an X.509 writer and parser for no gain |
 | Unit of failure | Both connections form one session, and fail together | Independent connections: the engine would need a "half connected" state |
-| Dead peers | A heartbeat after 400 ms without a frame; 2 s of silence ends the session | `TCP_USER_TIMEOUT` and keepalive alone: the kernel of a paused process still acknowledges. They remain as a 5 s backstop |
+| Dead peers | A heartbeat after 1.33 s without a frame; 4 s of silence ends the session | A heartbeat at a third of the own `peer_timeout`: a validator with a longer timeout was disconnected by its peers. `TCP_USER_TIMEOUT` and keepalive alone: the kernel of a paused process still acknowledges. They remain as a 5 s backstop |
 | Inbound limits | Each frame holds a permit of its sender's quota until the engine has handled it | One bounded queue: one peer fills it for all |
 | Latency emulation | A due time on each queued frame, at the sender | At the receiver: two wake-ups per frame, and frames in flight would use up the quota |
 | Repair signatures | Their own thread at normal priority | The head of the gossip verifier's queue: that thread runs at nice 5, and the prevote would wait for its batch |

@@ -22,8 +22,9 @@ const MAX_EVENTS_PER_POLL: usize = 1024;
 const CONSENSUS_READ_QUANTUM_BYTES: usize = 16 << 10;
 const BULK_READ_QUANTUM_BYTES: usize = 128 << 10;
 pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
-/// As few as tolerate a late one: with relayed votes most connections carry nothing else.
-const HEARTBEATS_PER_TIMEOUT: u32 = 3;
+/// A third of the default `peer_timeout`, and no shorter because with relayed votes most connections carry
+/// nothing else. It is constant, because the receiver's `peer_timeout` may differ from the sender's.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1333);
 /// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
 const TIMER_ROUNDING: Duration = Duration::from_micros(500);
 
@@ -258,7 +259,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         if now - connection.last_received_at > peer_timeout && !connection.is_readable {
             let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
             self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
-        } else if now - connection.last_queued_at >= peer_timeout / HEARTBEATS_PER_TIMEOUT {
+        } else if now - connection.last_queued_at >= HEARTBEAT_INTERVAL {
             self.queue_frame(index, Bytes::new(), now);
         }
     }

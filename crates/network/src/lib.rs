@@ -37,8 +37,8 @@ pub use crate::quota::InboundPermit;
 
 /// Indexed by `channel as usize`.
 const CHANNELS: [Channel; 2] = [Channel::Consensus, Channel::Bulk];
-/// A shorter `peer_timeout` could expire between two heartbeats.
-const MIN_PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds two heartbeat intervals, so that one late heartbeat does not end a session.
+const MIN_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
