@@ -14,6 +14,8 @@ use crate::FIRST_PLAIN_ROUND;
 /// Consecutive certificates that must lack a validator before it is skipped. They come from
 /// different proposers, so one liar cannot exclude anybody.
 const ABSENCE_THRESHOLD: u16 = 3;
+/// From this count on, a precommit only halves the absence, so rare precommits do not regain a turn.
+const LONG_ABSENCE_COUNT: u16 = 8;
 /// Rotations for which a first failed round suspends its proposer. Each further one doubles it.
 const SUSPENSION_ROTATIONS: u64 = 8;
 const MAX_FAILURE_COUNT: u8 = 8;
@@ -119,6 +121,15 @@ impl Rotation {
 }
 
 impl Schedule {
+    /// Gives round 1 to `proposer`, who built the grandparent. The validators before this turn may have
+    /// been skipped at their own turn, and so have proven nothing.
+    pub fn set_fallback_proposer(&mut self, proposer: ValidatorIndex) {
+        if self.is_skipped.get(proposer.to_usize()) == Some(&false) && self.early_proposers[0] != proposer {
+            self.early_proposers.retain(|validator| *validator != proposer);
+            self.early_proposers.insert(1, proposer);
+        }
+    }
+
     pub fn is_skipped(&self, validator: ValidatorIndex) -> bool {
         self.is_skipped[validator.to_usize()]
     }
@@ -166,7 +177,11 @@ pub fn update_reputation(
         let mut signers = certificate.iter_signers().peekable();
         for entry in &mut entries {
             let is_present = signers.next_if_eq(&entry.validator).is_some();
-            entry.absence_count = if is_present { 0 } else { entry.absence_count.saturating_add(1) };
+            entry.absence_count = match entry.absence_count {
+                count if !is_present => count.saturating_add(1),
+                count if count >= LONG_ABSENCE_COUNT => count / 2,
+                _ => 0,
+            };
         }
     }
     for entry in &mut entries {

@@ -131,6 +131,27 @@ fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
     }
 }
 
+#[test]
+fn fallback_proposer_takes_round_1_unless_it_has_round_0() {
+    let schedule = Rotation::new(&build_validators(7)).build_schedule(Height(3), &[]);
+    for fallback in (0..7).map(ValidatorIndex) {
+        let mut changed = schedule.clone();
+        changed.set_fallback_proposer(fallback);
+        let proposers: Vec<_> = (0..6).map(|round| changed.get_proposer(Round(round))).collect();
+        assert_eq!(proposers[0], schedule.get_proposer(Round(0)));
+        assert!(proposers[..2].contains(&fallback));
+        assert_eq!(BTreeSet::from_iter(proposers).len(), 6);
+    }
+}
+
+#[test]
+fn rare_precommits_do_not_end_a_long_absence() {
+    let is_signing =
+        |height: Height, validator: ValidatorIndex| validator.0 != 1 || height.0.is_multiple_of(21);
+    let heights = run_chain(&build_validators(4), 400, is_signing, |_, _| true);
+    assert!(!collect_proposers(&heights[5..]).contains(&ValidatorIndex(1)));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 

@@ -39,6 +39,7 @@ impl Chain {
         self.schedules.swap(0, 1);
         self.schedules[1] =
             self.rotation.build_schedule(block.get_height() + 2, &block.get_metadata().reputation);
+        self.schedules[1].set_fallback_proposer(block.get_header().proposer);
         self.recent_blocks.push(certified);
         self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(2));
     }
