@@ -140,8 +140,11 @@ impl Simulation<'_> {
                 self.wake_worker(node, Worker::VoteLog, Duration::ZERO);
             }
             Action::WriteBlockLog { sequence, record } => {
-                if let BlockRecord::Commit { certified, .. } = &record {
+                if let BlockRecord::Commit { certified, output } = &record {
                     self.checker.check_commit(certified, &self.verifier)?;
+                    if output.is_none() {
+                        self.nodes[node].history_height = certified.block.get_height();
+                    }
                 }
                 self.get_process_mut(node).block_log_queue.push_back((sequence, record));
                 self.wake_worker(node, Worker::BlockLog, Duration::ZERO);

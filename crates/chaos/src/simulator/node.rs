@@ -34,6 +34,8 @@ pub(super) struct Node {
     pub start_count: u32,
     /// The healing left this node out, so it does not restart.
     pub is_excluded: bool,
+    /// The last commit that a snapshot restore has written.
+    pub history_height: Height,
     pub clock_offset_micros: i64,
     /// The fault that makes writes fail, and the time from which a restart finds it repaired.
     pub write_fault: Option<(Fault, MonotonicTime)>,
@@ -131,6 +133,7 @@ impl Node {
             process: None,
             start_count: 0,
             is_excluded: false,
+            history_height: Height(0),
             clock_offset_micros: 0,
             write_fault: None,
             damage: None,
@@ -277,8 +280,10 @@ impl Simulation<'_> {
                 "node {index} voted at {vote_height}, but starts at {height}"
             );
             // `DurableRecords::bodies` trusts what a start reads, so a later power loss must not remove it.
+            // The history of a restore supersedes it, also if the start discarded that unfinished history.
+            let decided_height = height.max(self.nodes[index].history_height);
             let locked_id = signing_state.as_ref().and_then(|state| {
-                state.lock.as_ref().filter(|lock| lock.vote.height > height)?;
+                state.lock.as_ref().filter(|lock| lock.vote.height > decided_height)?;
                 Some(state.locked_decision?.block_id)
             });
             let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
