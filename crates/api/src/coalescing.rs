@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use jonquil_types::TokenBucket;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
@@ -102,14 +103,13 @@ async fn copy_to_socket(
     is_rate_limited: &AtomicBool,
 ) -> io::Result<()> {
     let mut chunk = Vec::with_capacity(MAX_BUFFERED_BYTES);
-    // A token bucket, stored as the time at which it is full again.
-    let mut refill_time = Instant::now();
+    let mut bucket = TokenBucket::new(Instant::now());
     while source.read_buf(&mut chunk).await? > 0 {
         socket.write_all(&chunk).await?;
         if chunk.len() < MAX_BUFFERED_BYTES && is_rate_limited.load(Ordering::Relaxed) {
             let now = Instant::now();
-            refill_time = refill_time.max(now) + FLUSH_INTERVAL;
-            let delay = (refill_time - now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
+            bucket.add_cost(FLUSH_INTERVAL, now);
+            let delay = bucket.get_debt(now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
             if !delay.is_zero() {
                 sleep_until(now + delay).await;
             }

@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, SignedProposal, SignedVote, ValidatorIndex};
+use jonquil_types::{MonotonicTime, SignedProposal, SignedVote, TokenBucket, ValidatorIndex};
 
 use crate::Progress;
 
 /// Admits one request per `interval` on average, with bursts.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RateLimiter {
-    /// When the requests admitted so far would have ended at the average rate.
-    drained_at: MonotonicTime,
-}
+pub(crate) struct RateLimiter(TokenBucket);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RateLimit {
@@ -21,13 +18,13 @@ pub(crate) struct RateLimit {
 
 impl RateLimiter {
     pub(crate) fn has_capacity(&self, limit: RateLimit, now: MonotonicTime) -> bool {
-        self.drained_at < now + limit.interval * limit.burst
+        self.0.get_debt(now) < limit.interval * limit.burst
     }
 
     pub(crate) fn try_acquire(&mut self, limit: RateLimit, now: MonotonicTime) -> bool {
         let has_capacity = self.has_capacity(limit, now);
         if has_capacity {
-            self.drained_at = self.drained_at.max(now) + limit.interval;
+            self.0.add_cost(limit.interval, now);
         }
         has_capacity
     }

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use jonquil_engine::VerificationWork;
-use jonquil_types::{Genesis, Topology, ValidatorIndex};
+use jonquil_types::{Genesis, TokenBucket, Topology, ValidatorIndex};
 
 /// Estimates, including the engine's work. They are not measured, so a busy machine throttles nobody.
 const MESSAGE_COST: Duration = Duration::from_micros(5);
@@ -23,8 +23,7 @@ const BURST_CERTIFICATE_COUNT: u32 = 4;
 #[derive(Clone)]
 struct Bucket {
     core_fraction: f64,
-    /// When the bucket is full again.
-    refilled_at: Instant,
+    tokens: TokenBucket<Instant>,
 }
 
 #[derive(Clone)]
@@ -41,7 +40,10 @@ impl CpuQuota {
         let vote_fraction =
             (certificate_cost * 2).div_duration_f64(genesis.block_interval.max(MIN_BLOCK_INTERVAL));
         let mut buckets =
-            vec![Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, refilled_at: now }; count];
+            vec![
+                Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, tokens: TokenBucket::new(now) };
+                count
+            ];
         for member in group {
             buckets[member.to_usize()].core_fraction +=
                 vote_fraction * RELAY_SHARE_MULTIPLIER / group.len() as f64;
@@ -59,9 +61,9 @@ impl CpuQuota {
         let cost = MESSAGE_COST
             + CACHED_SIGNATURE_COST * work.cached_signature_count
             + NEW_SIGNATURE_COST * work.new_signature_count;
-        let Bucket { core_fraction, refilled_at } = &mut self.buckets[peer.to_usize()];
-        *refilled_at = now.max(*refilled_at) + cost.div_f64(*core_fraction);
-        (*refilled_at - now).saturating_sub(BURST_DURATION + self.burst_cost.div_f64(*core_fraction))
+        let Bucket { core_fraction, tokens } = &mut self.buckets[peer.to_usize()];
+        tokens.add_cost(cost.div_f64(*core_fraction), now);
+        tokens.get_debt(now).saturating_sub(BURST_DURATION + self.burst_cost.div_f64(*core_fraction))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{MonotonicTime, ValidatorIndex};
+use crate::{MonotonicTime, TokenBucket, ValidatorIndex};
 
 #[derive(Clone, Copy, Debug)]
 pub struct PeerRateLimit {
@@ -19,26 +19,25 @@ pub struct PeerRateLimit {
 #[derive(Clone, Debug)]
 pub struct PeerRateLimiter {
     limit: PeerRateLimit,
-    /// When each bucket that is not full will be full again.
-    refilled_at: BTreeMap<ValidatorIndex, MonotonicTime>,
+    /// A full bucket may be absent.
+    buckets: BTreeMap<ValidatorIndex, TokenBucket>,
 }
 
 impl PeerRateLimiter {
     pub fn new(limit: PeerRateLimit) -> Self {
-        Self { limit, refilled_at: BTreeMap::new() }
+        Self { limit, buckets: BTreeMap::new() }
     }
 
     pub fn has_quota(&self, peer: ValidatorIndex, now: MonotonicTime) -> bool {
-        self.refilled_at.get(&peer).is_none_or(|refilled_at| *refilled_at - now < self.limit.burst_duration)
+        self.buckets.get(&peer).is_none_or(|bucket| bucket.get_debt(now) < self.limit.burst_duration)
     }
 
     pub fn charge_bytes(&mut self, peer: ValidatorIndex, byte_count: usize, now: MonotonicTime) {
-        let start = self.refilled_at.remove(&peer).map_or(now, |refilled_at| refilled_at.max(now));
-        self.refilled_at.retain(|_, refilled_at| *refilled_at > now);
-        let share = self.limit.total_bytes_per_second / (self.refilled_at.len() as u64 + 1);
-        let bytes_per_second = share.min(self.limit.peer_bytes_per_second).max(1);
-        let cost = Duration::from_micros((byte_count as u64 * 1_000_000).div_ceil(bytes_per_second));
-        self.refilled_at.insert(peer, start + cost);
+        let mut bucket = self.buckets.remove(&peer).unwrap_or_default();
+        self.buckets.retain(|_, other| !other.get_debt(now).is_zero());
+        let share = self.limit.total_bytes_per_second / (self.buckets.len() as u64 + 1);
+        bucket.add_bytes(byte_count, share.min(self.limit.peer_bytes_per_second).max(1), now);
+        self.buckets.insert(peer, bucket);
     }
 }
 

@@ -4,7 +4,6 @@
 mod attribution;
 mod message;
 mod publisher;
-mod rate_limiter;
 mod relay;
 mod stream;
 

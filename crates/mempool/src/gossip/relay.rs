@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, ValidatorIndex};
+use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
 
 use super::Context;
 use super::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
-use super::rate_limiter::RateLimiter;
 
 /// How long a relay waits for the other batches of the same tick.
 const COMBINE_DELAY: Duration = Duration::from_millis(4);
@@ -18,15 +17,17 @@ const BURST_MESSAGE_COUNT: u32 = 6;
 /// A queue of this size is sent at once.
 const MAX_QUEUE_BYTES: usize = 1 << 20;
 /// Limit on the upload that one origin causes. The excess is not forwarded.
-const MAX_ORIGIN_BYTES_PER_SECOND: usize = 128 << 20;
+const MAX_ORIGIN_BYTES_PER_SECOND: u64 = 128 << 20;
+/// How far an origin may be ahead of that rate.
+const ORIGIN_BURST_DURATION: Duration = Duration::from_secs(1);
 
 pub struct Relay {
     /// The other members of the own group.
     members: Vec<ValidatorIndex>,
     /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
     message_interval: Duration,
-    message_limiter: RateLimiter,
-    origin_limiters: Vec<RateLimiter>,
+    message_limiter: TokenBucket,
+    origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
     pub deadline: Option<MonotonicTime>,
@@ -37,8 +38,8 @@ impl Relay {
         Self {
             message_interval: tick * members.len() as u32 / MAX_FRAMES_PER_TICK,
             members,
-            message_limiter: RateLimiter::default(),
-            origin_limiters: vec![RateLimiter::default(); validator_count],
+            message_limiter: TokenBucket::default(),
+            origin_limiters: vec![TokenBucket::default(); validator_count],
             queue: Vec::new(),
             queue_bytes: 0,
             deadline: None,
@@ -48,17 +49,16 @@ impl Relay {
     pub fn enqueue_batch(&mut self, batch: Arc<Batch>, context: &mut Context) {
         let (size, now) = (batch.get_size(), context.now);
         let limiter = &mut self.origin_limiters[batch.origin.to_usize()];
-        if self.members.is_empty()
-            || !limiter.try_charge_bytes(size * self.members.len(), MAX_ORIGIN_BYTES_PER_SECOND, now)
-        {
+        if self.members.is_empty() || limiter.get_debt(now) > ORIGIN_BURST_DURATION {
             return;
         }
+        limiter.add_bytes(size * self.members.len(), MAX_ORIGIN_BYTES_PER_SECOND, now);
         self.queue.push(batch);
         self.queue_bytes += size;
-        let ready_time = self.message_limiter.get_ready_time(self.message_interval * BURST_MESSAGE_COUNT);
-        self.deadline.get_or_insert(
-            ready_time.clamp(now + COMBINE_DELAY, now + self.message_interval.max(COMBINE_DELAY)),
-        );
+        let delay =
+            self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
+        self.deadline
+            .get_or_insert(now + delay.clamp(COMBINE_DELAY, self.message_interval.max(COMBINE_DELAY)));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
             self.forward_queue(context);
         }
