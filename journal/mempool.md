@@ -34,8 +34,8 @@ million nonces. The 32-core machine was shared, at a load average near 40, so th
 | One index at a time (chosen) | 15.5 | 0.9 | 1.3 | 1.4 | 12.6 | 11.2 |
 
 Select, `visit_candidates` and check are the same code in both rows, which shows the noise. Separate passes gained 9%
-and 23% in the two comparisons. Insert and commit, at about 1.5 µs per transaction each, are the next to optimize; the
-likely cause is cache misses in five indexes, but they have not been profiled.
+and 23% in the two comparisons. Insert and commit, at about 1.5 µs per transaction each, were cache misses in five
+indexes. `throughput.md` records how the indexes and the expiry changed.
 
 ## What failed
 

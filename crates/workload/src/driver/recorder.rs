@@ -14,6 +14,9 @@ use crate::report::{Counts, Measurements, Tally};
 use crate::violation::ViolationLog;
 use crate::{HistoryEvent, HistoryWriter, ReceiptDigest, ViolationKind};
 
+/// Finer buckets would make up most of the report.
+const LATENCY_RESOLUTION_US: u64 = 100;
+
 pub(super) enum Event {
     Request(RequestEvent),
     /// Every request has been sent.
@@ -85,7 +88,7 @@ fn format_cause(error: &ClientError) -> String {
 
 impl RequestKey {
     fn compute_latency(self, time_us: u64) -> Duration {
-        Duration::from_micros(time_us.saturating_sub(self.at_us))
+        Duration::from_micros(time_us.saturating_sub(self.at_us).next_multiple_of(LATENCY_RESOLUTION_US))
     }
 }
 
