@@ -1,8 +1,10 @@
 //! The `query` commands.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use clap::Subcommand;
-use jonquil_client::{BlockDetail, TransactionLookup, Verified};
+use jonquil_client::{BlockDetail, ErrorKind, TransactionLookup, Verified};
 use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, PriceLevel};
 use jonquil_types::{Height, TransactionId};
 use serde::Serialize;
@@ -13,6 +15,9 @@ use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::print_confirmation;
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil query account 1 --genesis net/genesis.json";
+/// A node that was killed rebuilds the newest part of its transaction index after it has become active.
+const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Subcommand)]
 pub enum QueryCommand {
@@ -131,8 +136,21 @@ async fn show_orders(session: &Session, name: AccountName, after: Option<OrderId
     print_verified(session, &answer, text)
 }
 
+/// Retries while the nodes answer `NodeBehind`, for at most `LOOKUP_RETRY_TIMEOUT`.
+async fn find_transaction(session: &Session, id: TransactionId) -> Result<TransactionLookup> {
+    let deadline = Instant::now() + LOOKUP_RETRY_TIMEOUT;
+    loop {
+        let result = session.client.get_transaction(id).await;
+        let rpc_error = result.as_ref().err().and_then(|error| error.get_rpc_error());
+        if rpc_error.is_none_or(|error| error.kind != ErrorKind::NodeBehind) || Instant::now() >= deadline {
+            return Ok(result?);
+        }
+        tokio::time::sleep(LOOKUP_RETRY_INTERVAL).await;
+    }
+}
+
 async fn show_transaction(session: &Session, id: TransactionId) -> Result<()> {
-    let status = match session.client.get_transaction(id).await? {
+    let status = match find_transaction(session, id).await? {
         TransactionLookup::Confirmed(confirmation) => {
             return print_confirmation(session, &confirmation).map(drop);
         }

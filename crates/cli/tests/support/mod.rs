@@ -3,6 +3,7 @@
 
 use std::path::PathBuf;
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -65,10 +66,14 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// Returns the first of 8 free ports, below the ephemeral range. The search starts at a random port, so that
-/// concurrent tests do not select the same ones.
+/// Returns the first of 8 free ports, below the ephemeral range. One process never gets a range twice, and
+/// its process ID selects the start of the search, so that concurrent test runs rarely meet.
 pub fn find_base_port() -> u16 {
+    static NEXT_OFFSET: AtomicU32 = AtomicU32::new(0);
     let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let candidates = std::iter::repeat_with(|| rand::random_range(1250..1625) * 8);
+    let candidates = std::iter::repeat_with(|| {
+        let range_index = (std::process::id() * 8 + NEXT_OFFSET.fetch_add(1, Ordering::Relaxed)) % 375;
+        10_000 + range_index as u16 * 8
+    });
     candidates.take(100).find(|&base| (base..base + 8).all(is_free)).expect("a range of 8 ports is free")
 }
