@@ -5,6 +5,7 @@ mod attribution;
 mod message;
 mod publisher;
 mod relay;
+mod relay_record;
 mod stream;
 
 use std::collections::BTreeSet;

@@ -1,5 +1,5 @@
 //! The origin role: cuts the locally admitted transactions into numbered batches, chooses their relays,
-//! and suspends relays whose groups had to pull.
+//! and avoids relays whose groups keep having to pull.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use jonquil_types::{MonotonicTime, Now, Transaction, ValidatorIndex};
 use super::Context;
 use super::message::{Batch, BatchNumber, GossipMessage, MAX_BATCH_BYTES};
 use super::relay::Relay;
+use super::relay_record::{RelayRecord, Turn};
 
 /// Relays of one group per tick. The origins of one region share a relay, as their batches arrive together.
 const RELAYS_PER_TICK: usize = 4;
@@ -28,21 +29,12 @@ const MAX_HISTORY_AGE: Duration = Duration::from_secs(5);
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A pull for a younger batch says nothing about its relay, which may still be combining it.
 const MIN_COMPLAINT_AGE: Duration = Duration::from_millis(30);
-/// A suspension doubles when it repeats within `MAX_SUSPENSION` of the end of the previous one.
-const MIN_SUSPENSION: Duration = Duration::from_secs(10);
-const MAX_SUSPENSION: Duration = Duration::from_secs(320);
 
 struct SentBatch {
     batch: Arc<Batch>,
     sent_at: MonotonicTime,
-    relays: Vec<ValidatorIndex>,
+    relays: Vec<(ValidatorIndex, Turn)>,
     requesters: Vec<ValidatorIndex>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Suspension {
-    ends_at: MonotonicTime,
-    duration: Duration,
 }
 
 pub struct Publisher {
@@ -56,7 +48,7 @@ pub struct Publisher {
     /// Consecutive batches, ending before `next_number`.
     history: VecDeque<SentBatch>,
     history_bytes: usize,
-    suspensions: Vec<Suspension>,
+    relay_records: Vec<RelayRecord>,
     head_count: usize,
     /// When `queue` is due or, if it is empty, the next `Head` broadcast.
     pub deadline: Option<MonotonicTime>,
@@ -73,7 +65,7 @@ impl Publisher {
             tick_index: 0,
             history: VecDeque::new(),
             history_bytes: 0,
-            suspensions: vec![Suspension::default(); validator_count],
+            relay_records: vec![RelayRecord::default(); validator_count],
             head_count: 0,
             deadline: None,
         }
@@ -154,6 +146,9 @@ impl Publisher {
         if relays.contains(&context.own_index) {
             own_relay.enqueue_batch(batch.clone(), context);
         }
+        let assign_turn =
+            |relay: ValidatorIndex| (relay, self.relay_records[relay.to_usize()].assign_turn(context.now));
+        let relays = relays.into_iter().map(assign_turn).collect();
         context.statistics.published_batch_count += 1;
         self.history_bytes += batch.get_size();
         self.history.push_back(SentBatch { batch, sent_at: context.now, relays, requesters: Vec::new() });
@@ -174,11 +169,12 @@ impl Publisher {
             + part_index;
         let members = (start..start + group.len()).map(|position| group[position % group.len()]);
         let mut candidates = members.filter(|member| context.is_reachable(*member));
-        let is_usable = |member: &ValidatorIndex| self.suspensions[member.to_usize()].ends_at <= context.now;
+        let is_usable =
+            |member: &ValidatorIndex| !self.relay_records[member.to_usize()].is_suspended(context.now);
         candidates.clone().find(is_usable).or_else(|| candidates.next())
     }
 
-    /// Returns the batch that `requester` lacks. If over a third of its group lack it, suspends their relay.
+    /// Returns the batch that `requester` lacks. If over a third of its group lack it, their relay has missed it.
     pub fn handle_pull(
         &mut self,
         requester: ValidatorIndex,
@@ -195,25 +191,13 @@ impl Publisher {
             sent.requesters.push(requester);
             let group = context.topology.get_group(requester);
             let complaint_count = sent.requesters.iter().filter(|peer| group.contains(peer)).count();
-            if complaint_count > group.len() / 3
-                && let Some(relay) = sent.relays.iter().find(|relay| group.contains(relay))
-                && self.suspensions[relay.to_usize()].start_unless_active(context.now)
+            if complaint_count == group.len() / 3 + 1
+                && let Some((relay, turn)) = sent.relays.iter().find(|item| group.contains(&item.0))
+                && self.relay_records[relay.to_usize()].record_miss(*turn, context.now)
             {
                 context.statistics.suspension_count += 1;
             }
         }
         Some(sent.batch.clone())
-    }
-}
-
-impl Suspension {
-    fn start_unless_active(&mut self, now: MonotonicTime) -> bool {
-        if now < self.ends_at {
-            return false;
-        }
-        let doubled = if now - self.ends_at < MAX_SUSPENSION { self.duration * 2 } else { Duration::ZERO };
-        self.duration = doubled.clamp(MIN_SUSPENSION, MAX_SUSPENSION);
-        self.ends_at = now + self.duration;
-        true
     }
 }
