@@ -49,14 +49,15 @@ threads. The first three have a test that failed before the fix; the fourth has 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A node never syncs: 1,000 consecutive attempts went to 33 stalling peers | A manifest with a false chunk count makes honest chunks invalid, which gave the honest peers the maximum penalty. Penalties never ended, and ties went to the lowest offset | A penalty ends after 5 s, and the oldest penalty wins a tie |
-| Liars can make a restoring node fetch the chain from height 1 | It asked 16 consecutive validators for manifests, all of which can lie, and a padded history verifies | It asks `2f + 1` |
+| Liars can make a restoring node fetch the chain from height 1 | It asked 16 consecutive validators for manifests, all of which can lie, and a padded history verifies | It asks all peers |
 | A validator's catch-up request goes unanswered | A liar that relayed its nil precommit several times used up its rate limit | Only the signer's own copy is answered |
 | One peer can starve the sync requests of all others | One first-in, first-out queue, and a rate limit that counts requests, not bytes | Peers take turns, with 32 requests each |
 
 ## Open weaknesses
 
-[slow-proposers.md](slow-proposers.md) closes the six that the first review found. These remain.
+[slow-proposers.md](slow-proposers.md) describes the fixes for the six that the first review found. These remain.
 
+- At 100 validators `split-brain` and `mixed` still give a confirmation p99 of 1.5 to 1.9 s.
 - Each liar can spoil one turn before it is skipped, and again after each suspension.
 - Liars that gossip junk and fill their blocks with it draw no complaint for omissions.
 - Liars that hide more than twice the honest load from an honest proposer get it skipped. On an idle chain
