@@ -18,7 +18,7 @@ The fuzz target compared the two on 74,433 inputs, singly and in batches of up t
 non-canonical cases: no disagreement. It ran only the AVX-512 IFMA backend.
 
 **Decision.** `commonware` is the default for transactions. Votes, proposals and certificates stay on `zebra`, and a
-failed batch is verified again singly by `zebra`, so only it ever rejects a signature. The cost is about 100 more
+failed batch is verified again singly by `zebra`, so only it ever rejects a signature. The cost is about 75 more
 dependencies to build.
 
 I expected 5 µs per signature and got about 14 on these machines, whose hosts are shared. Batches average 93 signatures.

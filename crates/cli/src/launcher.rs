@@ -37,7 +37,7 @@ pub struct LocalnetOptions {
     /// Number of validators [default: 4]
     #[arg(long, value_name = "COUNT")]
     pub validators: Option<u16>,
-    /// Target time between blocks [default: 200ms]
+    /// Target time between blocks [default: 170ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
     /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]
