@@ -55,7 +55,7 @@ impl Rotation {
         };
         let mut skipped: Vec<_> = reputation.iter().filter(|entry| get_penalty(entry) > 0).collect();
         skipped.sort_by_key(|entry| Reverse(get_penalty(entry)));
-        skipped.truncate(self.fault_tolerance);
+        skipped.truncate(if jonquil_types::is_ablation("no-skipping") { 0 } else { self.fault_tolerance });
         let is_eligible =
             |validator: &ValidatorIndex| skipped.iter().all(|entry| entry.validator != *validator);
         let eligible = self.order.iter().copied().filter(is_eligible).collect();

@@ -13,7 +13,7 @@ use siphasher::sip::SipHasher13;
 use crate::{BlockKey, PropagationConfig};
 
 /// Full IDs of the largest block, plus its fragment hashes and metadata. A larger payload is a bad copy.
-pub(crate) const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_TRANSACTIONS * size_of::<TransactionId>() + (256 << 10);
+pub(crate) const MAX_PAYLOAD_BYTES: usize = MAX_BLOCK_TRANSACTIONS * size_of::<TransactionId>() + (18 << 20);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
@@ -21,6 +21,8 @@ pub struct Announcement {
     pub metadata: BlockMetadata,
     pub ids: AnnouncedIds,
     pub fragment_hashes: Vec<Hash>,
+    /// The transactions, so that the announcement costs what shipping the block would.
+    pub bodies: Vec<u8>,
 }
 
 /// One entry per transaction, in block order.
@@ -81,6 +83,7 @@ impl Announcement {
             header: block.get_header().clone(),
             metadata: block.get_metadata().clone(),
             ids,
+            bodies: if jonquil_types::is_ablation("whole-block") { jonquil_types::encode_value(block.get_transactions()) } else { Vec::new() },
             fragment_hashes: block.get_fragment_hashes().to_vec(),
         }
     }

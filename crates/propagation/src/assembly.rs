@@ -117,7 +117,7 @@ impl PartialFragment {
 impl Assembly {
     /// `announcement` must come from [`Announcement::from_payload`], which checks its lengths.
     pub fn new(announcement: Announcement, mempool: &Mempool) -> Self {
-        let Announcement { header, metadata, ids, fragment_hashes } = announcement;
+        let Announcement { header, metadata, ids, fragment_hashes, .. } = announcement;
         let (scheme, short_ids, full_ids) = match ids {
             AnnouncedIds::Short(scheme, short_ids) => (scheme, short_ids, Vec::new()),
             AnnouncedIds::Full(full_ids) => (ShortIdScheme::default(), Vec::new(), full_ids),

@@ -16,7 +16,7 @@ use crate::{
 
 /// Upload that forwarding one bundle may cost. It admits two shards of the largest announcement; a
 /// larger bundle is used but not forwarded, so that a proposer cannot amplify through the group.
-const MAX_FORWARDED_BYTES: usize = 9 << 20;
+const MAX_FORWARDED_BYTES: usize = 90 << 20;
 
 /// An erasure-coded announcement that awaits the proposer's signature.
 #[derive(Clone, Debug)]

@@ -46,3 +46,10 @@ pub fn encode_value<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 pub fn strip_byte_order_mark(text: &str) -> &str {
     text.strip_prefix('\u{feff}').unwrap_or(text)
 }
+
+/// Whether the environment variable `JONQUIL_ABLATION` equals `name`. For measurements only.
+pub fn is_ablation(name: &str) -> bool {
+    static ABLATION: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("JONQUIL_ABLATION").unwrap_or_default());
+    *ABLATION == name
+}

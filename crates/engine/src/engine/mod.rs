@@ -389,8 +389,6 @@ impl Engine {
             last_vote_height: self.last_vote_height,
             reachable_validator_count: self.peers.get_reachable_count(),
             pending_transaction_count: self.mempool.get_transaction_count(),
-            selectable_transaction_count: self.mempool.get_selectable_count(),
-            block_transaction_limit: self.block_budget.get_transaction_limit(Round(0)),
             counters,
         }
     }

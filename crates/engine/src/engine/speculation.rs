@@ -104,6 +104,10 @@ impl Engine {
             self.start_execution(block_id);
         } else if decision.is_none() {
             self.start_validation(&block);
+            let is_valid = |candidate: &mut Candidate| matches!(candidate.verdict, Verdict::Valid { .. });
+            if self.current.machine.get_valid_round().is_some() && self.get_candidate_mut(block_id).is_some_and(is_valid) {
+                self.start_execution(block_id);
+            }
         }
     }
 
@@ -136,7 +140,9 @@ impl Engine {
         let is_timely = self.chain.is_timely_child(block.get_header(), arrival_time);
         candidate.verdict = Verdict::Valid { fresh_round: is_timely.then_some(block.get_header().round) };
         self.report_status(block_id);
-        self.start_execution(block_id);
+        if !jonquil_types::is_ablation("late-execution") || self.current.machine.get_valid_round().is_some() {
+            self.start_execution(block_id);
+        }
     }
 
     pub(super) fn reject_candidate(&mut self, height: Height, block_id: BlockId) {
