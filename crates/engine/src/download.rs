@@ -9,6 +9,9 @@ use crate::peers::{RateLimit, RateLimiter};
 
 /// Requests that a node serves per peer.
 pub(crate) const SERVING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(4), burst: 128 };
+/// Requests that a node serves per peer for blocks that the peer has. An honest peer sends almost none.
+pub(crate) const REDUNDANT_SERVING_LIMIT: RateLimit =
+    RateLimit { interval: Duration::from_secs(4), burst: 1 };
 /// Below `SERVING_LIMIT`, so that an honest requester is never dropped.
 const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(5), burst: 64 };
 /// A request then goes to another peer. A late answer is still accepted.

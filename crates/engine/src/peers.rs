@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, SignedProposal, SignedVote, TokenBucket, ValidatorIndex};
+use jonquil_types::{Height, MonotonicTime, SignedProposal, SignedVote, TokenBucket, ValidatorIndex};
 
 use crate::Progress;
+
+/// A vote shows which blocks its signer has only for this long, because the signer may lose its disk.
+const VOTE_EVIDENCE_DURATION: Duration = Duration::from_secs(3);
 
 /// Admits one request per `interval` on average, with bursts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +44,18 @@ pub(crate) struct Peer {
     /// For the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
+    /// For the requests of blocks for which `has_committed` is true.
+    pub(crate) redundant_sync_limiter: RateLimiter,
+    /// When `newest_vote` arrived, if that was during the current connection.
+    voted_at: Option<MonotonicTime>,
+}
+
+impl Peer {
+    /// Returns whether the peer has recently voted above `height`, for which it needed that block.
+    pub(crate) fn has_committed(&self, height: Height, now: MonotonicTime) -> bool {
+        self.voted_at.is_some_and(|time| now - time < VOTE_EVIDENCE_DURATION)
+            && self.newest_vote.is_some_and(|signed| signed.vote.height > height)
+    }
 }
 
 pub(crate) struct Peers {
@@ -90,6 +105,7 @@ impl Peers {
         peer.is_connected = is_connected;
         // The peer may have restarted from an older disk.
         peer.progress = Progress::default();
+        peer.voted_at = None;
         self.record_message(index, now);
     }
 
@@ -113,6 +129,7 @@ impl Peers {
         let (newest_vote, vote) = (&mut self.get_peer_mut(signed.signer).newest_vote, signed.vote);
         if newest_vote.is_none_or(|newest| newest.vote.get_position() < vote.get_position()) {
             *newest_vote = Some(signed);
+            self.get_peer_mut(signed.signer).voted_at = Some(now);
             self.record_message(signed.signer, now);
         }
         let peer = self.get_peer_mut(signed.signer);
@@ -152,5 +169,29 @@ impl Peers {
         let selected: Vec<_> = ranks.filter(is_eligible).take(count).collect();
         self.cursor = selected.last().copied().unwrap_or(self.cursor);
         selected.into_iter().map(|rank| self.order[rank]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::{Ballot, Round, Signature, Vote};
+
+    use super::*;
+
+    #[test]
+    fn vote_shows_committed_blocks_until_it_is_old_or_the_peer_reconnects() {
+        let (mut peers, signer, now) =
+            (Peers::new(2, ValidatorIndex(0)), ValidatorIndex(1), MonotonicTime(0));
+        let vote = Vote { height: Height(5), round: Round(0), ballot: Ballot::Prevote(None) };
+        let signed = SignedVote { vote, signer, signature: Signature([0; 64]) };
+        peers.record_vote(signed, now);
+        let peer = peers.get_peer_mut(signer);
+        assert!(peer.has_committed(Height(4), now));
+        assert!(!peer.has_committed(Height(5), now));
+        assert!(!peer.has_committed(Height(4), now + VOTE_EVIDENCE_DURATION));
+        peers.set_connected(signer, true, now);
+        // A replay of the vote must not slow the sync of a peer that has lost its disk.
+        peers.record_vote(signed, now);
+        assert!(!peers.get_peer_mut(signer).has_committed(Height(4), now));
     }
 }

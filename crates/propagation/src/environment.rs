@@ -1,12 +1,15 @@
 //! State that outlives any one block: identity, round-trip estimates, serving quotas and counters.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{BlockId, Counters, PeerRateLimiter, Topology, ValidatorIndex, hash_value};
+use jonquil_types::{
+    BlockId, Counters, MonotonicTime, PeerRateLimiter, Topology, ValidatorIndex, hash_value,
+};
 
 use crate::serving::SERVING_LIMIT;
-use crate::{Context, PropagationConfig};
+use crate::{BlockKey, Context, PropagationConfig};
 
 const INITIAL_GROUP_ROUND_TRIP: Duration = Duration::from_millis(3);
 const INITIAL_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(150);
@@ -15,6 +18,8 @@ const MAX_GROUP_ROUND_TRIP: Duration = Duration::from_millis(30);
 const MAX_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// Allows for a peer whose engine thread is busy with its own reconstruction.
 const PROCESSING_ALLOWANCE: Duration = Duration::from_millis(4);
+/// A vote shows that its signer holds a block only for this long, because the signer may restart.
+const HOLDING_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Environment {
     pub config: PropagationConfig,
@@ -25,6 +30,8 @@ pub(crate) struct Environment {
     seed: u64,
     /// Smoothed round trip to each group.
     round_trips: Vec<Duration>,
+    /// The block that each peer last voted for, and when that became known.
+    holdings: BTreeMap<ValidatorIndex, (BlockKey, MonotonicTime)>,
 }
 
 #[derive(Default)]
@@ -51,7 +58,29 @@ impl Environment {
         let mut round_trips = vec![INITIAL_REMOTE_ROUND_TRIP; topology.get_groups().len()];
         round_trips[topology.get_group_index(own_index)] = INITIAL_GROUP_ROUND_TRIP;
         let (limiter, statistics) = (PeerRateLimiter::new(SERVING_LIMIT), Statistics::default());
-        Self { config, topology, own_index, limiter, statistics, seed, round_trips }
+        Self {
+            config,
+            topology,
+            own_index,
+            limiter,
+            statistics,
+            seed,
+            round_trips,
+            holdings: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_holding(&mut self, holder: ValidatorIndex, key: BlockKey, now: MonotonicTime) {
+        if self.holdings.get(&holder).is_none_or(|(held_key, _)| *held_key != key) {
+            self.holdings.insert(holder, (key, now));
+        }
+    }
+
+    /// Returns whether `peer` has recently voted for the block of `key` or for a higher one.
+    pub fn is_holder(&self, peer: ValidatorIndex, key: BlockKey, now: MonotonicTime) -> bool {
+        self.holdings.get(&peer).is_some_and(|&(held_key, time)| {
+            now - time < HOLDING_DURATION && (held_key == key || held_key.height > key.height)
+        })
     }
 
     /// Whether `validator` is in the set and is not this validator.

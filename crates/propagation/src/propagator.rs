@@ -232,7 +232,13 @@ impl Propagator {
         context: &mut Context,
     ) {
         let environment = &mut self.environment;
-        if !admit_request(requester, requests.len(), environment, context.now.monotonic) {
+        let now = context.now.monotonic;
+        // Such a request was overtaken by the requester's vote, or is part of a flood.
+        if environment.is_holder(requester, key, now) {
+            environment.statistics.rate_limited_requests += 1;
+            return;
+        }
+        if !admit_request(requester, requests.len(), environment, now) {
             return;
         }
         match self.store.blocks.get_mut(&key) {
@@ -299,6 +305,7 @@ impl Propagator {
             return;
         }
         let key = PullKey { block: BlockKey { height, block_id }, round: Some(round) };
+        self.environment.record_holding(holder, key.block, context.now.monotonic);
         if let Some(reconstruction) = self.store.get_reconstruction(key.block) {
             reconstruction.schedule.add_source(holder);
         }

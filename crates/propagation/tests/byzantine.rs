@@ -291,6 +291,24 @@ fn request_flood_is_limited_per_requester() {
 }
 
 #[test]
+fn repair_requests_of_a_voter_are_dropped_until_its_vote_is_old() {
+    let (mut network, block) = (Network::new(16), build_block(get_transactions(1000)));
+    network.nodes[1].propagator.insert_block(block.clone());
+    network.nodes[2].is_crashed = true;
+    let key = BlockKey::from_block(&block);
+    network.call_propagator(1, |propagator, context| {
+        propagator.add_holder(key.height, Round(0), key.block_id, to_index(2), context);
+    });
+    let fragments = vec![FragmentRequest { index: 0, slot_mask: u64::MAX, needs_ids: true, can_defer: true }];
+    for is_reply_expected in [false, true] {
+        let sent_bytes = network.nodes[1].sent_bytes;
+        network.send_message(2, 1, PropagationMessage::RepairRequest { key, fragments: fragments.clone() });
+        network.run_for_millis(2000);
+        assert_eq!(network.nodes[1].sent_bytes > sent_bytes + 1000, is_reply_expected);
+    }
+}
+
+#[test]
 fn votes_for_random_block_ids_cost_a_bounded_number_of_requests() {
     let (mut network, block) = build_filled_network(4, 100);
     (0..=255).for_each(|byte| network.broadcast_prevote(1, BlockId([byte; 32])));

@@ -7,7 +7,7 @@ use jonquil_consensus::Input;
 use jonquil_types::{CertifiedBlock, Height, ValidatorIndex};
 
 use super::{Engine, Task};
-use crate::download::SERVING_LIMIT;
+use crate::download::{REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use crate::{Action, Message, SyncRequest, SyncResponse};
 
 /// Blocks that are requested or buffered at once.
@@ -33,7 +33,14 @@ impl BlockSync {
 
 impl Engine {
     pub(super) fn serve_sync_request(&mut self, from: ValidatorIndex, request: SyncRequest) {
-        if self.peers.get_peer_mut(from).sync_limiter.try_acquire(SERVING_LIMIT, self.now.monotonic) {
+        let (peer, now) = (self.peers.get_peer_mut(from), self.now.monotonic);
+        let is_admitted = match request {
+            SyncRequest::Block(height) if peer.has_committed(height, now) => {
+                peer.redundant_sync_limiter.try_acquire(REDUNDANT_SERVING_LIMIT, now)
+            }
+            _ => peer.sync_limiter.try_acquire(SERVING_LIMIT, now),
+        };
+        if is_admitted {
             self.actions.push(Action::Serve { to: from, request });
         }
     }
