@@ -1,0 +1,65 @@
+# Admission under overload
+
+**Problem.** Every validator verifies every transaction, but each admits only its own. The old rule refused whole calls
+when most origins' gossip was 300 ms late, which uneven ingress never triggers. At 150,000 tx/s offered, four validators
+accepted nearly everything, verified it twice (gossip and repair), and took over 10 s to confirm.
+
+Figures are from four validators pinned to two cores each, with emulated latency and `transaction_verifier = "zebra"`, on
+a shared 32-core machine. Its load average was 25-90, and the other work was not kept off those cores. Nothing here was
+run on more than four validators, except the model.
+
+## Design
+
+`docs/overload.md` has the rules. These alternatives were rejected by reasoning, not measured:
+
+- **Refuse above a threshold.** Other origins' admissions arrive 100 ms late, and 100 ms at five times the capacity is
+  half a second of backlog on every cycle. So the threshold only starts a rate controller.
+- **Compare the backlog with recent throughput.** An idle or just restarted chain has none. The capacity is the block
+  limit divided by the median commit gap.
+- **A fair share as a number.** It depends on how many accounts are active. A bucket in which a heavier account needs a
+  higher fill finds the cut-off by itself.
+- **Count an account's offers.** Forged transactions would then use up a victim's share. Only new, valid ones count.
+- **Ask the mempool whether a resend is pending.** That is a round trip through the engine thread. A table of verified
+  IDs also removes the second check of a transaction that arrives by both gossip and repair.
+
+The controller is tested on virtual time with 4 and 40 nodes, even and uneven ingress, and either bottleneck
+(`crates/node/src/admission/tests.rs`): at five times the capacity, goodput is 85-105% of it, and bursts and a 1.9 s
+outage cause no refusal.
+
+## Measurements
+
+150,000 tx/s for 10 s, about three times the capacity. The first 2 s are left out. Latencies are p50 / p99 in ms, from
+the scheduled time. Each build used its own load driver.
+
+| Build | Load average | Confirmed per s | Unresolved | Accepted | Cancel | Refusal | Gap | Repaired |
+|---|---|---|---|---|---|---|---|---|
+| Before | 81, 87 | 41,000; 43,000 | 501,000; 327,000 | | | | 426 / 1,470; 423 / 1,017 | 756,000; 865,000 |
+| After, alternating with it | 81, 85 | 58,000; 55,000 | 0 | 2,580 / 4,380; 1,720 / 3,140 | 2,740 / 4,180; 1,290 / 2,610 | 1,720 / 3,330; 887 / 2,420 | 250 / 452; 230 / 766 | 173,000; 201,000 |
+| After | 50, 33 | 52,000; 55,000 | 0 | 605 / 1,040; 611 / 1,010 | 572 / 997; 596 / 997 | 131 / 572; 156 / 588 | 206 / 320; 208 / 344 | 15,000; 40,000 |
+
+In the first two rows the driver itself was late (p99 11-15 s and 2-3 s), so only the last row shows the nodes' latency.
+There 16-17% of the cancels were refused, against 63% of all transactions. The report does not say whose they were.
+
+| Two of four validators suspended | Result |
+|---|---|
+| 1.5 s, at 20,000 and 50,000 tx/s, default verifier, four runs | 0 to 19,848 refusals, all `ChainStalled`; none by the throttle |
+| 7 s, at 30,000 tx/s, one run | Transactions sent 5 s after the end confirmed in 493 / 668 ms; 35,000 of the stall were unresolved when the run ended |
+
+## What failed
+
+- **The throttle alone made it worse** on one core per validator at 100,000 tx/s: 14,000-15,000 confirmed per second,
+  against 23,000 before. The RPC thread could not read the offered load, calls timed out, and each timeout closed a
+  connection and resent all of it. With the client's send window and cheaper refusals, 31,000.
+- **Cache hits counted as verification speed,** so a node that repair was carrying looked fast.
+- **A floor from the served rate of origins** stayed high while a backlog drained, and in the model delayed the response
+  to uneven ingress by 3 s. It now uses the lower of the arrival and the service rate.
+
+## Open
+
+- The first second of a sudden overload is slower: p99 1.3-2.2 s. A step cannot be told from a burst for 100 ms or more.
+- A refusal still costs about 8 µs of JSON, WebSocket and hashing, which the goodput pays for.
+- A node that is slower than the rest throttles only its own clients, and repairs what it has not verified.
+- One run at 30,000 tx/s, on a busy machine, refused 9,000 transactions in its second second. The cause was not found.
+- `jonquil-chaos scenario overload` with 300,000 tx/s, at load average 50-95, missed its 1 s answer limit (1.4 s).
+- **An order that sweeps 50,000 of a million resting orders breaks the 400 ms gap:** 374-570 ms over eight sweeps. The
+  million orders alone do not: the longest gap of a second was 220-320 ms. The profile of the execution thread is flat.

@@ -1,0 +1,72 @@
+# Throughput of one validator
+
+Four validators with emulated latency, 2 million accounts and the default verifier, each pinned with `taskset`. Runs of
+7-10 s, on a shared 32-core machine at a load average of 25-90 whose other work also used those cores. A run that short
+does not reach the full replay set or index compaction. With four validators each proposes a quarter of the blocks, and
+the measured one serves 40% of the clients. The block interval was 200 ms.
+
+## The mempool
+
+The engine thread's profile was flat: cache misses in three hash indexes, the replay set and two B-trees.
+
+- `hashbrown` cannot prefetch, so the indexes and the replay set use a table with linear probing, and batches of 32 are
+  prefetched one level of indirection at a time.
+- The lanes of accounts are linked lists. Expiry uses unsorted buckets, since almost nothing lives to expire.
+- A commit records the nonces, which the next prevote needs. The transactions are removed afterwards, 1,024 at a time,
+  so that neither the execution job nor a vote waits for that.
+
+These were measured together, alternating with the build before.
+
+| | Before | After |
+|---|---|---|
+| Engine thread at 60,000 tx/s, cores | 0.32, 0.25, 0.24 | 0.21, 0.16, 0.15 |
+| Propose to commit p50, ms | 275, 242, 237 | 220, 206, 207 |
+| Confirm p99, ms | 1,170, 801, 875 | 780, 624, 624 |
+| Benchmark, 8,000 of a million: insert, ms | 11.6, 17.8 | 6.7, 9.0 |
+| Commit, ms | 11.4, 13.4 | 7.2, 6.0 |
+| `visit_candidates`, ms | 2.0, 1.7 | 0.5, 1.0 |
+| Check, ms | 1.3, 1.3 | 1.4, 1.2 |
+| Select, ms | 1.0, 1.0 | 1.4, 1.3 |
+
+The goal was half. The thread gained 36%, and selection in the benchmark became slower.
+
+## The curve
+
+Latencies are p50 / p99 in ms. On two cores, the other three validators had four. Rows with one value are single runs.
+
+| Cores | Offered tx/s | Confirm | Gap p99 | Cores used |
+|---|---|---|---|---|
+| 2 | 20,000 | 379 / 548 | 261 | 0.67 |
+| 2 | 40,000 | 408 / 570 | 272 | 1.07 |
+| 2 | 60,000 | 482 / 1,150; 414 / 574 | 314; 263 | 1.44; 1.27 |
+| 2 | 80,000 | 476 / 798; 470 / 760 | 295; 303 | 1.53; 1.67 |
+| 2 | 90,000 | 559 / 922 | 449 | 1.70 |
+| 2 | 100,000 | 884 / 1,740, 93,000 confirmed per s | 480 | 1.79 |
+| 4 | 80,000 | 459 / 713 | 306 | 1.68 |
+| 4 | 110,000 | 517 / 871 | 316 | 2.06 |
+| 4 | 130,000 | 678 / 1,540 | 426 | 2.35 |
+| 4 | 150,000 | 133,000 confirmed per s, 11% refused | 411 | 2.58 |
+
+Four more runs on four cores, at 110,000-150,000 tx/s, confirmed only 87,000-110,000 per second while the driver was
+1.3-2.4 s late. Two cores saturate near 90,000 tx/s. Four saturate near 130,000 with CPU to spare: at 150,000 the
+threads used 0.83 cores for verification, 0.55 for RPC, 0.46 for execution and 0.35 for the engine. A block of 29,000
+took 120 ms from the prevote to the end of execution, so the likely limit is serial execution. **150,000 tx/s was not
+reached.**
+
+Verification now has one thread less than the cores, at most four. They share one 4 ms timer, so that more threads do not
+mean smaller batches.
+
+## The load driver
+
+- A signature uses the next scalar as its nonce, and 64 points are compressed together. Addresses are cached for 2
+  million accounts. Signing threads used 2.2 cores at up to 250,000 tx/s; the old cost was 35 µs per transaction.
+- Each client thread has its own runtime and connections. That took the dispatch thread from 0.49 to 0.16 cores at
+  80,000 tx/s, and did not by itself lower the client threads' time. They now need 24-30 µs per transaction.
+- One process offered 150,000 tx/s with a send lag p99 of 30-220 ms, on 4.4-5 cores beside signing.
+- The report of 25 s at 20,000 tx/s went from about 1 MB to 122 KB.
+
+## The confirmation path
+
+Cheaper hashers, SIMD hex and base64, and one lock per notification took the dispatch thread from 0.06 to 0.03-0.04 cores
+at 60,000 tx/s. The client threads gained under 10%, which is within the noise. The time from the commit to the client
+was not measured again. A longer `MIMALLOC_PURGE_DELAY` made no clear difference in one pair of runs.
