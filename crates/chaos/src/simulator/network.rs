@@ -19,7 +19,7 @@ use super::scheduler::{Input, NodeIndex, Task, choose_item};
 use super::simulation::Simulation;
 use super::violation::{Checked, require};
 
-/// The default `peer_timeout` of the transport.
+/// Silence after which a simulated session ends. The default `peer_timeout` of the transport is 4 s.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_SESSION: u64 = 0;
 
