@@ -21,10 +21,10 @@ promises under load, that its fault really happened, and it must do so in CI on 
   the nodes never saw that rate. Now it sends a fifth. The flood delivered all of its 2.8 million transactions in 28 s.
   125,000 assumes that the machine sustains 25,000; only 20,000 was measured.
 
-## Results
+## Results before admission control
 
-16 validators, 2 million accounts, 20,000 tx/s for 28 s, emulated regions, one shared 32-core machine. All 29 runs are
-listed. **None had a safety violation**, and each had evidence of its fault. The cluster and its load need about 17 cores.
+16 validators, 2 million accounts, 20,000 tx/s for 28 s, emulated regions, one shared 32-core machine. All 29 runs of
+these passes are listed. **None had a safety violation**, and each had evidence of its fault. The cluster and its load need about 17 cores.
 Other jobs kept the load average between 27 and 110, and `nice` did not restrain them, because the kernel's autogroup
 scheduling shares the CPU by login session. A healthy validator uses 0.7 to 0.9 cores here, so a run far below that was
 starved of CPU. A scenario was repeated after a fix or after such a run, with no limit relaxed. Times are ms.
@@ -65,6 +65,36 @@ Pass 1 predates the block budget. The limit on the last quarter of `quorum-loss`
 because both passed earlier with under 40% confirmed. In `quorum-loss`, every node answered `ChainStalled` within 0.90 to
 0.96 s, and all voted 1.5 to 3.1 s after the end. The highest peak RSS was 1.4 GB, in `overload`.
 
+## Results with admission control
+
+The same set-up, with a faster verifier: a healthy validator now uses about 0.6 cores. All eleven scenarios passed in
+one series on `fe006f8`; [docs/scenarios.md](../docs/scenarios.md) has that table. These are the other runs, in order,
+except one in [overload.md](overload.md). The series ran after the sixth. None had a safety violation. The p99 omits
+refused transactions, and the gap is that of the median node.
+
+| Scenario | Build | Load average | Cores per validator | Faults | Confirmed | Confirm p99 | Longest gap | Sent (GB) | Missed speed limits |
+|---|---|---|---|---|---|---|---|---|---|
+| `byzantine` | `337a249` | about 45 | 0.59 | 60,996 | 83.44% | 3,750 | 1,364 | 6.3 | unconfirmed_txs 92,711 |
+| `short-id-collisions` | `337a249` | about 45 | 0.54 | 125,074 | 100.00% | 1,350 | 602 | 2.6 | gossip_relay_suspensions 44 |
+| `byzantine` | `8dfe36b` | 64-96 | 0.41 | 28,208 | 77.94% | 15,500 | 3,027 | 8.3 | unconfirmed_txs 123,535 |
+| `byzantine` | Relay fix | 53-58 | 0.57 | 26,298 | 86.44% | 4,170 | 922 | 8.3 | unconfirmed_txs 75,933 |
+| `short-id-collisions` | Relay fix | 36-50 | 0.57 | 126,684 | 100.00% | 1,030 | 535 | 2.6 | none |
+| `byzantine` | Both fixes | 31-48 | 0.63 | 24,884 | 100.00% | 905 | 460 | 3.6 | none |
+| `byzantine`, `request-flood` | `fe006f8` | 13-14 | 0.70 | 12,832 | 100.00% | 565 | 202 | 7.1 | none |
+| `overload`, `--rate 400000` | `fe006f8` | 13-59 | 1.20 | 6,999,476 | 40.29% | 2,960 | 623 | 10.4 | none |
+| `byzantine` | `50d74a3` (relay fix) | 32-50, falling | 0.63 | 22,396 | 100.00% | 1,010 | 468 | 8.3 | none |
+| `byzantine`, `request-flood` | `50d74a3` (relay fix) | 26-32, falling | 0.99 | 12,761 | 100.00% | 588 | 202 | 26.3 | none |
+
+**Why `byzantine` failed.** In the two failed runs examined by second, all refusals fell in the first 12 s, and the load
+driver itself was up to 2 s late. The first guess was only a busy machine, but the timing repeated, and the validators
+sent two to three times the bytes of a healthy run. With seed 0, `mixed` draws `request-flood` for heights 0 to 11. Five
+liars could draw 48 MB/s of repair and 48 MB/s of sync from each node, verification fell behind, and the throttle refused.
+
+**Both causes were needed.** The build without the fix also passed once the other jobs had ended (the last two rows), so
+the passes do not prove the fix. Its measured gain, from one run each: under a constant `request-flood` the traffic fell
+from 26.3 to 7.1 GB (healthy: 2.6) and the CPU from 0.99 to 0.70 cores per validator. Serving each block only once to each
+peer was not built: five liars would still draw 25 MB/s by each path.
+
 ## Bugs found
 
 | Symptom | Cause | Fix |
@@ -72,6 +102,8 @@ because both passed earlier with under 40% confirmed. In `quorum-loss`, every no
 | `short-id-collisions`, pass 2: blocks stayed at 1,024 transactions, and 2,700 tx/s confirmed | The block budget counted the time from the announcement to the end of execution. A cross-region repair takes about 220 ms at any block size, so each sample lowered the limit | Only time with a verification or execution job outstanding counts (`WorkTimer`). Pass 3 confirmed everything |
 | The same, pass 3: reconstruction p50 463 ms, confirm p99 3.8 s, one failed round | A short ID that matches a post-dated lookalike is ambiguous at every validator, so no group member can repair it | Of two matches, take the one whose validity window contains the block time. A virtual-time test shows no repair. Pass 4 was starved (p50 402 ms), so the gain on a cluster is unmeasured |
 | Found by reading: a syncing node refused submissions with `ChainStalled` | The RPC server mapped every phase except `Active` to it | `NodeBehind` while syncing |
+| `short-id-collisions`: 44 to 415 suspensions of honest relays | Two pulls of one batch suspended its relay in a group of four, so one scheduling delay was enough | A relay must miss half of its batches for 0.9 s. No suspension in two runs. A dropping relay is now suspended 0.9 s later |
+| `byzantine` on a busy machine: 14% to 22% unconfirmed | Peers could request recent blocks at the full rate limits, although their votes showed that they had them | Such repair requests are dropped for 2 s after the vote, and such sync requests get one block per 4 s. Both rules expire, because the voter may restart without the block |
 
 ## `Active` after a pause
 
@@ -82,14 +114,13 @@ at the newest height into each paused node's socket; none got a stale answer. Th
 
 ## Open
 
-- **Overload misses its speed limits on this machine,** where the nodes get a fraction of a core. Refusal and bounded
-  memory held. Prompt answers and steady commits at five times the rate need a run with dedicated cores.
-- **A starved cluster refuses too little.** In the starved runs, under 3% of the load was `RateLimited`
-  and most ended unresolved. The client resends every overdue transaction, and one late response closes the connection with
-  its confirmation subscription. In one run 355,000 transactions were in the chain and 38,000 confirmed. The load driver
-  was starved too, so the two causes are not separated.
-- **Late gossip suspends honest relays** (203 and 415 suspensions in `short-id-collisions`, passes 3 and 4). With groups of four, two
-  pulls of one batch suffice. The cause of the pulls was not isolated.
-- **`byzantine` with `mixed` left 13%, 40% and 9% unconfirmed,** the last with 0.78 cores per validator, so the liars
-  are a likely cause. Pass 3 had 12 failed rounds, and dropped 813,000 gossiped transactions before verification.
+- **The speed limits need about 17 free cores.** No run of the final build was as starved as those that failed. `overload`
+  missed its answer limit at a load average of 50 to 95 on an earlier build.
+- **A liar that does not vote still draws the full rate limits** of repair and sync. The 4.5 GB that a voting liar's flood
+  still adds were not analysed; requests that arrive before its vote are a likely part.
+- A relay that drops fewer than half of its batches is never suspended, and each such batch costs a pull. One that
+  stalls for more than 0.9 s is suspended although honest. The suspensions in `byzantine` (258 in one run) were not
+  separated into liars and honest relays.
+- At `--rate 400000` the flood sent 6.5 of its 9.0 million transactions, so the offered rate was about four times the
+  capacity, not five.
 - Two lookalikes that are both valid at the block time still cost a repair from the proposer's region.
