@@ -52,7 +52,10 @@ def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, 
         changed = replace(call, result=call.result | result_members) if result_members else call
         return replace(record, calls=[*record.calls, changed])
 
-    confirmed = next(item for item in history.confirmations if item.receipt[0] == 0 and item.call.node == 0)
+    # A transfer to its own sender changes no balance, whatever its amount.
+    payment_ids = {item.id for item in record.transfers if item.sender != item.recipient}
+    payments = (item for item in history.confirmations if item.id in payment_ids and item.receipt[0] == 0)
+    confirmed = next(item for item in payments if item.call.node == 0)
     call, batch, height = confirmed.call, confirmed.call.result["confirmation"], confirmed.position[0]
     certified = b64decode(batch["certifiedHeader"])
     subject, signatures = certified[:SIGNATURES_OFFSET], certified[SIGNATURES_OFFSET + 4 :]

@@ -78,3 +78,9 @@ round, the same block, nil) each fail `tests/rounds.rs`; the nil case was added 
 **Counting the bodies that a start reads as durable: correct, but it left a gap.** `BlockLog::open` copies and fsyncs them, so the old
 alarm was false. But the check now trusted that fsync. With it removed, 5 of 1,000 seeds failed. Each start of an undamaged node
 must now also find its locked body: 32 of 1,000 seeds fail with the defect, and none without.
+
+## Repeat on `c270434`
+
+All 12 checks passed in all four scenarios. The run still failed, because one of its 64 falsified records went unreported:
+the changed amount belonged to a transfer to its own sender, which changes no balance. That falsification now takes a
+transfer between two accounts. Judged again, the same four records report all 64.

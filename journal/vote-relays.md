@@ -49,3 +49,16 @@ validators. A second level, in which a group's votes are combined before they cr
 - A 10 ms gossip tick gains 30 ms on a bare network. Here it lost: 415 / 612 against 410 / 594 at 16 validators.
 - A 150 ms block interval gave 443 / 640 at 100 validators, no better than 200 ms: the mean gap stayed at 164 ms.
 - A minimum age of 5 ms instead of 20 ms did gain, 410 / 594 against 429 / 615, with few more repairs.
+
+## Block interval
+
+With the later CPU savings, on the same 100 machines, 170 ms gave 412 / 566 and 200 ms gave 423 / 597, so 170 ms is the
+default. 150 ms was not measured again.
+
+## Open: slow and lossy links
+
+Caps of 200 Mbit/s, and an MTU of 1,500 with loss, both overload the cluster (`docs/benchmarks.md`). Caps of 80 Mbit/s on 30
+validators or on one region were tried first; those runs did not end in time and left no complete report. Nothing has been
+tried against it yet. Late batches are pulled while they are still in flight, which adds traffic when there is least room.
+Candidates: pull delays that follow the measured lateness, more relays per tick for a busy region, and pacing of the bulk
+connections.

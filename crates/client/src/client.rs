@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use jonquil_types::{ChainId, Genesis, Height};
 use parking_lot::Mutex;
@@ -14,6 +15,9 @@ use crate::resend_timer::ResendTimer;
 use crate::retry_budget::RetryBudget;
 use crate::submission::Waiters;
 use crate::{ClientConfig, ClientError, Verifier};
+
+/// The longest block interval to which `ClientConfig::resend_timeout` applies unscaled.
+const REFERENCE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Clones and views share connections, endpoint health and the highest verified height. Every
 /// method that contacts a node must be called inside a Tokio runtime.
@@ -71,6 +75,9 @@ impl Client {
             return Err(ClientError::NoEndpoints);
         }
         let chain = get_chain_cache(genesis);
+        // A transaction that misses a block or two must not look dropped on a chain with slower blocks.
+        let interval_ratio = genesis.block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0);
+        let config = ClientConfig { resend_timeout: config.resend_timeout.mul_f64(interval_ratio), ..config };
         let context = Arc::new(Context {
             resend_timer: ResendTimer::new(config.resend_timeout),
             retry_budget: RetryBudget::new(),

@@ -13,6 +13,7 @@ pub struct ClientConfig {
     pub coalescing_interval: Duration,
     /// Time without a confirmation after which the same bytes go to the next endpoint. It grows
     /// up to eightfold while most confirmations are slow, and doubles with each resend after the third.
+    /// A block interval above 200 ms lengthens it in proportion.
     pub resend_timeout: Duration,
     /// Sends of one transaction, the first included.
     pub max_send_count: usize,

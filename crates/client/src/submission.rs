@@ -72,8 +72,9 @@ struct Submission {
     tried: Vec<usize>,
     /// Whether a node has refused it for lack of capacity.
     was_throttled: bool,
-    /// The first endpoint, if it did not confirm the transaction while a later one was confirmed.
-    overtaken_endpoint: Option<Arc<Endpoint>>,
+    /// The first endpoint, if it did not confirm the transaction while a later one was confirmed, and the
+    /// time of the resend.
+    overtaken_endpoint: Option<(Arc<Endpoint>, Timestamp)>,
 }
 
 impl Waiters {
@@ -157,7 +158,12 @@ impl Client {
                 let mut newest_send = submission.client.context.newest_confirmed_send.lock();
                 *newest_send = newest_send.max(Some(sent_at));
             }
-            submission.overtaken_endpoint.inspect(|endpoint| endpoint.record_drop());
+            // A block that was proposed before the resend shows that the first node did spread it.
+            if let Some((endpoint, resent_at)) = submission.overtaken_endpoint
+                && confirmation.header.header.time > resent_at
+            {
+                endpoint.record_drop();
+            }
             Outcome::Confirmed(confirmation)
         }
     }
@@ -215,7 +221,7 @@ impl Submission {
                     let overtaken_at = sent_at + config.resend_timeout / OVERTAKING_DIVISOR;
                     let is_overtaken = *context.newest_confirmed_send.lock() > Some(overtaken_at);
                     if is_overtaken && send_count == 0 && !context.resend_timer.is_chain_slow() {
-                        self.overtaken_endpoint = Some(endpoint);
+                        self.overtaken_endpoint = Some((endpoint, Timestamp::read_system_clock()));
                     }
                 }
                 AttemptResult::NotAccepted(error) => {
