@@ -124,3 +124,9 @@ at the newest height into each paused node's socket; none got a stale answer. Th
 - At `--rate 400000` the flood sent 6.5 of its 9.0 million transactions, so the offered rate was about four times the
   capacity, not five.
 - Two lookalikes that are both valid at the block time still cost a repair from the proposer's region.
+
+## `proposer-crash` needs latency
+
+Its small test waited 90 s for a proposer to exit during its fragments. With `--no-latency` on an idle machine, the proposer
+built dozens of non-empty blocks and never broadcast a fragment: the broadcast is due 6 ms after the shards, and a commit
+cancels it. The test had passed only on a busy machine. It now runs with the emulated regions, and asserts the same.

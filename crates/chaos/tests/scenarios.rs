@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 const SMALL_RUN_OPTIONS: &str =
-    "--accounts 1000 --duration 4s --block-interval 50ms --no-latency --pending 1000 --ignore-speed --json";
+    "--accounts 1000 --duration 4s --block-interval 50ms --pending 1000 --ignore-speed --json";
 const BASE_PORT: u16 = 9000;
 
 /// One cluster runs at a time, which also frees the ports for the next.
@@ -20,7 +20,11 @@ fn run_program(arguments: &str) -> Output {
 fn run_scenario(arguments: &str) -> (bool, Value) {
     let _guard = CLUSTER_LOCK.lock();
     let base_port = BASE_PORT + (std::process::id() % 20) as u16 * 20;
-    let output = run_program(&format!("scenario {arguments} {SMALL_RUN_OPTIONS} --base-port {base_port}"));
+    // Without latency a fast machine commits a block before its fragment broadcast is due, so no
+    // proposer could exit during one.
+    let network = if arguments.starts_with("proposer-crash") { "" } else { "--no-latency" };
+    let output =
+        run_program(&format!("scenario {arguments} {SMALL_RUN_OPTIONS} {network} --base-port {base_port}"));
     let report = serde_json::from_slice(&output.stdout)
         .unwrap_or_else(|_| panic!("no report: {}", String::from_utf8_lossy(&output.stderr)));
     (output.status.success(), report)
