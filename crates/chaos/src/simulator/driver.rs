@@ -140,11 +140,8 @@ impl Simulation<'_> {
                 self.wake_worker(node, Worker::VoteLog, Duration::ZERO);
             }
             Action::WriteBlockLog { sequence, record } => {
-                if let BlockRecord::Commit { certified, output } = &record {
+                if let BlockRecord::Commit { certified, .. } = &record {
                     self.checker.check_commit(certified, &self.verifier)?;
-                    if output.is_none() {
-                        self.nodes[node].history_height = certified.block.get_height();
-                    }
                 }
                 self.get_process_mut(node).block_log_queue.push_back((sequence, record));
                 self.wake_worker(node, Worker::BlockLog, Duration::ZERO);
@@ -286,7 +283,20 @@ impl Simulation<'_> {
         self.schedule_input(node, self.scheduler.now + pause + delay, Input::Work(worker));
     }
 
+    /// Runs before the write, because one that a power loss interrupts may still reach the disk.
+    fn record_history_write(&mut self, node: NodeIndex) {
+        let mut records = self.get_process_mut(node).block_log_queue.iter().rev();
+        let height = records.find_map(|(_, record)| match record {
+            BlockRecord::Commit { certified, output: None } => Some(certified.block.get_height()),
+            _ => None,
+        });
+        self.nodes[node].history_height = height.unwrap_or(self.nodes[node].history_height);
+    }
+
     fn run_worker(&mut self, node: NodeIndex, worker: Worker) -> Checked {
+        if matches!(worker, Worker::BlockLog) {
+            self.record_history_write(node);
+        }
         let process = self.get_process_mut(node);
         process.busy_workers[worker as usize] = false;
         let into_outcomes = |event: Option<Event>| event.map(ExecutionOutcome::Event).into_iter().collect();

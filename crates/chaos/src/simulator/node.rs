@@ -34,7 +34,7 @@ pub(super) struct Node {
     pub start_count: u32,
     /// The healing left this node out, so it does not restart.
     pub is_excluded: bool,
-    /// The last commit that a snapshot restore has written.
+    /// The last commit that a snapshot restore has begun to write.
     pub history_height: Height,
     pub clock_offset_micros: i64,
     /// The fault that makes writes fail, and the time from which a restart finds it repaired.
