@@ -84,3 +84,5 @@ must now also find its locked body: 32 of 1,000 seeds fail with the defect, and 
 All 12 checks passed in all four scenarios. The run still failed, because one of its 64 falsified records went unreported:
 the changed amount belonged to a transfer to its own sender, which changes no balance. That falsification now takes a
 transfer between two accounts. Judged again, the same four records report all 64.
+
+A new run on `458eef8`, after the last fixes, passed all 48 checks and reported all 64 falsified records.
