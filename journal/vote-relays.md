@@ -46,7 +46,7 @@ validators. A second level, in which a group's votes are combined before they cr
 ## Wrong guesses
 
 - A longer allocator purge delay seemed to gain 70 ms at p99 in one run. Repeated, it gave 429 / 615 against 431 / 619.
-- A 10 ms gossip tick gains 30 ms on a bare network. Here it lost: 415 / 612 against 410 / 594 at 16 validators.
+- I expected a gain from a 10 ms gossip tick. It lost: 415 / 612 against 410 / 594 at 16 validators.
 - A 150 ms block interval gave 443 / 640 at 100 validators, no better than 200 ms: the mean gap stayed at 164 ms.
 - A minimum age of 5 ms instead of 20 ms did gain, 410 / 594 against 429 / 615, with few more repairs.
 

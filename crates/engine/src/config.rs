@@ -42,7 +42,7 @@ pub struct ConsensusConfig {
     #[serde(with = "humantime_serde")]
     pub block_work_limit: Duration,
     /// Relays per group for the votes of round 0. With 0, every vote goes to every validator, which
-    /// saves a hop but takes five times the frames at 100 validators (`journal/vote-relays.md`).
+    /// saves a hop but nearly doubles all frames at 100 validators (`journal/vote-relays.md`).
     pub vote_relay_count: u8,
     /// Announce the next height after the precommit instead of after the commit.
     pub pipelining: bool,

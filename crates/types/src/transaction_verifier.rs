@@ -15,7 +15,7 @@ use crate::{SignatureCheck, verify_signatures};
 pub enum TransactionVerifier {
     /// `ed25519-zebra`. For operators who accept only audited code, and for processors without AVX-512 IFMA.
     Zebra,
-    /// `commonware-cryptography-curve25519`, which is unaudited and about three times as fast with IFMA.
+    /// `commonware-cryptography-curve25519`, which is unaudited and faster with AVX-512 IFMA.
     #[default]
     Commonware,
 }

@@ -27,7 +27,7 @@ use self::throttle::Throttle;
 use self::usage::AccountUsage;
 use crate::inbox::{Inbox, Input, Lane};
 
-/// A signature costs a third as much in a batch of 100 as in one of 2, so jobs accumulate until this long
+/// A signature costs less in a large batch than in a small one, so jobs accumulate until this long
 /// after a small batch was taken.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
