@@ -1,5 +1,7 @@
 //! Latency on virtual time: costly proposers lose their turns, and honest ones keep theirs.
 
+use std::time::Duration;
+
 use jonquil_chaos::behavior::Behavior;
 use jonquil_chaos::simulator::{LatencyReport, MeasureArguments, Placement, measure_latency};
 
@@ -15,6 +17,12 @@ fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
         rate: 300,
         honest_endpoints: false,
         seed: 0,
+        block_interval: Duration::from_millis(200),
+        memo_bytes: 0,
+        bursts: false,
+        hot_ingress_percent: 0,
+        outage: None,
+        links: Default::default(),
     };
     measure_latency(&arguments).unwrap()
 }

@@ -216,7 +216,7 @@ impl Simulation<'_> {
     /// `block` is the committed state of `node`, and its receipts are checked.
     pub fn confirm_transactions(&mut self, node: NodeIndex, block: &Block) {
         if let Some(measurement) = &mut self.measurement {
-            measurement.record_commit(node, block, self.scheduler.now);
+            measurement.record_commit(node, block, self.scheduler.now, self.epoch);
         }
         for id in block.get_transactions().iter().map(Transaction::get_id) {
             if self.clients.endpoints.get(&id) == Some(&node) {

@@ -1,26 +1,30 @@
 //! The `measure` command: submit-to-commit latency and commit gaps on the reference network, with the
-//! default configuration and no fault except `f` lying validators. CPU time and bandwidth are not modelled.
+//! default configuration and `f` lying or frozen validators, or constrained links. CPU time is not modelled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use jonquil_consensus::Rotation;
 use jonquil_engine::EngineConfig;
-use jonquil_types::testing::build_genesis;
-use jonquil_types::{Block, Hash, Height, MonotonicTime, Round, Transaction, TransactionId};
+use jonquil_exchange::{Operation, Payload};
+use jonquil_types::testing::{build_genesis, sign_transaction};
+use jonquil_types::{
+    Block, Counters, Hash, Height, MonotonicTime, Round, Timestamp, Transaction, TransactionId,
+};
 use jonquil_workers::StorageConfig;
+use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::RunOptions;
+use super::link_model::{LinkConditions, LinkModel};
 use super::plan::{Plan, Role, get_value_name};
 use super::scheduler::{NodeIndex, Task, choose_item};
 use super::simulation::{Simulation, measure_seed};
 use crate::behavior::Behavior;
 
-const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 /// The load starts once the validators are connected.
 const LOAD_START: MonotonicTime = MonotonicTime(2_000_000);
 /// A height that is reached shortly after `LOAD_START`.
@@ -29,7 +33,11 @@ const FIRST_LOADED_HEIGHT: u64 = 12;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The default of the client library. Unlike that library, these clients never avoid a node.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
-const TRANSACTION_LIFETIME: Duration = Duration::from_secs(60);
+const ACCOUNT_COUNT: u64 = 1000;
+/// The burst of `jonquil load`: this part of each second has this share of its transactions.
+const BURST_LENGTH: f64 = 0.1;
+const BURST_SHARE: f64 = 0.3;
+const HOT_ENDPOINT_COUNT: usize = 3;
 
 /// The turns that the liars hold in the first rotation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -64,6 +72,22 @@ pub struct MeasureArguments {
     pub honest_endpoints: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
+    pub block_interval: Duration,
+    /// Memo of each transaction. A large one reaches a byte rate with fewer transactions.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=4096))]
+    pub memo_bytes: u16,
+    /// Triple the rate for a tenth of each second, as `jonquil load` does.
+    #[arg(long)]
+    pub bursts: bool,
+    /// Percentage of the transactions that enter through three validators of one region.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
+    pub hot_ingress_percent: u32,
+    /// Freeze f validators, this region among them, after half of the warm-up.
+    #[arg(long, value_name = "REGION")]
+    pub outage: Option<String>,
+    #[command(flatten)]
+    pub links: LinkConditions,
 }
 
 /// In milliseconds.
@@ -80,6 +104,13 @@ pub struct LatencyReport {
     pub latency_after_warm_up: Percentiles,
     /// At one honest validator, as are the counts.
     pub commit_gap: Percentiles,
+    pub commit_gap_after_warm_up: Percentiles,
+    /// At all validators, after the warm-up.
+    pub propose_to_commit: Percentiles,
+    /// Mean of all validators.
+    pub upload_mbit: u64,
+    /// Sums over the honest validators.
+    pub counters: Counters,
     pub failed_round_count: u64,
     /// Proposers of the blocks after the warm-up.
     pub honest_proposer_count: usize,
@@ -89,7 +120,6 @@ pub struct LatencyReport {
 struct Submission {
     transaction: Transaction,
     submitted_at: MonotonicTime,
-    resend_at: MonotonicTime,
     endpoints: Vec<NodeIndex>,
 }
 
@@ -100,6 +130,11 @@ pub(super) struct Measurement {
     /// An honest node.
     observer: NodeIndex,
     pending: BTreeMap<TransactionId, Submission>,
+    resend_times: VecDeque<(MonotonicTime, TransactionId)>,
+    submitted_count: u64,
+    is_frozen: bool,
+    pub link_model: LinkModel,
+    propose_to_commit_times: Vec<Duration>,
     /// Time of submission, and latency.
     latencies: Vec<(MonotonicTime, Duration)>,
     /// Time and proposer of each commit at `observer`.
@@ -114,9 +149,23 @@ fn compute_percentiles(durations: impl Iterator<Item = Duration>) -> Percentiles
 }
 
 impl MeasureArguments {
+    fn get_warm_up_end(&self) -> MonotonicTime {
+        LOAD_START + Duration::from_secs(self.warm_up_seconds.into())
+    }
+
+    fn compute_rate(&self, now: MonotonicTime) -> f64 {
+        let is_in_burst = (now - MonotonicTime(0)).as_secs_f64().fract() < BURST_LENGTH;
+        f64::from(self.rate)
+            * match (self.bursts, is_in_burst) {
+                (false, _) => 1.0,
+                (true, true) => BURST_SHARE / BURST_LENGTH,
+                (true, false) => (1.0 - BURST_SHARE) / (1.0 - BURST_LENGTH),
+            }
+    }
+
     pub(super) fn build_plan(&self, rng: &mut ChaCha8Rng) -> Plan {
         let count = usize::from(self.validators);
-        let validators = build_genesis(self.seed, count, BLOCK_INTERVAL, Hash::default()).validators;
+        let validators = build_genesis(self.seed, count, self.block_interval, Hash::default()).validators;
         let rotation = Rotation::new(&validators);
         let get_proposer = |offset| {
             let height = Height((FIRST_LOADED_HEIGHT + offset) % count as u64);
@@ -134,7 +183,7 @@ impl MeasureArguments {
         }
         Plan {
             roles,
-            block_interval: BLOCK_INTERVAL,
+            block_interval: self.block_interval,
             engine: EngineConfig::default(),
             storage: StorageConfig::default(),
             faults: Vec::new(),
@@ -151,11 +200,26 @@ impl Measurement {
         let observer = plan.roles.iter().position(|role| *role == Role::Honest).expect("only f nodes lie");
         let is_endpoint = |node: &usize| !arguments.honest_endpoints || plan.roles[*node] == Role::Honest;
         let endpoints = (0..plan.roles.len()).filter(is_endpoint).collect();
-        let (pending, latencies, commits) = Default::default();
-        Self { arguments: arguments.clone(), endpoints, observer, pending, latencies, commits }
+        Self {
+            arguments: arguments.clone(),
+            endpoints,
+            observer,
+            pending: BTreeMap::new(),
+            resend_times: VecDeque::new(),
+            submitted_count: 0,
+            is_frozen: false,
+            link_model: LinkModel::new(arguments.links),
+            propose_to_commit_times: Vec::new(),
+            latencies: Vec::new(),
+            commits: Vec::new(),
+        }
     }
 
-    pub fn record_commit(&mut self, node: NodeIndex, block: &Block, now: MonotonicTime) {
+    /// `epoch` is the wall-clock time at virtual time zero.
+    pub fn record_commit(&mut self, node: NodeIndex, block: &Block, now: MonotonicTime, epoch: Timestamp) {
+        if now >= self.arguments.get_warm_up_end() {
+            self.propose_to_commit_times.push(epoch + (now - MonotonicTime(0)) - block.get_header().time);
+        }
         if node == self.observer && now >= LOAD_START {
             self.commits.push((now, block.get_header().proposer.to_usize()));
         }
@@ -171,27 +235,64 @@ impl Measurement {
 impl Simulation<'_> {
     /// Submits one transaction and resends the overdue ones. Returns whether the run is complete.
     pub fn step_load(&mut self, measurement: &mut Measurement) -> bool {
-        let (now, MeasureArguments { seconds, rate, .. }) = (self.scheduler.now, &measurement.arguments);
-        let load_end = LOAD_START + Duration::from_secs((*seconds).into());
-        let delay = self.scheduler.draw_delay(Duration::from_secs(2) / *rate);
+        let (now, arguments) = (self.scheduler.now, &measurement.arguments);
+        let load_end = LOAD_START + Duration::from_secs(arguments.seconds.into());
+        let delay = self.scheduler.draw_delay(Duration::from_secs_f64(2.0 / arguments.compute_rate(now)));
         self.scheduler.schedule_at(now + delay, Task::StepClient);
+        if !measurement.is_frozen && now - LOAD_START >= arguments.get_warm_up_end() - now {
+            self.freeze_validators(measurement);
+        }
         if (LOAD_START..load_end).contains(&now) {
-            let transaction = self.create_transaction(TRANSACTION_LIFETIME);
-            let submission = Submission { transaction, submitted_at: now, resend_at: now, endpoints: vec![] };
+            let transaction = self.sign_load_transaction(measurement);
+            measurement.resend_times.push_front((now, transaction.get_id()));
+            let submission = Submission { transaction, submitted_at: now, endpoints: vec![] };
             measurement.pending.insert(submission.transaction.get_id(), submission);
         }
-        for submission in measurement.pending.values_mut().filter(|it| it.resend_at <= now) {
-            let node = choose_item(&mut self.scheduler.rng, &measurement.endpoints);
+        while let Some((_, id)) = measurement.resend_times.pop_front_if(|item| item.0 <= now) {
+            let Some(submission) = measurement.pending.get_mut(&id) else { continue };
+            let is_hot = self.scheduler.rng.random_ratio(measurement.arguments.hot_ingress_percent, 100);
+            let endpoint_count = if is_hot { HOT_ENDPOINT_COUNT } else { measurement.endpoints.len() };
+            let node = choose_item(&mut self.scheduler.rng, &measurement.endpoints[..endpoint_count]);
             submission.endpoints.push(node);
-            submission.resend_at = now + RESEND_TIMEOUT;
+            measurement.resend_times.push_back((now + RESEND_TIMEOUT, id));
             self.submit_transactions(node, vec![submission.transaction.clone()]);
         }
         now >= load_end && (measurement.pending.is_empty() || now >= load_end + DRAIN_TIMEOUT)
     }
 
+    fn sign_load_transaction(&mut self, measurement: &mut Measurement) -> Transaction {
+        measurement.submitted_count += 1;
+        let (nonce, memo) = (measurement.submitted_count, vec![0; measurement.arguments.memo_bytes.into()]);
+        let payload = Payload { operation: Operation::Cancel { market: 0, order_id: nonce }, memo };
+        let (chain_id, time) = (self.genesis.to_committee().chain_id, self.get_true_time());
+        sign_transaction(chain_id, nonce % ACCOUNT_COUNT, nonce, time, &payload.to_bytes())
+    }
+
+    /// The clients fail over at once. The observer and the hot endpoints are frozen only with their region.
+    fn freeze_validators(&mut self, measurement: &mut Measurement) {
+        measurement.is_frozen = true;
+        let Some(region) = &measurement.arguments.outage else { return };
+        let validators = &self.genesis.validators;
+        let mut nodes: Vec<_> = (0..self.nodes.len()).collect();
+        nodes[HOT_ENDPOINT_COUNT..].shuffle(&mut self.scheduler.rng);
+        nodes.sort_by_key(|node| validators.as_slice()[*node].region == *region);
+        let frozen = nodes.split_off(nodes.len() - validators.get_fault_tolerance());
+        measurement.endpoints.retain(|node| !frozen.contains(node));
+        measurement.observer = measurement.endpoints[0];
+        let until =
+            self.scheduler.now + Duration::from_secs(measurement.arguments.seconds.into()) + DRAIN_TIMEOUT;
+        frozen.into_iter().for_each(|node| self.pause_process(node, until));
+    }
+
     pub fn build_latency_report(&mut self, measurement: Measurement) -> LatencyReport {
+        (0..self.nodes.len()).for_each(|node| self.collect_counters(node));
         let Measurement { arguments, observer, pending, mut latencies, commits, .. } = measurement;
-        let warm_up_end = LOAD_START + Duration::from_secs(arguments.warm_up_seconds.into());
+        let warm_up_end = arguments.get_warm_up_end();
+        let summarize_gaps = |start| {
+            let pairs = commits.windows(2).filter(|pair| pair[0].0 >= start);
+            compute_percentiles(pairs.map(|pair| pair[1].0 - pair[0].0))
+        };
+        let validator_seconds = u64::from(arguments.validators) * u64::from(arguments.seconds.max(1));
         latencies.extend(pending.values().map(|it| (it.submitted_at, self.scheduler.now - it.submitted_at)));
         let summarize_latencies =
             |start| compute_percentiles(latencies.iter().filter(|it| it.0 >= start).map(|it| it.1));
@@ -201,7 +302,11 @@ impl Simulation<'_> {
         LatencyReport {
             latency: summarize_latencies(LOAD_START),
             latency_after_warm_up: summarize_latencies(warm_up_end),
-            commit_gap: compute_percentiles(commits.windows(2).map(|pair| pair[1].0 - pair[0].0)),
+            commit_gap: summarize_gaps(LOAD_START),
+            commit_gap_after_warm_up: summarize_gaps(warm_up_end),
+            propose_to_commit: compute_percentiles(measurement.propose_to_commit_times.into_iter()),
+            upload_mbit: measurement.link_model.sent_bytes as u64 * 8 / validator_seconds / 1_000_000,
+            counters: self.effects.clone(),
             failed_round_count: self.get_process_mut(observer).protocol.get_status().counters["failed_rounds"],
             honest_proposer_count: honest.len(),
             lying_proposer_count: lying.len(),
@@ -218,7 +323,7 @@ pub fn measure_latency(arguments: &MeasureArguments) -> Result<LatencyReport> {
     }
 }
 
-/// Prints the report on one line.
+/// Prints the latencies on one line, and the traffic on a second.
 pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
     let report = measure_latency(arguments)?;
     let format_percentiles = |Percentiles { p50, p99, max }| format!("{p50}/{p99}/{max}");
@@ -233,6 +338,14 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         report.failed_round_count,
         report.honest_proposer_count,
         report.lying_proposer_count,
+    );
+    let counter_names = ["gossip_pulls", "gossip_duplicate_batches", "repaired_txs", "announcement_pulls"];
+    println!(
+        "after warm-up: commit gap {}, propose to commit {}; upload {} Mbit/s; {}",
+        format_percentiles(report.commit_gap_after_warm_up),
+        format_percentiles(report.propose_to_commit),
+        report.upload_mbit,
+        counter_names.map(|name| format!("{name} {}", report.counters[name])).join(", "),
     );
     Ok(())
 }

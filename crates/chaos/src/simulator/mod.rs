@@ -11,6 +11,7 @@ mod defects;
 mod driver;
 mod faults;
 mod healing;
+mod link_model;
 mod measurement;
 mod network;
 mod node;
@@ -21,6 +22,7 @@ mod violation;
 
 pub use command::{SimulateArguments, SimulationReport, run_simulate, simulate_seeds};
 pub use defects::Defect;
+pub use link_model::LinkConditions;
 pub use measurement::{
     LatencyReport, MeasureArguments, Percentiles, Placement, measure_latency, run_measure,
 };

@@ -158,13 +158,20 @@ impl Simulation<'_> {
                 *remaining_count = count;
             }
             if let Some(peer) = self.network.find_peer(node, *validator) {
-                self.send_frame(node, peer, message, &event);
+                self.send_frame(node, peer, message, bytes.len(), &event);
             }
         }
         Ok(())
     }
 
-    fn send_frame(&mut self, node: NodeIndex, peer: NodeIndex, message: &Message, event: &Rc<Event>) {
+    fn send_frame(
+        &mut self,
+        node: NodeIndex,
+        peer: NodeIndex,
+        message: &Message,
+        byte_count: usize,
+        event: &Rc<Event>,
+    ) {
         let (now, channel) = (self.scheduler.now, message.get_channel());
         let mut delay =
             self.scheduler.draw_delay(self.plan.jitter * if channel == Channel::Bulk { 2 } else { 1 });
@@ -182,6 +189,10 @@ impl Simulation<'_> {
             }
         }
         let link = self.network.get_link_mut(node, peer);
+        if let Some(measurement) = &mut self.measurement {
+            let (key, rng) = ((node, peer, channel), &mut self.scheduler.rng);
+            delay += measurement.link_model.compute_extra_delay(key, byte_count, link.delay, now, rng);
+        }
         let arrival = link.last_arrivals[channel as usize].max(now + link.delay + delay);
         link.last_arrivals[channel as usize] = arrival;
         let input = Input::Frame { peer: node, session: link.session, event: event.clone() };
