@@ -5,12 +5,14 @@ use std::time::Duration;
 use jonquil_consensus::Step;
 use jonquil_mempool::{GossipConfig, MempoolConfig};
 use jonquil_propagation::PropagationConfig;
-use jonquil_types::Round;
+use jonquil_types::{Height, Round};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EngineConfig {
+    /// For a coordinated upgrade: nothing is signed or committed above this height.
+    pub halt_height: Option<Height>,
     pub consensus: ConsensusConfig,
     pub sync: SyncConfig,
     /// For the caller that builds `BootState::mempool`.
@@ -73,6 +75,12 @@ impl Default for ConsensusConfig {
 impl Default for SyncConfig {
     fn default() -> Self {
         Self { snapshot_threshold: 1024 }
+    }
+}
+
+impl EngineConfig {
+    pub fn is_above_halt_height(&self, height: Height) -> bool {
+        self.halt_height.is_some_and(|halt_height| height > halt_height)
     }
 }
 

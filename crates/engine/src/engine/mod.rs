@@ -376,6 +376,7 @@ impl Engine {
         } else if self.get_certified_height() > self.executed_height + MAX_ACTIVE_LAG {
             NodePhase::Syncing
         } else if has_recent_commit
+            && !self.config.is_above_halt_height(self.executed_height + 1)
             && self.peers.get_reachable_count() >= self.committee.validators.get_quorum()
         {
             NodePhase::Active

@@ -59,6 +59,7 @@ impl Engine {
     fn is_open_slot(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
         self.chain.get_schedule(height).is_some_and(|schedule| schedule.get_proposer(round) == self.own_index)
             && self.signer.can_propose(height, round, parent_id)
+            && !self.config.is_above_halt_height(height)
     }
 
     fn find_current_slot(&self) -> Option<ProposalSlot> {

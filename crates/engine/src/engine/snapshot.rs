@@ -127,6 +127,7 @@ impl Engine {
     pub(super) fn handle_manifest(&mut self, from: ValidatorIndex, manifest: Option<Arc<SnapshotManifest>>) {
         if let (Stage::CollectingManifests(manifests), Some(manifest)) =
             (&mut self.snapshot_sync.stage, manifest)
+            && !self.config.is_above_halt_height(manifest.checkpoint.header.height)
         {
             manifests.insert(from, manifest);
         }

@@ -246,8 +246,10 @@ impl Engine {
             return false;
         };
         let key = (height, decision.block_id);
-        let Some(Candidate { block: Some(block), output: Some(output), arrived_at, timeline, .. }) =
-            self.candidates.get(&key).filter(|_| !self.is_block_log_congested())
+        let Some(Candidate { block: Some(block), output: Some(output), arrived_at, timeline, .. }) = self
+            .candidates
+            .get(&key)
+            .filter(|_| !self.is_block_log_congested() && !self.config.is_above_halt_height(height))
         else {
             return false;
         };

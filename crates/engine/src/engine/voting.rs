@@ -187,6 +187,9 @@ impl Engine {
     }
 
     fn cast_vote(&mut self, vote: Vote, lock: Option<Certificate>) {
+        if self.config.is_above_halt_height(vote.height) {
+            return;
+        }
         let mut block_log_sequence = self.block_log.last_commit;
         if let Ballot::Precommit(Some(decision)) = vote.ballot {
             let Some(body_sequence) = self.store_body(decision.block_id) else { return };
