@@ -47,6 +47,7 @@ class Commit:
     fragments_hash: bytes
     state_root: bytes
     receipts_root: bytes
+    events_root: bytes
 
 
 def require_valid(condition: bool, reason: str) -> None:
@@ -138,7 +139,7 @@ def read_vote(reader: Reader) -> bytes:
 @cache
 def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     reader = Reader(b64decode(encoded))
-    header, result = reader.read_fields(f"{struct.calcsize(HEADER_LAYOUT)}s64s")
+    header, result = reader.read_fields(f"{struct.calcsize(HEADER_LAYOUT)}s96s")
     height, _, _, parent_id, time, count, _, fragments_hash, _ = struct.unpack(HEADER_LAYOUT, header)
     block_id, vote = hash_value("header", header), read_vote(reader)
     require_valid(vote[:8] == header[:8], "the certificate is for another height")
@@ -149,7 +150,7 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     require_valid(has_quorum, f"{len(signatures)} distinct signers are not a quorum")
     for signer, signature in signatures.items():
         verify_vote(committee, vote, signer, signature)
-    return Commit(height, block_id, parent_id, time, count, fragments_hash, result[:32], result[32:])
+    return Commit(height, block_id, parent_id, time, count, fragments_hash, *struct.unpack("32s" * 3, result))
 
 
 def verify_evidence(committee: Committee, encoded: str) -> int:

@@ -11,7 +11,7 @@ from history import History
 from record import Call, Expectation, Record, Stall
 
 HEADER_BYTES = struct.calcsize(HEADER_LAYOUT)
-SIGNATURES_OFFSET = HEADER_BYTES + 64 + 78
+SIGNATURES_OFFSET = HEADER_BYTES + 96 + 78
 
 
 def encode_base64(data: bytes) -> str:

@@ -170,7 +170,8 @@ async fn show_block(session: &Session, height: Option<Height>, lists_transaction
     let mut value = json!({"height": header.height, "blockId": block.header.block_id, "parentId": header.parent_id,
         "round": header.round, "proposer": header.proposer, "time": header.time,
         "transactionCount": header.transaction_count, "bodyBytes": header.body_bytes,
-        "stateRoot": result.state_root, "receiptsRoot": result.receipts_root});
+        "stateRoot": result.state_root, "receiptsRoot": result.receipts_root,
+        "eventsRoot": result.events_root});
     let fields = value.as_object().into_iter().flatten();
     let mut text = format_table(
         ["field", "value"],

@@ -334,7 +334,11 @@ fn check_contents(
         return Err(VerificationError::InvalidBlockContents);
     }
     let has_extra_receipt = receipts.get_receipt(block.get_transactions().len()).is_some();
-    if has_extra_receipt || receipts.build_tree(block).get_root() != header.result.receipts_root {
+    let has_other_events = receipts.events.compute_root() != Some(header.result.events_root);
+    if has_extra_receipt
+        || has_other_events
+        || receipts.build_tree(block).get_root() != header.result.receipts_root
+    {
         return Err(VerificationError::InvalidReceiptProof);
     }
     Ok(())

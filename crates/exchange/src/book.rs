@@ -6,9 +6,9 @@ use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
     Balance, Level, LevelId, Order, QueueEntry, build_level_prefix, build_order_key, convert_price_rank,
-    decode_level_price, decode_value, encode_inline,
+    decode_value, encode_inline,
 };
-use crate::{Fill, OrderId, Receipt, TimeInForce};
+use crate::{Fill, OrderId, Receipt, TimeInForce, Trade};
 
 #[derive(Clone, Copy)]
 pub struct NewOrder {
@@ -23,6 +23,7 @@ pub struct NewOrder {
 /// The progress of one incoming order. Its owner's balances are written once, after all fills.
 struct Taker {
     owner: Address,
+    order_id: OrderId,
     remaining_quantity: u64,
     paid_amount: u128,
     received_amount: u128,
@@ -55,14 +56,17 @@ impl Ledger<'_, '_> {
         let prefix = build_level_prefix(start.market, start.side);
         let (key, value) =
             self.overlay.iter_from(&start_key).next().filter(|(key, _)| key.starts_with(&prefix))?;
-        let price = decode_level_price(start.side, key).expect(SCHEMA_INVARIANT);
-        Some((LevelId { price, ..start }, decode_value(value).expect(SCHEMA_INVARIANT)))
+        Some((
+            LevelId::decode_key(key).expect(SCHEMA_INVARIANT),
+            decode_value(value).expect(SCHEMA_INVARIANT),
+        ))
     }
 
     /// Matches `order`, then rests or drops the unfilled quantity.
     pub fn execute_order(&mut self, order: NewOrder) -> Receipt {
         let mut taker = Taker {
             owner: order.owner,
+            order_id: order.order_id,
             remaining_quantity: order.quantity,
             paid_amount: 0,
             received_amount: 0,
@@ -119,14 +123,15 @@ impl Ledger<'_, '_> {
             order.quantity
         } else {
             let quantity = order.quantity.min(taker.remaining_quantity);
-            self.settle_fill(taker, entry, order.level, quantity);
+            self.settle_fill(taker, entry, order, quantity);
             quantity
         };
         level.subtract_quantity(order, removed_quantity);
         self.reduce_order(entry, order, removed_quantity);
     }
 
-    fn settle_fill(&mut self, taker: &mut Taker, maker: QueueEntry, level_id: LevelId, quantity: u64) {
+    fn settle_fill(&mut self, taker: &mut Taker, maker: QueueEntry, order: Order, quantity: u64) {
+        let level_id = order.level;
         let (maker_asset, maker_amount) = level_id.compute_hold(quantity);
         let (taker_asset, taker_amount) = get_counterpart(level_id).compute_hold(quantity);
         let maker_debit = Balance { free: 0, held: maker_amount };
@@ -135,13 +140,21 @@ impl Ledger<'_, '_> {
         taker.remaining_quantity -= quantity;
         taker.paid_amount += taker_amount;
         taker.received_amount += maker_amount;
-        taker.fills.push(Fill {
-            maker: maker.owner,
-            maker_order_id: maker.order_id,
-            maker_side: level_id.side,
-            price: level_id.price,
+        let QueueEntry { owner: maker, order_id: maker_order_id } = maker;
+        let LevelId { market, side: maker_side, price } = level_id;
+        taker.fills.push(Fill { maker, maker_order_id, maker_side, price, quantity });
+        let trade = Trade {
+            transaction_index: self.transaction_index,
+            taker: taker.owner,
+            taker_order_id: taker.order_id,
+            maker,
+            maker_order_id,
+            maker_side,
+            price,
             quantity,
-        });
+            maker_remaining_quantity: order.quantity - quantity,
+        };
+        self.trades.push((market, trade));
     }
 
     fn release_hold(&mut self, owner: Address, order: Order) {

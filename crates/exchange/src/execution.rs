@@ -36,8 +36,10 @@ impl Application for Exchange {
             ledger.prefetch_requests(&requests);
             for request in &requests {
                 receipts.push_receipt(&execute_request(&mut ledger, parameters, request));
+                ledger.transaction_index += 1;
             }
         }
+        receipts.events = ledger.build_events();
         receipts
     }
 }

@@ -6,7 +6,7 @@ use jonquil_state::OverlayBuilder;
 use jonquil_types::Address;
 
 use crate::schema::{Balance, build_balance_key, decode_value, encode_inline};
-use crate::{AssetId, FailureReason, MarketId, Side};
+use crate::{AssetId, FailureReason, MarketId, Side, Trade};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
@@ -15,6 +15,9 @@ pub struct Ledger<'a, 'state> {
     /// By market and side: no level has a lower price rank. It saves the search for the best level of most
     /// orders, and affects no result.
     min_price_ranks: Vec<[u64; 2]>,
+    /// The index in the block of the transaction that is executing.
+    pub transaction_index: u32,
+    pub trades: Vec<(MarketId, Trade)>,
 }
 
 fn decode_balance(bytes: Option<&[u8]>) -> Balance {
@@ -23,7 +26,7 @@ fn decode_balance(bytes: Option<&[u8]>) -> Balance {
 
 impl<'a, 'state> Ledger<'a, 'state> {
     pub fn new(overlay: &'a mut OverlayBuilder<'state>) -> Self {
-        Self { overlay, min_price_ranks: Vec::new() }
+        Self { overlay, min_price_ranks: Vec::new(), transaction_index: 0, trades: Vec::new() }
     }
 
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {

@@ -4,6 +4,7 @@
 //! fails whole without a rollback, and a failure costs a constant number of reads.
 
 mod book;
+mod events;
 mod execution;
 mod genesis;
 mod ledger;
@@ -13,6 +14,7 @@ mod query;
 mod receipt;
 mod schema;
 
+pub use events::*;
 pub use execution::{Exchange, execute_transaction};
 pub use genesis::*;
 pub use payload::*;

@@ -12,7 +12,7 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::schema::{
     Balance, Level, LevelId, Order, PARAMETERS_KEY, build_balance_prefix, build_level_prefix,
-    build_order_key, build_order_prefix, decode_level_price, decode_value, get_key_suffix,
+    build_order_key, build_order_prefix, decode_value, get_key_suffix,
 };
 use crate::{AssetId, DecodeError, MAX_ASSET_COUNT, MarketId, OrderId, Parameters, Side, TimeInForce};
 
@@ -219,16 +219,16 @@ impl Query for OrderBookQuery {
     }
 
     fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<OrderBook, DecodeError> {
-        let decode_side = |side, range| {
+        let decode_side = |range| {
             decode_entries(range, |key, value| {
                 let Level { quantity, order_count, .. } = decode_value(value)?;
-                Ok(PriceLevel { price: decode_level_price(side, key)?, quantity, order_count })
+                Ok(PriceLevel { price: LevelId::decode_key(key)?.price, quantity, order_count })
             })
         };
         Ok(OrderBook {
             market: self.market,
-            bids: decode_side(Side::Buy, &ranges[0])?,
-            asks: decode_side(Side::Sell, &ranges[1])?,
+            bids: decode_side(&ranges[0])?,
+            asks: decode_side(&ranges[1])?,
             has_more_bids: !ranges[0].is_complete,
             has_more_asks: !ranges[1].is_complete,
         })

@@ -20,7 +20,7 @@ use crate::{AssetId, DecodeError, MarketId, OrderId, Side, TimeInForce};
 pub const PARAMETERS_KEY: &[u8] = &[0];
 pub const BALANCE_TAG: u8 = 1;
 const ORDER_TAG: u8 = 2;
-const LEVEL_TAG: u8 = 3;
+pub const LEVEL_TAG: u8 = 3;
 const QUEUE_TAG: u8 = 4;
 
 /// A key or an encoded value, on the stack.
@@ -119,11 +119,13 @@ pub fn convert_price_rank(side: Side, value: u64) -> u64 {
     }
 }
 
-pub fn decode_level_price(side: Side, level_key: &[u8]) -> Result<u64, DecodeError> {
-    Ok(convert_price_rank(side, u64::from_be_bytes(get_key_suffix(level_key)?)))
-}
-
 impl LevelId {
+    pub fn decode_key(level_key: &[u8]) -> Result<Self, DecodeError> {
+        let (_tag, market, side, rank): (u8, _, _, _) = decode_value(level_key)?;
+        let price = convert_price_rank(side, u64::from_be_bytes(rank));
+        Ok(Self { market: MarketId::from_be_bytes(market), side, price })
+    }
+
     fn build_key(self, tag: u8, suffix: &[u8]) -> InlineBytes {
         let rank = convert_price_rank(self.side, self.price).to_be_bytes();
         concatenate_parts(&[&[tag], &self.market.to_be_bytes(), &[self.side as u8], &rank, suffix])

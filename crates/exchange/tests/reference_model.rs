@@ -19,6 +19,9 @@ struct Model {
     /// Free plus held.
     totals: BTreeMap<(Address, AssetId), i128>,
     orders: Vec<(Address, OpenOrder)>,
+    transaction_index: u32,
+    /// Those of the current block.
+    trades: Vec<(MarketId, Trade)>,
 }
 
 fn get_hold(order: &OpenOrder) -> (AssetId, i128) {
@@ -150,6 +153,18 @@ impl Model {
                 price,
                 quantity,
             });
+            let trade = Trade {
+                transaction_index: self.transaction_index,
+                taker: signer,
+                taker_order_id: order.order_id,
+                maker,
+                maker_order_id: resting.order_id,
+                maker_side: resting.side,
+                price,
+                quantity,
+                maker_remaining_quantity: resting.quantity - quantity,
+            };
+            self.trades.push((order.market, trade));
             order.quantity -= quantity;
             self.orders[index].1.quantity -= quantity;
             self.orders.retain(|(_, open)| open.quantity > 0);
@@ -169,6 +184,28 @@ impl Model {
             level.order_count += 1;
         }
         if side == Side::Buy { levels.into_values().rev().collect() } else { levels.into_values().collect() }
+    }
+
+    fn list_events(&self, parent: &Self, market: MarketId) -> MarketEvents {
+        let mut level_changes = Vec::new();
+        for side in [Side::Buy, Side::Sell] {
+            let (old, new) = (parent.list_levels(market, side), self.list_levels(market, side));
+            let removed = old.iter().map(|level| (level.price, (0, 0)));
+            let present = new.iter().map(|level| (level.price, (level.quantity, level.order_count)));
+            let mut changes: Vec<_> = BTreeMap::from_iter(removed.chain(present))
+                .into_iter()
+                .filter(|&(price, (quantity, order_count))| {
+                    !old.contains(&PriceLevel { price, quantity, order_count })
+                })
+                .map(|(price, (quantity, order_count))| LevelChange { side, price, quantity, order_count })
+                .collect();
+            if side == Side::Buy {
+                changes.reverse();
+            }
+            level_changes.extend(changes);
+        }
+        let trades = self.trades.iter().filter(|trade| trade.0 == market).map(|trade| trade.1).collect();
+        MarketEvents { trades, level_changes }
     }
 
     fn assert_equal_state(&self, chain: &Chain) {
@@ -239,13 +276,16 @@ fn receipts_and_state_match_the_reference_model() {
         let mut chain = Chain::new(fee, allocations.clone());
         let totals =
             allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
-        let mut model = Model { totals: totals.collect(), orders: Vec::new() };
+        let mut model = Model { totals: totals.collect(), ..Model::default() };
         let asset_totals = compute_asset_totals(&chain.state).unwrap();
         for operations in blocks {
+            (model.transaction_index, model.trades) = (0, Vec::new());
+            let parent = model.clone();
             for (receipt, (account, operation)) in
                 chain.commit_operations(operations.clone()).iter().zip(operations)
             {
                 assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, operation));
+                model.transaction_index += 1;
                 covered_cases.borrow_mut().insert(match receipt {
                     Receipt::Failure { reason } => Err(*reason),
                     Receipt::Success { fills, self_trade_order_ids, .. } => {
@@ -254,6 +294,9 @@ fn receipts_and_state_match_the_reference_model() {
                 });
             }
             model.assert_equal_state(&chain);
+            (0..3).for_each(|market| {
+                assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
+            });
             assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
 
-use crate::entry_cache::{EntryCache, EntryIndex};
+use crate::entry_cache::{Entry, EntryCache, EntryIndex, Status};
 use crate::record::{OrderedKey, SENTINEL, Slot, is_within_limits};
 use crate::state::State;
 
@@ -18,6 +18,13 @@ pub struct OverlayBuilder<'a> {
     pub(crate) insertions: BTreeMap<OrderedKey, EntryIndex>,
     /// Maps each slot whose key was ever deleted to a later slot. Iteration skips all slots in between.
     skip_links: HashMap<Slot, Cell<Slot>>,
+}
+
+/// The net effect of a block on one key. `None` means absent; the two values may be equal.
+pub struct Write<'a> {
+    pub key: &'a [u8],
+    pub old_value: Option<&'a [u8]>,
+    pub new_value: Option<&'a [u8]>,
 }
 
 impl<'a> OverlayBuilder<'a> {
@@ -125,6 +132,21 @@ impl<'a> OverlayBuilder<'a> {
                 record.key,
                 cache.find_entry(record.key).map_or(record.value, |entry| cache.get_value(entry)),
             ))
+        })
+    }
+
+    /// Returns the writes to the keys that start with `first_byte`, in no specified order.
+    pub fn iter_writes(&self, first_byte: u8) -> impl Iterator<Item = Write<'_>> {
+        let is_written = |entry: &&Entry| match entry.status {
+            Status::Written => true,
+            Status::Absent => entry.slot.is_some(),
+            Status::Unchanged => false,
+        };
+        let entries = self.cache.get_entries().iter().filter(is_written);
+        entries.filter(move |entry| self.cache.get_key(entry)[0] == first_byte).map(|entry| Write {
+            key: self.cache.get_key(entry),
+            old_value: entry.slot.map(|slot| self.state.records.get_record(slot).value),
+            new_value: self.cache.get_present_value(entry),
         })
     }
 

@@ -20,7 +20,7 @@ pub trait Application {
     /// Returns the priority of a transaction with `payload`, which is untrusted.
     fn classify_payload(payload: &[u8]) -> Priority;
 
-    /// Executes `block` deterministically and returns one receipt per transaction, in order.
+    /// Executes `block` deterministically and returns one receipt per transaction, in order, and the events.
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts;
 }
 
@@ -65,7 +65,9 @@ pub fn execute_block<A: Application>(
     let receipts = A::execute_block(block, &mut builder);
     let delta = Delta::from_builder(&builder);
     let receipt_tree = Arc::new(receipts.build_tree(block));
-    let result = ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root() };
+    let events_root = receipts.events.build_tree().get_root();
+    let result =
+        ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root(), events_root };
     let decision = Decision { block_id: block.get_id(), result_hash: result.compute_hash() };
     let output = Arc::new(ExecutionOutput { result, receipts });
     let committed_output = CommittedOutput { output: output.clone(), receipt_tree };

@@ -21,7 +21,7 @@ mod snapshot;
 mod state;
 mod tree;
 
-pub use builder::OverlayBuilder;
+pub use builder::{OverlayBuilder, Write};
 pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
 pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};

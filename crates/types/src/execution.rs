@@ -5,20 +5,23 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{MerkleTree, hash_leaf, hash_leaves};
-use crate::{Block, CertifiedBlock, Hash, TransactionId, hash_value};
+use crate::{Block, BlockEvents, CertifiedBlock, Hash, TransactionId, hash_value};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ExecutionResult {
     pub state_root: Hash,
     /// Root of [`Receipts::build_tree`].
     pub receipts_root: Hash,
+    /// Root of [`BlockEvents::build_tree`].
+    pub events_root: Hash,
 }
 
-/// The application-encoded receipts of a block in transaction order, in one buffer.
+/// The application-encoded receipts of a block in transaction order, in one buffer, and its events.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipts {
     bytes: Vec<u8>,
     end_offsets: Vec<u32>,
+    pub events: BlockEvents,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

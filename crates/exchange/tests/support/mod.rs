@@ -1,6 +1,8 @@
 //! A chain of blocks without consensus, shared by the tests and the benchmark.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+use std::sync::Arc;
+
 use jonquil_exchange::*;
 use jonquil_state::{State, execute_block};
 use jonquil_types::*;
@@ -8,6 +10,7 @@ use jonquil_types::*;
 pub struct Chain {
     pub state: State,
     block_id: BlockId,
+    last_output: Option<Arc<ExecutionOutput>>,
 }
 
 pub fn get_address(account: u64) -> Address {
@@ -38,7 +41,7 @@ impl Chain {
             amount,
         });
         let state = build_genesis_state(build_parameters(fee), allocations.collect()).unwrap();
-        Self { state, block_id: BlockId::default() }
+        Self { state, block_id: BlockId::default(), last_output: None }
     }
 
     pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, Operation)>) -> Block {
@@ -60,6 +63,7 @@ impl Chain {
         let vote = Vote { height: block.get_height(), round: Round(0), ballot };
         self.state.apply(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
         self.block_id = block.get_id();
+        self.last_output = Some(output.clone());
         output.receipts.iter_receipts().map(|bytes| Receipt::from_bytes(bytes).unwrap()).collect()
     }
 
@@ -68,6 +72,14 @@ impl Chain {
         operations: impl IntoIterator<Item = (u64, Operation)>,
     ) -> Vec<Receipt> {
         self.commit_block(&self.build_block(operations))
+    }
+
+    /// Returns the events of `market` in the last block, through a proof.
+    pub fn verify_events(&self, market: MarketId) -> MarketEvents {
+        let ExecutionOutput { result, receipts } = self.last_output.as_deref().unwrap();
+        let proof = receipts.events.build_tree().build_proof(market.into());
+        let bytes = receipts.events.get_events(market.into());
+        verify_market_events(result.events_root, market, bytes, &proof).unwrap()
     }
 
     /// Answers through a proof, and checks that the direct read agrees.

@@ -30,6 +30,7 @@ pub fn build_certified_block(height: u64) -> CertifiedBlock {
 pub fn build_output(height: u64) -> ExecutionOutput {
     let mut receipts = Receipts::default();
     receipts.push_receipt(&height);
+    receipts.events.push_topic(3, encode_value(&height));
     ExecutionOutput {
         result: ExecutionResult { state_root: hash_value("test", &height), ..Default::default() },
         receipts,

@@ -1,0 +1,110 @@
+//! The events of one block by topic, and the tree that certifies them.
+//!
+//! The leaves partition all topics into ranges, and only the first topic of a range can have events. So one
+//! leaf proves either all events of a topic or that it has none, and idle topics cost nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::merkle::{MerkleTree, hash_leaf, verify_proof};
+use crate::{Hash, encode_value, hash_parts};
+
+/// The application defines the topics and the encoding of their events.
+pub type EventTopic = u32;
+
+/// The encoded events of each topic that has any, by ascending topic.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockEvents(Vec<(EventTopic, Vec<u8>)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct TopicRange {
+    first_topic: EventTopic,
+    /// Inclusive.
+    last_topic: EventTopic,
+    /// SHA-256 of the events of `first_topic`.
+    events_hash: Hash,
+}
+
+#[derive(Clone, Debug)]
+pub struct EventTree {
+    ranges: Vec<TopicRange>,
+    tree: MerkleTree,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EventProof {
+    range: TopicRange,
+    leaf_index: u32,
+    leaf_count: u32,
+    siblings: Vec<Hash>,
+}
+
+impl TopicRange {
+    fn compute_leaf(&self) -> Hash {
+        hash_leaf([&encode_value(self), &[]])
+    }
+}
+
+impl BlockEvents {
+    /// # Panics
+    /// Unless `topic` is greater than those pushed before.
+    pub fn push_topic(&mut self, topic: EventTopic, events: Vec<u8>) {
+        assert!(self.0.last().is_none_or(|(last, _)| *last < topic), "topic {topic} is out of order");
+        self.0.push((topic, events));
+    }
+
+    /// Returns no bytes for a topic without events.
+    pub fn get_events(&self, topic: EventTopic) -> &[u8] {
+        self.0.binary_search_by_key(&topic, |(topic, _)| *topic).map_or(&[], |index| &self.0[index].1)
+    }
+
+    /// Returns `None` unless the topics ascend, as they do unless `self` was decoded from untrusted bytes.
+    pub fn compute_root(&self) -> Option<Hash> {
+        self.0.is_sorted_by(|left, right| left.0 < right.0).then(|| self.build_tree().get_root())
+    }
+
+    pub fn build_tree(&self) -> EventTree {
+        let starts_at_zero = self.0.first().is_some_and(|(topic, _)| *topic == 0);
+        let padding = (!starts_at_zero).then_some((0, [].as_slice()));
+        let topics = self.0.iter().map(|(topic, events)| (*topic, events.as_slice()));
+        let mut ranges: Vec<TopicRange> = Vec::with_capacity(self.0.len() + 1);
+        for (first_topic, events) in padding.into_iter().chain(topics) {
+            if let Some(previous) = ranges.last_mut() {
+                previous.last_topic = first_topic.wrapping_sub(1);
+            }
+            let events_hash = hash_parts(&[events]);
+            ranges.push(TopicRange { first_topic, last_topic: EventTopic::MAX, events_hash });
+        }
+        EventTree { tree: MerkleTree::new(ranges.iter().map(TopicRange::compute_leaf).collect()), ranges }
+    }
+}
+
+impl EventTree {
+    pub fn get_root(&self) -> Hash {
+        self.tree.get_root()
+    }
+
+    /// Proves the result of [`BlockEvents::get_events`], also if it is empty.
+    pub fn build_proof(&self, topic: EventTopic) -> EventProof {
+        let index = self.ranges[1..].partition_point(|range| range.first_topic <= topic);
+        EventProof {
+            range: self.ranges[index],
+            leaf_index: index as u32,
+            leaf_count: self.ranges.len() as u32,
+            siblings: self.tree.build_proof(&[index]).expect("the index is that of a leaf"),
+        }
+    }
+}
+
+impl EventProof {
+    /// Whether `events` are exactly the events of `topic` in the block with `events_root`.
+    pub fn verify_events(&self, events_root: Hash, topic: EventTopic, events: &[u8]) -> bool {
+        let TopicRange { first_topic, last_topic, events_hash } = self.range;
+        let matches_range = if topic == first_topic {
+            hash_parts(&[events]) == events_hash
+        } else {
+            events.is_empty() && (first_topic..=last_topic).contains(&topic)
+        };
+        let leaves = vec![(self.leaf_index as usize, self.range.compute_leaf())];
+        matches_range && verify_proof(events_root, self.leaf_count as usize, leaves, &self.siblings)
+    }
+}
