@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use jonquil_engine::SubmissionError;
 use jonquil_mempool::{AdmissionError, Inserted};
-use jonquil_network::NetworkCounters;
 use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, EngineStatus, Evidence, Height, NodePhase, Transaction, TransactionId,
-    VerifiedTransaction,
+    CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, Height, NodePhase, Transaction,
+    TransactionId, VerifiedTransaction,
 };
 use jonquil_workers::SharedState;
 use parking_lot::RwLock;
@@ -18,10 +17,19 @@ use tokio::sync::oneshot;
 
 use crate::admission::AdmissionVerifier;
 
+/// Where client transactions go: to the own mempool, or to an upstream node.
+pub(crate) trait SubmissionSink: Send + Sync {
+    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool>;
+    fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
+}
+
+/// Adds the counters of one part of the node.
+pub(crate) type CounterSource = Box<dyn Fn(&mut Counters) + Send + Sync>;
+
 pub(crate) struct NodeBackend {
-    pub(crate) admission: Arc<AdmissionVerifier>,
+    pub(crate) admission: Arc<dyn SubmissionSink>,
     pub(crate) status: Arc<RwLock<EngineStatus>>,
-    pub(crate) network_counters: Arc<NetworkCounters>,
+    pub(crate) add_counters: CounterSource,
     pub(crate) committed_state: SharedState,
     pub(crate) block_reader: BlockReader,
     pub(crate) evidence: EvidenceStore,
@@ -32,6 +40,16 @@ pub(crate) struct PendingSubmission {
     /// `Ok` stands for the next verdict of the engine.
     results: Vec<Result<(), Refusal>>,
     reply: oneshot::Sender<Admission>,
+}
+
+impl SubmissionSink for AdmissionVerifier {
+    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
+        self.screen_transactions(transactions)
+    }
+
+    fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
+        self.queue_submission(transactions, reply);
+    }
 }
 
 impl Backend for NodeBackend {
@@ -56,8 +74,7 @@ impl Backend for NodeBackend {
 
     fn get_status(&self) -> EngineStatus {
         let mut status = self.status.read().clone();
-        self.network_counters.add_counters(&mut status.counters);
-        self.admission.add_counters(&mut status.counters);
+        (self.add_counters)(&mut status.counters);
         status
     }
 

@@ -14,16 +14,16 @@ pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const KEY_FILE_NAME: &str = "validator.key";
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
-/// A loaded home directory.
+/// A loaded home directory. That of a follower has no key.
 #[derive(Clone, Debug)]
-pub struct Home {
+pub struct Home<Key = SigningKey> {
     pub directory: PathBuf,
     pub config: NodeConfig,
     pub genesis: Genesis,
-    pub key: SigningKey,
+    pub key: Key,
 }
 
-impl Home {
+impl<Key> Home<Key> {
     pub fn get_data_directory(&self) -> PathBuf {
         self.directory.join(DATA_DIRECTORY_NAME)
     }

@@ -67,15 +67,20 @@ impl Node {
         let cpu_quota = CpuQuota::new(&home.genesis, own_index, Instant::now());
         let network = start_network(network_config, &cpu_quota, &verifier, &inbox)?;
         let status = Arc::new(RwLock::default());
-        let backend = NodeBackend {
+        let counter_sources = (network.get_counters(), admission.clone());
+        let backend = Arc::new(NodeBackend {
             admission: admission.clone(),
             status: status.clone(),
-            network_counters: network.get_counters(),
+            add_counters: Box::new(move |counters| {
+                counter_sources.0.add_counters(counters);
+                counter_sources.1.add_counters(counters);
+            }),
             committed_state: workers.committed_state.clone(),
             block_reader: workers.block_reader.clone(),
             evidence: workers.evidence.clone(),
-        };
-        let (runtime, rpc_server) = start_rpc_server(home, own_index, backend)?;
+        });
+        let region = &home.genesis.validators.as_slice()[own_index.to_usize()].region;
+        let (runtime, rpc_server) = start_rpc_server(home, Some(own_index), region, backend)?;
         let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());
         let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
         // From here an error drops `node`, which stops the threads that have started.
@@ -160,7 +165,10 @@ impl Drop for Node {
     }
 }
 
-fn recover_chain(home: &Home, disk: Arc<FileSystemDisk>) -> Result<(BootState, Workers<Exchange>)> {
+pub(crate) fn recover_chain<Key>(
+    home: &Home<Key>,
+    disk: Arc<FileSystemDisk>,
+) -> Result<(BootState, Workers<Exchange>)> {
     let parameters = BootParameters {
         disk,
         genesis: &home.genesis,
@@ -216,10 +224,11 @@ fn start_network(
     Network::start(config, build_decoder, handle_peer_event).context("cannot start the peer network")
 }
 
-fn start_rpc_server(
-    home: &Home,
-    own_index: ValidatorIndex,
-    backend: NodeBackend,
+pub(crate) fn start_rpc_server<Key>(
+    home: &Home<Key>,
+    validator_index: Option<ValidatorIndex>,
+    region: &str,
+    backend: Arc<NodeBackend>,
 ) -> Result<(Runtime, RpcServer)> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(home.config.threads.rpc.get())
@@ -231,9 +240,9 @@ fn start_rpc_server(
         listen_address: home.config.rpc.listen_address,
         index_directory: home.get_data_directory().join(INDEX_DIRECTORY_NAME),
         chain_id: home.genesis.compute_chain_id(),
-        validator_index: Some(own_index),
-        region: home.genesis.validators.as_slice()[own_index.to_usize()].region.clone(),
+        validator_index,
+        region: region.to_owned(),
     };
-    let server = runtime.block_on(RpcServer::start(config, Arc::new(backend)))?;
+    let server = runtime.block_on(RpcServer::start(config, backend))?;
     Ok((runtime, server))
 }

@@ -60,7 +60,7 @@ impl ThreadSet {
     }
 }
 
-fn lower_thread_priority() {
+pub(crate) fn lower_thread_priority() {
     // Only on Linux does the nice value belong to the thread and not to the process.
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {

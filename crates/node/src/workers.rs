@@ -62,6 +62,31 @@ pub(crate) struct WorkerContext {
     pub(crate) response_filter: ResponseFilter,
 }
 
+/// The execution worker with the consumers of its results.
+pub(crate) struct ExecutionStage {
+    pub(crate) worker: ExecutionWorker<Exchange>,
+    pub(crate) checkpoints: Sender<CheckpointJob>,
+    pub(crate) feed: Feed,
+}
+
+type StorageQueues = (Sender<(u64, BlockRecord)>, Sender<CheckpointJob>);
+
+/// Starts the threads that write the block log and the checkpoints.
+pub(crate) fn spawn_storage(
+    threads: &mut ThreadSet,
+    block_log: BlockLogWorker,
+    checkpoint: CheckpointWorker,
+    handle_event: impl Fn(Event) + Clone + Send + 'static,
+) -> Result<StorageQueues> {
+    let ((record_sender, records), handle_sync) = (bounded(MAX_QUEUED_BLOCK_JOBS), handle_event.clone());
+    threads.spawn_thread("block-log", Normal, move || run_block_log(block_log, &records, handle_sync))?;
+
+    // Normal priority, because it holds the lock of the state for which a commit waits.
+    let (job_sender, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
+    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(checkpoint, &jobs, handle_event))?;
+    Ok((record_sender, job_sender))
+}
+
 pub(crate) fn spawn_workers(
     threads: &mut ThreadSet,
     workers: Workers<Exchange>,
@@ -79,16 +104,14 @@ pub(crate) fn spawn_workers(
     let ((vote_log, states), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
     threads.spawn_thread("vote-log", Normal, move || run_vote_log(workers.vote_log, &states, &inbox))?;
 
-    let ((block_log, records), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
-    threads.spawn_thread("block-log", Normal, move || run_block_log(workers.block_log, &records, &inbox))?;
-
-    // Normal priority, because it holds the lock of the state for which a commit waits.
-    let ((checkpoints, jobs), inbox) = (bounded(MAX_QUEUED_CHECKPOINTS), shared_inbox.clone());
-    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(workers.checkpoint, &jobs, &inbox))?;
+    let inbox = shared_inbox.clone();
+    let (block_log, checkpoints) =
+        spawn_storage(threads, workers.block_log, workers.checkpoint, move |event| inbox.push_event(event))?;
 
     let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
+    let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed };
     threads.spawn_thread("execution", Normal, move || {
-        run_execution(workers.execution, &jobs, &inbox, &checkpoints, &feed)
+        jobs.iter().try_for_each(|job| stage.perform_job(job, |event| inbox.push_event(event)))
     })?;
 
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
@@ -128,7 +151,7 @@ fn run_vote_log(
 fn run_block_log(
     mut worker: BlockLogWorker,
     records: &Receiver<(u64, BlockRecord)>,
-    inbox: &Inbox,
+    handle_event: impl Fn(Event),
 ) -> Result<()> {
     let mut queue = VecDeque::new();
     loop {
@@ -138,43 +161,43 @@ fn run_block_log(
         }
         queue.extend(records.try_iter().take(MAX_QUEUED_BLOCK_JOBS - queue.len()));
         if let Some(event) = worker.write_batch(&mut queue)? {
-            inbox.push_event(event);
+            handle_event(event);
         }
     }
 }
 
-fn run_execution(
-    mut worker: ExecutionWorker<Exchange>,
-    jobs: &Receiver<ExecutionJob>,
-    inbox: &Inbox,
-    checkpoints: &Sender<CheckpointJob>,
-    feed: &Feed,
-) -> Result<()> {
-    for job in jobs {
-        for outcome in worker.handle_job(job)? {
+impl ExecutionStage {
+    pub(crate) fn perform_job(
+        &mut self,
+        job: ExecutionJob,
+        mut handle_event: impl FnMut(Event),
+    ) -> Result<()> {
+        for outcome in self.worker.handle_job(job)? {
             match outcome {
-                ExecutionOutcome::Event(event) => inbox.push_event(event),
-                ExecutionOutcome::Committed(committed) => feed.publish_block(jonquil_rpc::CommittedBlock {
-                    certificate: committed.certified.certificate.clone(),
-                    block: committed.block,
-                    output: committed.output,
-                    receipt_tree: committed.receipt_tree,
-                }),
+                ExecutionOutcome::Event(event) => handle_event(event),
+                ExecutionOutcome::Committed(committed) => {
+                    self.feed.publish_block(jonquil_rpc::CommittedBlock {
+                        certificate: committed.certified.certificate.clone(),
+                        block: committed.block,
+                        output: committed.output,
+                        receipt_tree: committed.receipt_tree,
+                    })
+                }
                 ExecutionOutcome::Restored(certified) => {
                     tracing::info!(height = %certified.header.height, "restored the state from a snapshot");
                 }
                 // The queue is closed only after a failure, which its thread reports.
-                ExecutionOutcome::Checkpoint(job) => _ = checkpoints.send(job),
+                ExecutionOutcome::Checkpoint(job) => _ = self.checkpoints.send(job),
             }
         }
+        Ok(())
     }
-    Ok(())
 }
 
 fn run_checkpoints(
     mut worker: CheckpointWorker,
     jobs: &Receiver<CheckpointJob>,
-    inbox: &Inbox,
+    handle_event: impl Fn(Event),
 ) -> Result<()> {
     let mut pause = None;
     loop {
@@ -185,7 +208,7 @@ fn run_checkpoints(
         }
         pause = worker.run_step()?;
         if let Some(event) = worker.take_event() {
-            inbox.push_event(event);
+            handle_event(event);
         }
     }
 }

@@ -28,6 +28,11 @@ impl ServingWorker {
         Self { blocks, checkpoints, open_checkpoints: BTreeMap::new(), damaged_heights: BTreeSet::new() }
     }
 
+    /// Returns an independent worker on the same files.
+    pub fn create_copy(&self) -> Self {
+        Self::new(self.blocks.clone(), self.checkpoints.clone())
+    }
+
     /// Returns the content of the `Message::SyncResponse` for the requester.
     pub fn handle_request(&mut self, request: SyncRequest) -> SyncResponse {
         match request {
