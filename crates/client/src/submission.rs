@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures_util::FutureExt;
 use jonquil_api::ErrorKind;
 use jonquil_types::{Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
@@ -72,6 +73,7 @@ struct Submission {
     tried: Vec<usize>,
     /// Whether a node has refused it for lack of capacity.
     was_throttled: bool,
+    accepted_at: Option<std::time::Instant>,
     /// The first endpoint, if it did not confirm the transaction while a later one was confirmed, and the
     /// time of the resend.
     overtaken_endpoint: Option<(Arc<Endpoint>, Timestamp)>,
@@ -132,12 +134,22 @@ impl Client {
         &self,
         transaction: Transaction,
     ) -> impl Future<Output = Outcome> + Send + use<> {
+        self.submit_timed_transaction(transaction).map(|(outcome, _)| outcome)
+    }
+
+    /// [`Self::submit_transaction`], which also returns when a node first answered that it had accepted
+    /// `transaction`. That answer is not verified.
+    pub fn submit_timed_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> impl Future<Output = (Outcome, Option<std::time::Instant>)> + Send + use<> {
         let registration = Registration::new(self.clone(), transaction.get_id());
         let mut submission = Submission {
             client: self.clone(),
             transaction,
             tried: Vec::new(),
             was_throttled: false,
+            accepted_at: None,
             overtaken_endpoint: None,
         };
         let first_attempt = submission.send_to_next_endpoint();
@@ -146,7 +158,7 @@ impl Client {
             let confirmation = tokio::select! {
                 biased;
                 confirmation = registration.wait_for_confirmation() => confirmation,
-                outcome = submission.drive_attempts(first_attempt) => return outcome,
+                outcome = submission.drive_attempts(first_attempt) => return (outcome, submission.accepted_at),
             };
             submission.client.context.resend_timer.record_latency(sent_at.elapsed());
             if submission.was_throttled {
@@ -164,7 +176,7 @@ impl Client {
             {
                 endpoint.record_drop();
             }
-            Outcome::Confirmed(confirmation)
+            (Outcome::Confirmed(confirmation), submission.accepted_at)
         }
     }
 }
@@ -208,7 +220,7 @@ impl Submission {
             let doubling_count = (send_count + 1usize).saturating_sub(PROMPT_SEND_COUNT).min(8);
             let deadline = attempt.sent_at + context.resend_timer.get_timeout() * (1 << doubling_count);
             let (endpoint, sent_at) = (attempt.endpoint.clone(), attempt.sent_at);
-            let result = attempt.wait_for_result(deadline).await;
+            let result = attempt.wait_for_result(deadline, &mut self.accepted_at).await;
             let is_pass_complete = self.tried.len() == self.client.endpoints.len();
             let mut was_sent = true;
             match result {
@@ -257,7 +269,11 @@ impl Submission {
 }
 
 impl Attempt {
-    async fn wait_for_result(self, deadline: Instant) -> AttemptResult {
+    async fn wait_for_result(
+        self,
+        deadline: Instant,
+        accepted_at: &mut Option<std::time::Instant>,
+    ) -> AttemptResult {
         let Self { endpoint, sent_at, reply } = self;
         let wait_for_reply = async {
             let suspension = endpoint.suspension_signal.notified();
@@ -278,6 +294,7 @@ impl Attempt {
             match reply {
                 Ok(Ok(TransactionLookup::Confirmed(confirmation))) => AttemptResult::Confirmed(confirmation),
                 Ok(Ok(TransactionLookup::Pending)) => {
+                    accepted_at.get_or_insert_with(std::time::Instant::now);
                     suspension.await;
                     AttemptResult::Unconfirmed
                 }

@@ -111,6 +111,7 @@ fn main() -> Result<()> {
         hot_account_rate: 0,
         hot_ingress_share: 0.0,
         burst_factor: 1.0,
+        surge: None,
         block_interval: Duration::from_secs(1) / BLOCKS_PER_SECOND,
     })?;
     let (mut state, mut parent_id) = (build_state(account_count)?, BlockId::default());

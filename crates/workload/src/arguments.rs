@@ -7,10 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, FromArgMatches};
 use jonquil_types::Timestamp;
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use serde::{Deserialize, Serialize};
 
-use crate::Allocations;
 use crate::generator::GeneratorConfig;
+use crate::{Allocations, Surge};
+
+/// A window starts 5 s before its transaction is sent.
+const MIN_VALIDITY_WINDOW: Duration = Duration::from_secs(10);
 
 /// The options of a load run, which `load` and `localnet` share.
 #[derive(Clone, Debug, Args)]
@@ -43,6 +47,20 @@ pub struct LoadOptions {
     /// Rate during the 100 ms burst of each second, as a multiple of the mean; 1 disables bursts
     #[arg(long, value_name = "FACTOR", default_value_t = 3.0, conflicts_with = "trace")]
     pub burst_factor: f64,
+    /// Transactions per second during one surge, which the report describes separately
+    #[arg(long, value_name = "RATE", conflicts_with = "trace")]
+    pub surge_rate: Option<u32>,
+    /// When the surge starts
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_whole_seconds)]
+    #[arg(requires = "surge_rate")]
+    pub surge_start: u64,
+    /// How long the surge lasts
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_whole_seconds)]
+    #[arg(requires = "surge_rate")]
+    pub surge_duration: u64,
+    /// Length of each validity window, 10s to 2m. Validators store each nonce until its window ends
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_validity_window)]
+    pub validity_window: Duration,
     /// Initial whole seconds that percentiles leave out [default: a fifth of the run, at most 5s]
     #[arg(long, value_name = "DURATION", value_parser = parse_whole_seconds)]
     pub warm_up: Option<u64>,
@@ -135,6 +153,12 @@ fn parse_whole_seconds(text: &str) -> Result<u64> {
     Ok(duration.as_secs())
 }
 
+fn parse_validity_window(text: &str) -> Result<Duration> {
+    let (length, range) = (humantime::parse_duration(text)?, MIN_VALIDITY_WINDOW..=MAX_VALIDITY_WINDOW);
+    ensure!(range.contains(&length), "expected a length in {range:?}");
+    Ok(length)
+}
+
 fn parse_start_time(text: &str) -> Result<Timestamp> {
     let since_epoch = match text.parse::<f64>() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
@@ -165,6 +189,10 @@ impl LoadOptions {
         }
     }
 
+    pub fn get_surge(&self) -> Option<Surge> {
+        self.surge_rate.map(|rate| Surge { rate, start_s: self.surge_start, duration_s: self.surge_duration })
+    }
+
     pub fn to_generator_config(&self, block_interval: Duration) -> GeneratorConfig {
         GeneratorConfig {
             seed: self.seed,
@@ -174,6 +202,7 @@ impl LoadOptions {
             hot_account_rate: self.hot_account_rate,
             hot_ingress_share: self.hot_ingress_share,
             burst_factor: self.burst_factor,
+            surge: self.get_surge(),
             block_interval,
         }
     }

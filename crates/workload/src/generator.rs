@@ -1,7 +1,7 @@
 //! The built-in workload: an endless, seeded stream of trace records.
 //!
 //! The stream depends only on [`GeneratorConfig`], never on outcomes, so several machines can each
-//! generate it and send their own part. Every whole second holds exactly `rate` transactions.
+//! generate it and send their own part. Every whole second holds exactly the transactions of its rate.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
+use crate::Surge;
 use crate::population::{
     MIN_ACCOUNT_COUNT, Population, build_zipf_weights, compute_quantile, select_weighted_index,
 };
@@ -50,6 +51,7 @@ pub struct GeneratorConfig {
     pub hot_ingress_share: f64,
     /// Rate during a burst, as a multiple of the mean rate.
     pub burst_factor: f64,
+    pub surge: Option<Surge>,
     /// Each quote is updated once per interval.
     pub block_interval: Duration,
 }
@@ -61,6 +63,8 @@ pub struct Generator {
     endpoint_weights: Vec<f64>,
     /// `hot_ingress_share` among the accounts other than the hot one.
     hot_ingress_threshold: f64,
+    second: u64,
+    /// Both counts start again each second.
     record_count: u64,
     transaction_count: u64,
     /// Start of the current second's burst, in seconds from the start of that second.
@@ -86,7 +90,17 @@ impl GeneratorConfig {
             "--hot-ingress-share {hot_ingress_share} is outside 0..=1"
         );
         ensure!((1.0..=9.0).contains(&burst_factor), "--burst-factor {burst_factor} is outside 1..=9");
+        if let Some(surge) = self.surge {
+            let range = rate..=MAX_RATE;
+            ensure!(range.contains(&surge.rate), "--surge-rate {} is outside {range:?}", surge.rate);
+        }
         Ok(())
+    }
+
+    /// Returns the transaction rate and the burst factor of `second`.
+    fn get_load(&self, second: u64) -> (u32, f64) {
+        let surge = self.surge.filter(|surge| surge.get_seconds().contains(&second));
+        surge.map_or((self.rate, self.burst_factor), |surge| (surge.rate, 1.0))
     }
 }
 
@@ -125,6 +139,7 @@ impl Generator {
             endpoint_weights: build_zipf_weights(ENDPOINTS_PER_REGION),
             hot_ingress_threshold: (hot_ingress_rate - f64::from(config.hot_account_rate))
                 / mixed_rate.max(1.0),
+            second: 0,
             record_count: 0,
             transaction_count: 0,
             burst_start: 0.0,
@@ -141,16 +156,17 @@ impl Generator {
 
     /// Spaces the records of a second evenly, with jitter, and then compresses the burst's part of them.
     fn draw_send_time(&mut self) -> u64 {
-        let total_rate = u64::from(self.config.rate + self.config.read_rate);
-        let (second, index) = (self.record_count / total_rate, self.record_count % total_rate);
+        let (second, index) = (self.second, self.record_count);
+        let (rate, burst_factor) = self.config.get_load(second);
+        let total_rate = rate + self.config.read_rate;
         if index == 0 {
             self.burst_start = self.random.random_range(0.0..1.0 - BURST_LENGTH);
         }
-        let quantile = (index as f64 + self.random.random::<f64>()) / total_rate as f64;
-        let burst_share = BURST_LENGTH * self.config.burst_factor;
+        let quantile = (index as f64 + self.random.random::<f64>()) / f64::from(total_rate);
+        let burst_share = BURST_LENGTH * burst_factor;
         let base_factor = (1.0 - burst_share) / (1.0 - BURST_LENGTH);
         let in_burst = (quantile - self.burst_start * base_factor).clamp(0.0, burst_share);
-        let offset = (quantile - in_burst) / base_factor + in_burst / self.config.burst_factor;
+        let offset = (quantile - in_burst) / base_factor + in_burst / burst_factor;
         second * 1_000_000 + ((offset * 1e6) as u64).min(999_999)
     }
 
@@ -245,9 +261,9 @@ impl Generator {
         (account, TraceOperation::Transfer { to, asset: 0, amount: self.random.random_range(1..=10_000) })
     }
 
-    fn generate_transaction(&mut self) -> (u32, TraceOperation) {
+    fn generate_transaction(&mut self, rate: u32) -> (u32, TraceOperation) {
         self.transaction_count += 1;
-        if is_selected(self.transaction_count, self.config.hot_account_rate, self.config.rate) {
+        if is_selected(self.transaction_count, self.config.hot_account_rate, rate) {
             return self.generate_transfer(self.get_hot_account());
         }
         let transfer_share = 1.0 - QUOTE_SHARE - TAKER_SHARE - LIMIT_ORDER_SHARE;
@@ -278,10 +294,14 @@ impl Iterator for Generator {
 
     fn next(&mut self) -> Option<TraceRecord> {
         let at_us = self.draw_send_time();
-        let GeneratorConfig { rate, read_rate, .. } = self.config;
+        let ((rate, _), read_rate) = (self.config.get_load(self.second), self.config.read_rate);
         let is_read = is_selected(self.record_count, read_rate, rate + read_rate);
+        let (account, operation) =
+            if is_read { self.generate_read() } else { self.generate_transaction(rate) };
         self.record_count += 1;
-        let (account, operation) = if is_read { self.generate_read() } else { self.generate_transaction() };
+        if self.record_count == u64::from(rate + read_rate) {
+            (self.second, self.record_count, self.transaction_count) = (self.second + 1, 0, 0);
+        }
         let size = (!is_read).then(|| self.draw_size());
         let (region, endpoint) = self.select_ingress(account);
         Some(TraceRecord { at_us, region, endpoint, account, size, operation })

@@ -8,6 +8,7 @@ mod generator;
 mod history;
 mod population;
 pub mod report;
+mod surge;
 pub mod trace;
 mod violation;
 
@@ -18,4 +19,5 @@ pub use driver::{run_load, run_load_command};
 pub use generator::{Generator, GeneratorConfig};
 pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};
 pub use report::Report;
+pub use surge::Surge;
 pub use violation::{Violation, ViolationKind};

@@ -2,7 +2,7 @@ mod support;
 
 use jonquil_exchange::Receipt;
 use jonquil_workload::trace::{TraceOperation, TraceRecord};
-use jonquil_workload::{Allocations, Generator, GeneratorConfig};
+use jonquil_workload::{Allocations, Generator, GeneratorConfig, Surge};
 use support::{TestChain, build_config};
 
 fn generate_records(config: GeneratorConfig, second_count: u64) -> Vec<TraceRecord> {
@@ -115,4 +115,13 @@ fn most_transactions_succeed_and_the_books_do_not_grow() {
 fn quotes_recover_from_lost_transactions() {
     let (failure_share, ..) = execute_workload(1000, 100);
     assert!(failure_share < 0.04, "{failure_share}");
+}
+
+#[test]
+fn a_surge_raises_the_rate_of_its_seconds_only() {
+    let surge = Some(Surge { rate: 2500, start_s: 1, duration_s: 2 });
+    let records = generate_transactions(GeneratorConfig { surge, ..build_config(1000, 500) }, 5);
+    assert!(records.is_sorted_by_key(|record| record.at_us));
+    let seconds = records.chunk_by(|left, right| left.at_us / 1_000_000 == right.at_us / 1_000_000);
+    assert_eq!(seconds.map(<[_]>::len).collect::<Vec<_>>(), [500, 2500, 2500, 500, 500]);
 }

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use jonquil_types::{BlockTimeline, Height, Round, Timestamp, ValidatorIndex};
-use jonquil_workload::Shard;
 use jonquil_workload::report::*;
+use jonquil_workload::{Shard, Surge};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -168,4 +168,33 @@ fn node_figures_correct_for_clock_offsets_and_restarts() {
 fn a_stall_at_the_end_of_the_run_is_a_commit_gap() {
     let figures = NodeFigures::new(&[observe_node(0, [0, 0], 99, 20)], &build_window());
     assert!(figures.commit_gap_ms.max > Some(6800.0) && figures.median_node_commit_gap_ms.max > Some(6800.0));
+}
+
+#[test]
+fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
+    let build_figures = |latencies: &[u64]| {
+        let surge = Some(Surge { rate: 2, start_s: 1, duration_s: 1 });
+        let mut measurements =
+            Measurements { run: RunDescription { surge, ..Default::default() }, ..Default::default() };
+        for (second, latency) in latencies.iter().enumerate() {
+            let mut tally = Tally::default();
+            // The surge has a second cancel, which gets no answer.
+            let offered = 1 + u64::from(second == 1);
+            tally.counts = Counts { offered, offered_fair_cancels: offered, confirmed: 1, ..tally.counts };
+            tally.confirm_latency.record_duration(convert_millis(*latency));
+            tally.fair_cancel_latency.record_duration(convert_millis(*latency));
+            tally.decision_latency.record_duration(convert_millis(5));
+            measurements.add_second("asia", second, tally);
+        }
+        Report::new(measurements, NodeFigures::default()).surge.unwrap()
+    };
+    let figures = build_figures(&[400, 900, 400, 600, 500, 400, 400]);
+    let Percentiles { p50, max, count, .. } = figures.during.fair_cancel_latency_ms;
+    assert_eq!((p50, max, count), (Some(900.0), None, 2));
+    assert_eq!(
+        (figures.during.decision_latency_ms.max, figures.after.decision_latency_ms.max),
+        (None, Some(5.0))
+    );
+    assert_eq!(figures.recovery_s, Some(2));
+    assert_eq!(build_figures(&[400, 900, 400, 600, 400, 400]).recovery_s, None);
 }

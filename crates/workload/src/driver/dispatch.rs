@@ -18,6 +18,7 @@ use super::endpoints::Endpoints;
 use super::recorder::{Event, RequestEvent, RequestKey, Step};
 use super::schedule::{Batch, ScheduleSummary};
 use super::signing::{Query, Request, RequestContent};
+use crate::surge::FairShareTracker;
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
 const TICK: Duration = Duration::from_millis(1);
@@ -62,7 +63,8 @@ pub(super) fn start_dispatch(
     let threads = thread_endpoints.into_iter().map(start_thread).collect::<Result<_>>()?;
     thread::Builder::new().name("load-dispatch".into()).spawn(move || {
         // The recorder waits for the last event, so a panic must produce one too.
-        let dispatch = std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, threads, clock));
+        let dispatch =
+            std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, threads, account_count, clock));
         let summary =
             std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
         events.send(Event::ScheduleEnded(summary)).ok();
@@ -73,14 +75,20 @@ pub(super) fn start_dispatch(
 fn dispatch_batches(
     batches: &Receiver<Batch>,
     threads: Vec<ClientThread>,
+    account_count: u32,
     clock: RunClock,
 ) -> Result<ScheduleSummary> {
+    let mut shares = FairShareTracker::new(account_count);
     let summary = loop {
         let requests = match batches.recv().context("the schedule thread stopped")? {
             Batch::Requests(requests) => requests.recv().context("a signing thread stopped")?,
             Batch::End(summary) => break summary?,
         };
-        for request in requests {
+        for mut request in requests {
+            if matches!(request.content, RequestContent::Transaction(_)) {
+                request.is_fair_cancel =
+                    shares.record_transaction(request.account, request.at_us) && request.is_cancel;
+            }
             wait_until(clock, request.at_us);
             // One endpoint has one thread, which keeps each account's order. The factor separates the
             // regions' busiest endpoints.
@@ -134,8 +142,8 @@ impl Dispatcher {
     }
 
     fn dispatch_request(self: &Arc<Self>, request: Request) -> Result<()> {
-        let Request { at_us, region, endpoint, account, is_cancel, content } = request;
-        let key = RequestKey { at_us, region, account, is_cancel };
+        let Request { at_us, region, endpoint, account, is_cancel, is_fair_cancel, content } = request;
+        let key = RequestKey { at_us, region, account, is_cancel, is_fair_cancel };
         let transaction_bytes = match &content {
             RequestContent::Transaction(transaction) => Some(transaction.get_size()),
             RequestContent::Read(_) => None,
@@ -160,15 +168,17 @@ impl Dispatcher {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
         let is_audited = transaction.get_nonce().is_multiple_of(AUDIT_INTERVAL);
         // The client queues the transaction in this call, which keeps each account's order.
-        let outcome = self.endpoints.select_client(key.region, endpoint).submit_transaction(transaction);
+        let outcome =
+            self.endpoints.select_client(key.region, endpoint).submit_timed_transaction(transaction);
         tokio::spawn(async move {
-            let outcome = outcome.await;
+            let (outcome, accepted_at) = outcome.await;
+            let accepted_at_us = accepted_at.map(|time| (time - dispatcher.clock.start).as_micros() as u64);
             let mut audited = None;
             if let Outcome::Confirmed(confirmation) = &outcome {
                 dispatcher.raise_shown_height(key.account, confirmation.get_height());
                 audited = is_audited.then(|| confirmation.get_height());
             }
-            dispatcher.report_step(key, Step::Resolved { id, outcome });
+            dispatcher.report_step(key, Step::Resolved { id, outcome, accepted_at_us });
             if let Some(first_height) = audited {
                 let client = dispatcher.endpoints.select_remote_client(key.region, endpoint);
                 // Boxed, so that the other tasks do not reserve its memory.

@@ -33,8 +33,8 @@ use self::monitor::Monitor;
 use self::recorder::{Event, Recorder};
 use self::schedule::{Schedule, ScheduleSummary};
 use self::signing::Signer;
-use crate::report::{Measurements, NodeFigures, Part, RunDescription, RunWindow};
-use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
+use crate::report::{Measurements, NodeFigures, NodeObservation, Part, RunDescription, RunWindow};
+use crate::{HistoryWriter, LoadArguments, LoadOptions, Report, Surge};
 
 /// Time to sign the first requests, when no start time is given.
 const START_DELAY: Duration = Duration::from_millis(300);
@@ -116,7 +116,11 @@ pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[Str
 
 /// A thread more than necessary costs wake-ups. The rate of a trace is not known in advance.
 fn count_client_threads(options: &LoadOptions) -> usize {
-    let rate = if options.trace.is_some() { 4 * RATE_PER_CLIENT_THREAD } else { options.rate };
+    let rate = if options.trace.is_some() {
+        4 * RATE_PER_CLIENT_THREAD
+    } else {
+        options.surge_rate.unwrap_or(options.rate)
+    };
     (rate.div_ceil(options.shard.count).div_ceil(RATE_PER_CLIENT_THREAD) as usize).max(1).min(count_cores())
 }
 
@@ -144,7 +148,8 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let clock = RunClock::new(options.start_at)?;
     let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
     let monitor = is_first_part.then(|| Monitor::start_polling(&endpoints, clock));
-    let signer = Signer::new(network_seed, account_count, chain_id, clock.started_at);
+    let signer =
+        Signer::new(network_seed, account_count, chain_id, clock.started_at, options.validity_window);
     let batches = schedule.start_signing(signer, clock)?;
     let thread_endpoints = endpoints.create_copies(count_client_threads(options), genesis, addresses)?;
     let (events, stop_signal) = start_dispatch(thread_endpoints, batches, account_count, clock)?;
@@ -159,22 +164,41 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
             .push(format!("the warm-up of {warm_up_s} s covers the whole run, so there are no percentiles"));
     }
     let measured = clock.started_at + Duration::from_secs(warm_up_s)..clock.started_at + duration;
+    let surge = options.get_surge();
     let nodes = match monitor {
-        Some(monitor) => NodeFigures::new(
+        Some(monitor) => compute_node_figures(
             &monitor.stop_polling().await?,
-            &RunWindow { started_at: clock.started_at, measured },
+            RunWindow { started_at: clock.started_at, measured },
+            surge,
         ),
         None => NodeFigures::default(),
     };
     let ScheduleSummary { transaction_count, duration_us } = summary;
     let validator_count = genesis.validators.get_count();
-    let run =
-        RunDescription { chain_id, validator_count, workload, transaction_count, duration_us, warm_up_s };
+    let run = RunDescription {
+        chain_id,
+        validator_count,
+        workload,
+        transaction_count,
+        duration_us,
+        warm_up_s,
+        surge,
+    };
     let measurements =
         Measurements { run, started_at: clock.started_at, parts: vec![part], warnings, ..Default::default() };
     let report = Report::new(recorder.complete_measurements(measurements)?, nodes);
     options.report.iter().try_for_each(|path| report.write_file(path))?;
     Ok(report)
+}
+
+fn compute_node_figures(nodes: &[NodeObservation], window: RunWindow, surge: Option<Surge>) -> NodeFigures {
+    let mut figures = NodeFigures::new(nodes, &window);
+    if let Some(seconds) = surge.map(|surge| surge.get_seconds()) {
+        let to_time = |second| window.started_at + Duration::from_secs(second);
+        let surge_window = RunWindow { measured: to_time(seconds.start)..to_time(seconds.end), ..window };
+        figures.surge_commit_gap_ms = NodeFigures::new(nodes, &surge_window).commit_gap_ms;
+    }
+    figures
 }
 
 fn find_network_seed(options: &LoadOptions, genesis: &Genesis) -> Result<u64> {

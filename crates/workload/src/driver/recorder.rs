@@ -36,6 +36,7 @@ pub(super) struct RequestKey {
     pub region: u32,
     pub account: u32,
     pub is_cancel: bool,
+    pub is_fair_cancel: bool,
 }
 
 pub(super) enum Step {
@@ -48,6 +49,7 @@ pub(super) enum Step {
     Resolved {
         id: TransactionId,
         outcome: Outcome,
+        accepted_at_us: Option<u64>,
     },
     Read {
         started_at_us: u64,
@@ -123,6 +125,7 @@ impl Recorder {
                         offered: 1,
                         offered_bytes: size as u64,
                         offered_cancels: key.is_cancel.into(),
+                        offered_fair_cancels: key.is_fair_cancel.into(),
                         ..Counts::default()
                     },
                     None => Counts { offered_reads: 1, ..Counts::default() },
@@ -130,7 +133,14 @@ impl Recorder {
                 self.add_counts(key, counts).send_lag.record_duration(delay);
             }
             Step::Dropped => self.count_cause("not sent: too many outstanding requests".into()),
-            Step::Resolved { id, outcome } => self.record_outcome(key, time_us, id, outcome)?,
+            Step::Resolved { id, outcome, accepted_at_us } => {
+                let is_answered = matches!(outcome, Outcome::Confirmed(_) | Outcome::Refused(_));
+                if let Some(decided_at_us) = accepted_at_us.or(is_answered.then_some(time_us)) {
+                    let latency = key.compute_latency(decided_at_us);
+                    self.add_counts(key, Counts::default()).decision_latency.record_duration(latency);
+                }
+                self.record_outcome(key, time_us, id, outcome)?;
+            }
             Step::Read { started_at_us, min_height, header: Ok(header) } => {
                 let (account, height) = (key.account, header.header.height);
                 if height < min_height {
@@ -207,6 +217,9 @@ impl Recorder {
         tally.confirm_latency.record_duration(latency);
         if key.is_cancel {
             tally.cancel_latency.record_duration(latency);
+        }
+        if key.is_fair_cancel {
+            tally.fair_cancel_latency.record_duration(latency);
         }
         failure.into_iter().for_each(|cause| self.count_cause(cause));
         let millisecond = (time_us / 1000) as usize;

@@ -93,7 +93,13 @@ impl Schedule {
                 (reader.get_header(), format!("{:?}", reader.get_header()), Box::new(reader))
             }
             None => {
-                duration.context("--duration or --trace is required")?;
+                let duration_s = duration.context("--duration or --trace is required")?.as_secs();
+                if let Some(end_s) = options.get_surge().map(|surge| surge.get_seconds().end) {
+                    ensure!(
+                        end_s < duration_s,
+                        "the surge ends at {end_s} s, but --duration is {duration_s} s"
+                    );
+                }
                 let config = options.to_generator_config(block_interval);
                 let generator = Generator::new(config)?;
                 (generator.get_header(), format!("{config:?}"), Box::new(generator.map(Ok)))

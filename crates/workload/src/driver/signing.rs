@@ -29,6 +29,8 @@ pub(super) struct Request {
     pub endpoint: u32,
     pub account: u32,
     pub is_cancel: bool,
+    /// A cancel of an account that is within its fair share. The dispatch thread sets it.
+    pub is_fair_cancel: bool,
     pub content: RequestContent,
 }
 
@@ -47,6 +49,7 @@ pub(super) struct Signer {
     network_seed: u64,
     chain_id: ChainId,
     started_at: Timestamp,
+    window_length: Duration,
     addresses: Vec<Mutex<Option<(u32, Address)>>>,
 }
 
@@ -66,9 +69,15 @@ fn generate_commitments(count: usize) -> impl Iterator<Item = Commitment> {
 }
 
 impl Signer {
-    pub fn new(network_seed: u64, account_count: u32, chain_id: ChainId, started_at: Timestamp) -> Self {
+    pub fn new(
+        network_seed: u64,
+        account_count: u32,
+        chain_id: ChainId,
+        started_at: Timestamp,
+        window_length: Duration,
+    ) -> Self {
         let addresses = (0..account_count.clamp(1, MAX_CACHED_ADDRESSES)).map(|_| Mutex::new(None)).collect();
-        Self { network_seed, chain_id, started_at, addresses }
+        Self { network_seed, chain_id, started_at, window_length, addresses }
     }
 
     fn derive_scalar(&self, account: u32) -> Scalar {
@@ -98,7 +107,8 @@ impl Signer {
                 [&commitment.point, response.as_bytes()][index / 32][index % 32]
             }))
         };
-        let window = build_default_window(self.started_at + Duration::from_micros(record.at_us));
+        let mut window = build_default_window(self.started_at + Duration::from_micros(record.at_us));
+        window.expires_at = window.valid_from + self.window_length;
         Transaction::sign_externally(address, rand::random(), window, payload, sign_message)
             .expect("the record's size is within the limit")
     }
@@ -121,7 +131,7 @@ impl Signer {
                 (None, _) => RequestContent::Read(Query::Account(self.get_address(account))),
             };
             let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
-            Request { at_us, region, endpoint, account, is_cancel, content }
+            Request { at_us, region, endpoint, account, is_cancel, is_fair_cancel: false, content }
         };
         records.iter().zip(generate_commitments(records.len())).map(prepare_request).collect()
     }
@@ -135,7 +145,7 @@ mod tests {
 
     #[test]
     fn signatures_verify_under_the_derived_keys() {
-        let signer = Signer::new(7, 3, ChainId([1; 32]), Timestamp(1 << 40));
+        let signer = Signer::new(7, 3, ChainId([1; 32]), Timestamp(1 << 40), Duration::from_secs(30));
         let operation = TraceOperation::Transfer { to: 1, asset: 0, amount: 1 };
         let build_record =
             |account| TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), operation };

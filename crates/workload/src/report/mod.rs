@@ -6,6 +6,7 @@
 mod histogram;
 mod nodes;
 mod summary;
+mod surge;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::nodes::*;
-use crate::{Shard, Violation};
+pub use self::surge::SurgeFigures;
+use crate::{Shard, Surge, Violation};
 
 const MAX_EXPECTED_SEND_LAG_MS: f64 = 50.0;
 const MAX_START_DIFFERENCE: Duration = Duration::from_millis(500);
@@ -34,6 +36,8 @@ pub struct Counts {
     pub expired: u64,
     pub offered_cancels: u64,
     pub refused_cancels: u64,
+    /// From accounts that were within their fair share.
+    pub offered_fair_cancels: u64,
     pub offered_bytes: u64,
     pub offered_reads: u64,
     pub verified_reads: u64,
@@ -45,6 +49,8 @@ pub struct Tally {
     pub counts: Counts,
     pub confirm_latency: Histogram,
     pub cancel_latency: Histogram,
+    pub fair_cancel_latency: Histogram,
+    pub decision_latency: Histogram,
     pub refusal_latency: Histogram,
     pub read_latency: Histogram,
     pub send_lag: Histogram,
@@ -61,6 +67,7 @@ pub struct RunDescription {
     pub transaction_count: u64,
     pub duration_us: u64,
     pub warm_up_s: u64,
+    pub surge: Option<Surge>,
 }
 
 /// The selection of records that one process sent.
@@ -96,6 +103,10 @@ pub struct ClientFigures {
     /// Leaves out the refused transactions, as `cancel_latency_ms` does.
     pub accepted_latency_ms: Percentiles,
     pub cancel_latency_ms: Percentiles,
+    /// Cancels of the accounts that were within their fair share. A refused one is infinite.
+    pub fair_cancel_latency_ms: Percentiles,
+    /// Until the first acceptance or the final refusal.
+    pub decision_latency_ms: Percentiles,
     pub refusal_latency_ms: Percentiles,
     pub read_latency_ms: Percentiles,
     pub send_lag_ms: Percentiles,
@@ -112,6 +123,7 @@ pub struct Report {
     pub mean_tx_bytes: f64,
     #[serde(flatten)]
     pub nodes: NodeFigures,
+    pub surge: Option<SurgeFigures>,
     pub causes: Counters,
     pub violations: Vec<Violation>,
     pub warnings: Vec<String>,
@@ -134,6 +146,7 @@ impl Counts {
         self.expired += other.expired;
         self.offered_cancels += other.offered_cancels;
         self.refused_cancels += other.refused_cancels;
+        self.offered_fair_cancels += other.offered_fair_cancels;
         self.offered_bytes += other.offered_bytes;
         self.offered_reads += other.offered_reads;
         self.verified_reads += other.verified_reads;
@@ -149,6 +162,8 @@ impl Tally {
         self.counts.add_counts(&other.counts);
         self.confirm_latency.add_histogram(&other.confirm_latency);
         self.cancel_latency.add_histogram(&other.cancel_latency);
+        self.fair_cancel_latency.add_histogram(&other.fair_cancel_latency);
+        self.decision_latency.add_histogram(&other.decision_latency);
         self.refusal_latency.add_histogram(&other.refusal_latency);
         self.read_latency.add_histogram(&other.read_latency);
         self.send_lag.add_histogram(&other.send_lag);
@@ -163,6 +178,8 @@ impl Tally {
             confirm_latency_ms: self.confirm_latency.compute_percentiles(),
             accepted_latency_ms: accepted_latency.compute_percentiles(),
             cancel_latency_ms: self.cancel_latency.compute_percentiles(),
+            fair_cancel_latency_ms: self.fair_cancel_latency.compute_percentiles(),
+            decision_latency_ms: self.decision_latency.compute_percentiles(),
             refusal_latency_ms: self.refusal_latency.compute_percentiles(),
             read_latency_ms: self.read_latency.compute_percentiles(),
             send_lag_ms: self.send_lag.compute_percentiles(),
@@ -176,6 +193,11 @@ impl Measurements {
         tally.confirm_latency.record_infinite(tally.counts.offered - tally.counts.confirmed);
         let accepted_cancel_count = tally.counts.offered_cancels - tally.counts.refused_cancels;
         tally.cancel_latency.record_infinite(accepted_cancel_count - tally.cancel_latency.count_finite());
+        let fair_cancel_count = tally.counts.offered_fair_cancels;
+        tally
+            .fair_cancel_latency
+            .record_infinite(fair_cancel_count - tally.fair_cancel_latency.count_finite());
+        tally.decision_latency.record_infinite(tally.counts.offered - tally.decision_latency.count_finite());
         tally.read_latency.record_infinite(tally.counts.offered_reads - tally.counts.verified_reads);
         self.get_second_mut(second).add_tally(&tally);
         let region_tally = self.regions.entry(region.to_owned()).or_default();
@@ -245,6 +267,7 @@ impl Report {
                 duration_s - warm_up_s as f64,
             ),
             mean_tx_bytes: compute_ratio(total.counts.offered_bytes as f64, offered as f64),
+            surge: SurgeFigures::new(&measurements, &nodes),
             nodes,
             causes: measurements.causes.clone(),
             violations: measurements.violations.clone(),

@@ -38,6 +38,8 @@ pub struct NodeFigures {
     /// Over all nodes and blocks.
     pub commit_gap_ms: Percentiles,
     pub worst_node_commit_gap_p99_ms: Option<f64>,
+    /// Has samples only in a run with a surge.
+    pub surge_commit_gap_ms: Percentiles,
     /// Gaps between the median commit times of the nodes, which one restarted node does not affect.
     pub median_node_commit_gap_ms: Percentiles,
     pub propose_to_commit_ms: Percentiles,

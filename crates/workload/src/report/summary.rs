@@ -7,12 +7,12 @@ use indicatif::DecimalBytes;
 use super::{NodeFigures, Percentiles, Report, compute_ratio};
 use crate::violation::write_violations;
 
-fn write_heading(formatter: &mut Formatter<'_>, title: &str) -> fmt::Result {
+pub(super) fn write_heading(formatter: &mut Formatter<'_>, title: &str) -> fmt::Result {
     writeln!(formatter, "\n{title:<26}{:>9}{:>9}{:>9}{:>9}", "p50", "p99", "p99.9", "max")
 }
 
 /// Writes nothing for a figure with no sample.
-fn write_row(formatter: &mut Formatter<'_>, label: &str, percentiles: Percentiles) -> fmt::Result {
+pub(super) fn write_row(formatter: &mut Formatter<'_>, label: &str, percentiles: Percentiles) -> fmt::Result {
     if percentiles.count == 0 { Ok(()) } else { writeln!(formatter, "  {label:<24}{percentiles}") }
 }
 
@@ -105,6 +105,7 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         self.write_counts(formatter)?;
         self.write_latencies(formatter)?;
+        self.surge.iter().try_for_each(|surge| surge.fmt(formatter))?;
         if self.nodes.observed_nodes > 0 {
             self.nodes.write_summary(formatter)?;
         }

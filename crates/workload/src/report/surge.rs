@@ -1,0 +1,83 @@
+//! How the network behaved during a surge, and how soon it recovered.
+
+use std::fmt::{self, Formatter};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::summary::{write_heading, write_row};
+use super::{ClientFigures, Measurements, NodeFigures, Percentiles, Tally, compute_ratio};
+use crate::Surge;
+
+/// A second is normal if its confirm p99 is at most this multiple of the p99 before the surge.
+const RECOVERY_TOLERANCE: f64 = 1.25;
+/// Recovery needs this many consecutive normal seconds.
+const RECOVERY_SECOND_COUNT: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SurgeFigures {
+    #[serde(flatten)]
+    pub surge: Surge,
+    /// From the end of the warm-up.
+    pub before: ClientFigures,
+    pub during: ClientFigures,
+    pub after: ClientFigures,
+    pub commit_gap_ms: Percentiles,
+    /// From the end of the surge. `None` if the run ended first.
+    pub recovery_s: Option<usize>,
+}
+
+impl SurgeFigures {
+    pub(super) fn new(measurements: &Measurements, nodes: &NodeFigures) -> Option<Self> {
+        let surge = measurements.run.surge?;
+        let sum_seconds = |seconds: Range<u64>| {
+            let mut sum = Tally::default();
+            let tallies = (0..).zip(&measurements.seconds).filter(|(second, _)| seconds.contains(second));
+            tallies.for_each(|(_, tally)| sum.add_tally(tally));
+            sum.to_figures()
+        };
+        let (before, end_s) =
+            (sum_seconds(measurements.run.warm_up_s..surge.start_s), surge.get_seconds().end);
+        let is_normal = |tally: &Tally| {
+            let latencies =
+                tally.confirm_latency.compute_percentiles().p99.zip(before.confirm_latency_ms.p99);
+            latencies.is_some_and(|(latency, baseline)| latency <= baseline * RECOVERY_TOLERANCE)
+        };
+        let later_seconds = measurements.seconds.get(end_s as usize..).unwrap_or_default();
+        Some(Self {
+            surge,
+            before,
+            during: sum_seconds(surge.get_seconds()),
+            after: sum_seconds(end_s..u64::MAX),
+            commit_gap_ms: nodes.surge_commit_gap_ms,
+            recovery_s: later_seconds
+                .windows(RECOVERY_SECOND_COUNT)
+                .position(|run| run.iter().all(is_normal)),
+        })
+    }
+}
+
+impl fmt::Display for SurgeFigures {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { surge, before, during, after, .. } = self;
+        write_heading(formatter, "Surge (ms)")?;
+        write_row(formatter, "confirm, before", before.confirm_latency_ms)?;
+        write_row(formatter, "confirm, if not refused", during.accepted_latency_ms)?;
+        write_row(formatter, "cancel within fair share", during.fair_cancel_latency_ms)?;
+        write_row(formatter, "accepted or refused", during.decision_latency_ms)?;
+        write_row(formatter, "send lag", during.send_lag_ms)?;
+        write_row(formatter, "commit gap", self.commit_gap_ms)?;
+        write_row(formatter, "confirm, after", after.confirm_latency_ms)?;
+        let recovery =
+            self.recovery_s.map_or("no recovery".into(), |seconds| format!("recovery in {seconds} s"));
+        writeln!(
+            formatter,
+            "  {} tx/s for {} s: {:.0} tx/s confirmed, {} refused, {} unresolved; {recovery}",
+            surge.rate,
+            surge.duration_s,
+            compute_ratio(during.counts.confirmed as f64, surge.duration_s as f64),
+            during.counts.refused,
+            during.unresolved
+        )
+    }
+}

@@ -1,0 +1,64 @@
+//! A period of overload inside a run of the built-in workload.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// An account that sends at most this many transactions per second is within its fair share.
+pub const FAIR_SHARE_RATE: u8 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Surge {
+    /// Transactions per second, evenly spaced.
+    pub rate: u32,
+    pub start_s: u64,
+    pub duration_s: u64,
+}
+
+impl Surge {
+    pub fn get_seconds(&self) -> Range<u64> {
+        self.start_s..self.start_s.saturating_add(self.duration_s)
+    }
+}
+
+/// Counts each account's transactions in the current and the previous second.
+pub(crate) struct FairShareTracker(Vec<AccountRate>);
+
+#[derive(Clone, Copy, Default)]
+struct AccountRate {
+    second: u32,
+    count: u8,
+    previous_count: u8,
+}
+
+impl FairShareTracker {
+    pub fn new(account_count: u32) -> Self {
+        Self(vec![AccountRate::default(); account_count as usize])
+    }
+
+    /// Returns whether `account` is within its fair share. `at_us` must not decrease.
+    pub fn record_transaction(&mut self, account: u32, at_us: u64) -> bool {
+        let (rate, second) = (&mut self.0[account as usize], (at_us / 1_000_000) as u32);
+        if rate.second != second {
+            let previous_count = if rate.second + 1 == second { rate.count } else { 0 };
+            *rate = AccountRate { second, count: 0, previous_count };
+        }
+        rate.count = rate.count.saturating_add(1);
+        rate.count.max(rate.previous_count) <= FAIR_SHARE_RATE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn account_above_its_share_is_excluded_until_the_end_of_the_next_second() {
+        let mut tracker = FairShareTracker::new(2);
+        let fair_count = (0..300).filter(|at_us| tracker.record_transaction(0, *at_us)).count();
+        assert_eq!(fair_count, usize::from(FAIR_SHARE_RATE));
+        assert!(tracker.record_transaction(1, 300));
+        assert!(!tracker.record_transaction(0, 1_999_999));
+        assert!(tracker.record_transaction(0, 2_000_000));
+    }
+}
