@@ -45,6 +45,7 @@ pub enum SignatureDomain {
     Transaction,
     Proposal,
     Vote,
+    ValidatorRecord,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +69,7 @@ pub fn build_signed_bytes(domain: SignatureDomain, chain_id: ChainId, message: &
         SignatureDomain::Transaction => b"jonquil/transaction",
         SignatureDomain::Proposal => b"jonquil/proposal",
         SignatureDomain::Vote => b"jonquil/vote",
+        SignatureDomain::ValidatorRecord => b"jonquil/validator-record",
     };
     [&[(tag.len() + chain_id.0.len()) as u8], tag, &chain_id.0, message].concat()
 }

@@ -21,6 +21,7 @@ mod token_bucket;
 mod topology;
 mod transaction;
 mod transaction_verifier;
+mod validator_record;
 mod validators;
 mod vote;
 
@@ -42,6 +43,7 @@ pub use token_bucket::*;
 pub use topology::*;
 pub use transaction::*;
 pub use transaction_verifier::*;
+pub use validator_record::*;
 pub use validators::*;
 pub use vote::*;
 
