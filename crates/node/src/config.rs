@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::{NonZeroU16, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use jonquil_engine::EngineConfig;
 use jonquil_network::TransportConfig;
-use jonquil_types::{PublicKey, TransactionVerifier, strip_byte_order_mark};
+use jonquil_types::{PublicKey, TransactionVerifier, check_peer_address, strip_byte_order_mark};
 use jonquil_workers::StorageConfig;
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_PEER_PORT: u16 = 26600;
 pub const DEFAULT_RPC_PORT: u16 = 26601;
+pub const DEFAULT_MONITORING_PORT: u16 = 26660;
 /// More would verify faster than the engine and execution threads can follow.
 const MAX_DEFAULT_VERIFICATION_THREADS: usize = 4;
 
@@ -24,6 +26,7 @@ pub struct NodeConfig {
     pub transaction_verifier: TransactionVerifier,
     pub network: NetworkSection,
     pub rpc: RpcSection,
+    pub monitoring: MonitoringSection,
     pub threads: ThreadSection,
     pub storage: StorageConfig,
     pub engine: EngineConfig,
@@ -47,6 +50,16 @@ pub struct RpcSection {
     pub listen_address: SocketAddr,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MonitoringSection {
+    /// Serves `/metrics`, `/livez` and `/readyz`. `jonquil init` sets it.
+    pub listen_address: Option<SocketAddr>,
+    /// After SIGTERM the node runs on for this long with `/readyz` failing.
+    #[serde(with = "humantime_serde")]
+    pub shutdown_delay: Duration,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadSection {
@@ -63,6 +76,7 @@ impl Default for NodeConfig {
             transaction_verifier: TransactionVerifier::default(),
             network: NetworkSection::default(),
             rpc: RpcSection::default(),
+            monitoring: MonitoringSection::default(),
             threads: ThreadSection::default(),
             storage: StorageConfig::default(),
             engine: EngineConfig::default(),
@@ -111,12 +125,8 @@ impl NodeConfig {
             .check_values()
             .map_err(|reason| anyhow::anyhow!("network.transport.{reason}"))?;
         for (public_key, address) in &config.network.peers {
-            let has_port =
-                |(host, port): (&str, &str)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok();
-            anyhow::ensure!(
-                address.rsplit_once(':').is_some_and(has_port),
-                "network.peers.{public_key}: expected host:port, found {address:?}"
-            );
+            check_peer_address(address)
+                .map_err(|error| anyhow::anyhow!("network.peers.{public_key}: {error}"))?;
         }
         Ok(config)
     }

@@ -18,6 +18,7 @@ use crate::Protocol;
 use crate::admission::AdmissionVerifier;
 use crate::backend::PendingSubmission;
 use crate::inbox::{Inbox, Input, Lane};
+use crate::monitoring::Monitor;
 use crate::workers::WorkerQueues;
 
 /// The status is also published after each commit and each change of phase.
@@ -36,6 +37,7 @@ pub(crate) struct EnginePorts {
     pub(crate) workers: WorkerQueues,
     pub(crate) admission: Arc<AdmissionVerifier>,
     pub(crate) feed: Feed,
+    pub(crate) monitor: Arc<Monitor>,
     pub(crate) status: Arc<RwLock<EngineStatus>>,
 }
 
@@ -175,7 +177,10 @@ impl<P: Protocol> EngineThread<P> {
                     submission.send_reply(height, results);
                 }
             }
-            Action::RecordTimeline(timeline) => self.ports.feed.publish_timeline(timeline),
+            Action::RecordTimeline(timeline) => {
+                self.ports.monitor.metrics.observe_timeline(&timeline);
+                self.ports.feed.publish_timeline(timeline);
+            }
             Action::Halt(reason) => return Err(reason.into()),
         }
         Ok(())
@@ -197,6 +202,7 @@ impl<P: Protocol> EngineThread<P> {
         status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
         self.ports.admission.record_status(&status);
         *self.ports.status.write() = status;
+        self.ports.monitor.record_heartbeat();
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);
     }
 }

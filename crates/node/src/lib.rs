@@ -17,6 +17,7 @@ mod home;
 mod inbound;
 mod inbox;
 mod key_file;
+mod monitoring;
 mod node;
 mod process;
 mod protocol;

@@ -9,7 +9,7 @@ use jonquil_engine::{BootState, Engine, Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_network::{Network, NetworkConfig, Peer, PeerEvent};
 use jonquil_rpc::{RpcConfig, RpcServer};
-use jonquil_storage::FileSystemDisk;
+use jonquil_storage::{Disk, FileSystemDisk};
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 use jonquil_types::{CachingVerifier, Validator, ValidatorIndex};
 use jonquil_workers::{BootParameters, Workers, boot, read_genesis_state};
@@ -22,6 +22,7 @@ use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
 use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
+use crate::monitoring::MonitoringServer;
 use crate::threads::{ThreadPriority, ThreadSet};
 use crate::workers::{WorkerContext, spawn_workers};
 use crate::{Home, Protocol};
@@ -37,6 +38,7 @@ pub struct Node {
     rpc_address: SocketAddr,
     rpc_server: Option<RpcServer>,
     runtime: Runtime,
+    monitoring: MonitoringServer,
     _network: Network,
     /// Holds the lock of the data directory until all else has stopped.
     _disk: Arc<FileSystemDisk>,
@@ -53,7 +55,9 @@ impl Node {
             own_index.with_context(|| format!("the genesis file has no validator {public_key}"))?;
         let network_config = build_network_config(home, own_index)?;
         let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
-        let (boot_state, workers) = recover_chain(home, disk.clone())?;
+        let monitoring = MonitoringServer::start(home)?;
+        let monitor = monitoring.monitor.clone();
+        let (boot_state, workers) = recover_chain(home, monitor.wrap_disk(disk.clone()))?;
 
         let (inbox, verifier) = (Arc::new(Inbox::default()), Arc::new(Verifier::new(committee)));
         let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
@@ -82,6 +86,7 @@ impl Node {
         let region = &home.genesis.validators.as_slice()[own_index.to_usize()].region;
         let (runtime, rpc_server) = start_rpc_server(home, Some(own_index), region, backend)?;
         let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());
+        monitor.attach_feed(feed.clone());
         let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
         // From here an error drops `node`, which stops the threads that have started.
         let mut node = Self {
@@ -91,6 +96,7 @@ impl Node {
             rpc_address,
             rpc_server: Some(rpc_server),
             runtime,
+            monitoring,
             _network: network,
             _disk: disk,
         };
@@ -111,10 +117,11 @@ impl Node {
             verifier,
             frame_sender: serving_sender,
             feed: feed.clone(),
+            monitor: monitor.clone(),
             response_filter: protocol.create_response_filter(),
         };
         let workers = spawn_workers(&mut node.threads, workers, context)?;
-        let ports = EnginePorts { inbox, frame_sender, workers, admission, feed, status };
+        let ports = EnginePorts { inbox, frame_sender, workers, admission, feed, monitor, status };
         let engine_thread = EngineThread::new(protocol, clock, ports);
         node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
         tracing::info!(validator = %own_index, %chain_id, %rpc_address, "started");
@@ -139,7 +146,7 @@ impl Node {
     pub fn run_until(mut self, shutdown: impl Future<Output = Result<()>>) -> Result<()> {
         let result = self.runtime.block_on(async {
             tokio::select! {
-                result = shutdown => result,
+                result = self.monitoring.wait_for_shutdown(shutdown) => result,
                 error = self.threads.wait_for_failure() => Err(error),
             }
         });
@@ -167,7 +174,7 @@ impl Drop for Node {
 
 pub(crate) fn recover_chain<Key>(
     home: &Home<Key>,
-    disk: Arc<FileSystemDisk>,
+    disk: Arc<dyn Disk>,
 ) -> Result<(BootState, Workers<Exchange>)> {
     let parameters = BootParameters {
         disk,

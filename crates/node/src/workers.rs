@@ -25,6 +25,7 @@ use jonquil_workers::{
 use crate::ResponseFilter;
 use crate::engine_thread::queue_message;
 use crate::inbox::Inbox;
+use crate::monitoring::Monitor;
 use crate::request_queue::RequestQueue;
 use crate::threads::ThreadPriority::{Background, Normal};
 use crate::threads::ThreadSet;
@@ -59,6 +60,7 @@ pub(crate) struct WorkerContext {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) frame_sender: FrameSender,
     pub(crate) feed: Feed,
+    pub(crate) monitor: Arc<Monitor>,
     pub(crate) response_filter: ResponseFilter,
 }
 
@@ -67,6 +69,7 @@ pub(crate) struct ExecutionStage {
     pub(crate) worker: ExecutionWorker<Exchange>,
     pub(crate) checkpoints: Sender<CheckpointJob>,
     pub(crate) feed: Feed,
+    pub(crate) monitor: Arc<Monitor>,
 }
 
 type StorageQueues = (Sender<(u64, BlockRecord)>, Sender<CheckpointJob>);
@@ -98,6 +101,7 @@ pub(crate) fn spawn_workers(
         verifier,
         frame_sender,
         feed,
+        monitor,
         mut response_filter,
     } = context;
 
@@ -109,7 +113,7 @@ pub(crate) fn spawn_workers(
         spawn_storage(threads, workers.block_log, workers.checkpoint, move |event| inbox.push_event(event))?;
 
     let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
-    let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed };
+    let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor };
     threads.spawn_thread("execution", Normal, move || {
         jobs.iter().try_for_each(|job| stage.perform_job(job, |event| inbox.push_event(event)))
     })?;
@@ -176,6 +180,7 @@ impl ExecutionStage {
             match outcome {
                 ExecutionOutcome::Event(event) => handle_event(event),
                 ExecutionOutcome::Committed(committed) => {
+                    self.monitor.metrics.observe_commit(&committed.block);
                     self.feed.publish_block(jonquil_rpc::CommittedBlock {
                         certificate: committed.certified.certificate.clone(),
                         block: committed.block,

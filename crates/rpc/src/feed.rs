@@ -40,6 +40,11 @@ impl Feed {
         }
     }
 
+    /// Returns the result of `getStatus`, or `None` once the server has stopped.
+    pub fn get_status(&self) -> Option<jonquil_api::NodeStatus> {
+        Some(self.service.upgrade()?.get_status())
+    }
+
     pub fn publish_timeline(&self, timeline: BlockTimeline) {
         let Some(service) = self.service.upgrade() else { return };
         let mut timelines = service.timelines.lock();

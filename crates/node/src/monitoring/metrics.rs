@@ -1,0 +1,111 @@
+//! The metrics that are updated once per block or per fsync.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use jonquil_types::{Block, BlockTimeline, Height, Timestamp};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// Histograms with one label.
+pub(super) type HistogramFamily = Family<[(&'static str, &'static str); 1], Histogram>;
+
+/// Dense around the block interval and the 400 ms deadline.
+const BLOCK_BUCKETS_SECONDS: [f64; 17] =
+    [0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.175, 0.2, 0.25, 0.3, 0.4, 0.6, 1.0, 2.0, 5.0];
+
+pub(crate) struct Metrics {
+    pub(super) fsync_seconds: HistogramFamily,
+    stage_seconds: HistogramFamily,
+    commit_gap_seconds: Histogram,
+    block_transactions: Histogram,
+    committed_bytes: Counter,
+    missed_blocks: Counter,
+    certificate_signers: Gauge,
+    block_time_seconds: Gauge<f64, AtomicU64>,
+    /// 0 before the first commit.
+    last_commit_micros: AtomicU64,
+    halt_height: Option<Height>,
+}
+
+impl Metrics {
+    pub(super) fn new(halt_height: Option<Height>) -> Self {
+        Self {
+            fsync_seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(125e-6, 2.0, 16))
+            }),
+            stage_seconds: Family::new_with_constructor(|| Histogram::new(BLOCK_BUCKETS_SECONDS)),
+            commit_gap_seconds: Histogram::new(BLOCK_BUCKETS_SECONDS),
+            block_transactions: Histogram::new(exponential_buckets(1.0, 2.0, 17)),
+            committed_bytes: Counter::default(),
+            missed_blocks: Counter::default(),
+            certificate_signers: Gauge::default(),
+            block_time_seconds: Gauge::default(),
+            last_commit_micros: AtomicU64::new(0),
+            halt_height,
+        }
+    }
+
+    pub(super) fn register_metrics(&self, registry: &mut Registry) {
+        macro_rules! register_fields {
+            ($($field:ident: $help:literal,)*) => {
+                $(registry.register(stringify!($field), $help, self.$field.clone());)*
+            };
+        }
+        register_fields! {
+            fsync_seconds: "Duration of an fsync, by kind of file",
+            stage_seconds: "Time from a block's proposal, by the proposer's clock, to the end of a stage here",
+            commit_gap_seconds: "Time between two commits on this node",
+            block_transactions: "Transactions of a committed block",
+            committed_bytes: "Bytes of committed transactions",
+            missed_blocks: "Blocks that committed here before this validator had precommitted them",
+            certificate_signers: "Signers of the certificate in the newest block, late precommits included",
+            block_time_seconds: "Unix time of the newest committed block",
+        }
+    }
+
+    /// Validators and followers call this for each block that they commit.
+    pub(crate) fn observe_commit(&self, block: &Block) {
+        let (header, now) = (block.get_header(), Timestamp::read_system_clock());
+        let previous = Timestamp(self.last_commit_micros.swap(now.0, Ordering::Relaxed));
+        if previous.0 > 0 {
+            self.commit_gap_seconds.observe((now - previous).as_secs_f64());
+        }
+        self.block_transactions.observe(header.transaction_count.into());
+        self.committed_bytes.inc_by(header.body_bytes.into());
+        self.block_time_seconds.set(header.time.0 as f64 / 1e6);
+        if let Some(certificate) = &block.get_metadata().certificate {
+            self.certificate_signers.set(certificate.signatures.len() as i64);
+        }
+        if self.halt_height == Some(header.height) {
+            tracing::warn!(height = %header.height, "reached engine.halt_height; nothing more is signed or committed");
+        }
+    }
+
+    pub(crate) fn observe_timeline(&self, timeline: &BlockTimeline) {
+        if timeline.precommitted_at.is_none() {
+            self.missed_blocks.inc();
+        }
+        // The age of a block that arrived by sync says nothing about consensus.
+        if timeline.first_shard_at.is_none() && timeline.prevoted_at.is_none() {
+            return;
+        }
+        let stages = [
+            ("first_shard", timeline.first_shard_at),
+            ("decoded", timeline.decoded_at),
+            ("reconstructed", timeline.reconstructed_at),
+            ("prevoted", timeline.prevoted_at),
+            ("executed", timeline.executed_at),
+            ("body_synced", timeline.body_synced_at),
+            ("prevote_quorum", timeline.prevote_quorum_at),
+            ("precommitted", timeline.precommitted_at),
+            ("committed", Some(timeline.committed_at)),
+        ];
+        for (stage, time) in stages.into_iter().filter_map(|(stage, time)| Some((stage, time?))) {
+            let histogram = self.stage_seconds.get_or_create(&[("stage", stage)]);
+            histogram.observe((time - timeline.proposed_at).as_secs_f64());
+        }
+    }
+}

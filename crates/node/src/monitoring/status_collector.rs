@@ -1,0 +1,86 @@
+//! The metrics that a scrape derives from the result of `getStatus`, at no cost between scrapes.
+
+use std::fmt;
+use std::sync::Arc;
+
+use jonquil_api::NodeStatus;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+
+use super::Monitor;
+
+/// The entries of `EngineStatus::counters` that can decrease.
+const GAUGE_NAMES: [&str; 3] = ["admission_rate_limit", "rpc_connections", "rpc_subscriptions"];
+
+pub(super) struct StatusCollector(pub(super) Arc<Monitor>);
+
+impl fmt::Debug for StatusCollector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StatusCollector")
+    }
+}
+
+fn encode_metric(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    metric: impl EncodeMetric,
+) -> fmt::Result {
+    let name = format!("jonquil_{name}");
+    metric.encode(encoder.encode_descriptor(&name, help, None, metric.metric_type())?)
+}
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let health = self.0.read_health();
+        let is_ready = i64::from(health.check_readiness().is_ok());
+        encode_metric(&mut encoder, "ready", "1 if /readyz succeeds.", ConstGauge::new(is_ready))?;
+        if let Ok(volume) = rustix::fs::statvfs(&self.0.data_directory) {
+            let free_bytes = ConstGauge::new(volume.f_bavail as f64 * volume.f_frsize as f64);
+            encode_metric(&mut encoder, "disk_free_bytes", "Free space for the data directory.", free_bytes)?;
+        }
+        health.status.map_or(Ok(()), |status| encode_status(&mut encoder, &status))
+    }
+}
+
+fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::Result {
+    // The library does not escape label values, so none of them may hold an operator's text.
+    let labels = [
+        ("version", env!("CARGO_PKG_VERSION").to_owned()),
+        ("chain_id", status.chain_id.to_string()),
+        ("validator", status.validator_index.map_or("none".into(), |index| index.to_string())),
+    ];
+    encode_metric(encoder, "node", "The software and the chain of this node.", Info::new(labels))?;
+    let engine = &status.engine;
+    let gauges = [
+        ("height", "Highest committed height.", engine.height.0),
+        ("earliest_height", "Lowest height from which every block is stored.", status.earliest_height.0),
+        ("last_vote_height", "Highest height of an own vote since the start.", engine.last_vote_height.0),
+        ("round", "Round in progress at the next height.", engine.round.0.into()),
+        (
+            "reachable_validators",
+            "Reachable validators, with this one.",
+            engine.reachable_validator_count as u64,
+        ),
+        ("pending_transactions", "Transactions in the mempool.", engine.pending_transaction_count as u64),
+        (
+            "block_transaction_limit",
+            "Most transactions of an own block.",
+            engine.block_transaction_limit as u64,
+        ),
+        ("peak_rss_bytes", "Peak resident set size.", status.peak_rss_bytes),
+        ("start_time_seconds", "Unix time at which RPC started.", status.started_at.0 / 1_000_000),
+    ];
+    for (name, help, value) in gauges {
+        encode_metric(encoder, name, help, ConstGauge::new(value as i64))?;
+    }
+    encode_metric(encoder, "cpu_seconds", "User and system time.", ConstCounter::new(status.cpu_seconds))?;
+    let help = "The counter of this name in getStatus.";
+    engine.counters.iter().try_for_each(|(name, &value)| match GAUGE_NAMES.contains(&name.as_str()) {
+        true => encode_metric(encoder, name, help, ConstGauge::new(value as i64)),
+        false => encode_metric(encoder, name, help, ConstCounter::new(value)),
+    })
+}

@@ -1,0 +1,76 @@
+//! A [`Disk`] that measures the fsyncs of the files that it creates.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use jonquil_storage::{Disk, DiskFile};
+use prometheus_client::metrics::histogram::Histogram;
+
+use super::metrics::HistogramFamily;
+
+/// The first part of a path, which is also the label value.
+const FILE_KINDS: [&str; 3] = ["votes", "blocks", "checkpoints"];
+
+pub(super) struct TimedDisk {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) fsync_seconds: HistogramFamily,
+}
+
+struct TimedFile {
+    file: Box<dyn DiskFile>,
+    fsync_seconds: Histogram,
+}
+
+impl Disk for TimedDisk {
+    fn create_directory(&self, directory: &str) -> io::Result<()> {
+        self.disk.create_directory(directory)
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        let kind = FILE_KINDS.into_iter().find(|kind| path.starts_with(kind)).unwrap_or("other");
+        let fsync_seconds = self.fsync_seconds.get_or_create_owned(&[("file", kind)]);
+        Ok(Box::new(TimedFile { file: self.disk.create_file(path)?, fsync_seconds }))
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.disk.open_file(path)
+    }
+
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.disk.list_files(directory)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename_file(from, to)
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.disk.remove_file(path)
+    }
+
+    fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.disk.sync_directory(directory)
+    }
+}
+
+impl DiskFile for TimedFile {
+    fn get_size(&self) -> io::Result<u64> {
+        self.file.get_size()
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_bytes(offset, buffer)
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.append_bytes(bytes)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        let started_at = Instant::now();
+        let result = self.file.sync_data();
+        self.fsync_seconds.observe(started_at.elapsed().as_secs_f64());
+        result
+    }
+}
