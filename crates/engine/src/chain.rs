@@ -113,7 +113,7 @@ impl Chain {
             certificate,
             has_complaint,
         );
-        Some(BlockMetadata { certificate: certificate.cloned(), reputation })
+        Some(BlockMetadata { certificate: certificate.cloned(), reputation, validator_change: None })
     }
 
     /// Whether the header and metadata of `block` follow from the tip. The signatures of the included

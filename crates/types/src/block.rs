@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
 use crate::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
+use crate::validator_change::hash_change_metadata;
 use crate::{
-    BlockId, Certificate, Hash, Height, Round, Timestamp, Transaction, TransactionId, ValidatorIndex,
-    hash_value,
+    BlockId, Certificate, Hash, Height, Round, SignedChange, Timestamp, Transaction, TransactionId,
+    ValidatorIndex, hash_value,
 };
 
 /// The part of a header that the proposer chooses; the rest follows from the content.
@@ -52,13 +53,16 @@ pub struct ReputationEntry {
     pub complaint_count: u8,
 }
 
-/// Input to the proposer election, certified through `Header::metadata_hash`.
+/// Input to the proposer election and to the next validator set, certified through `Header::metadata_hash`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockMetadata {
-    /// Commit certificate of the grandparent block, with late precommits; `None` at heights 1 and 2.
+    /// Commit certificate of the grandparent block, with late precommits; `None` in the first two
+    /// blocks of an epoch.
     pub certificate: Option<Certificate>,
     /// In ascending order of validator.
     pub reputation: Vec<ReputationEntry>,
+    /// Makes this block the last of its epoch.
+    pub validator_change: Option<Arc<SignedChange>>,
 }
 
 /// A run of consecutive transactions with its hash.
@@ -136,7 +140,19 @@ impl Header {
 
 impl BlockMetadata {
     pub fn compute_hash(&self) -> Hash {
-        hash_value("metadata", self)
+        let remainder_hash = self.compute_remainder_hash();
+        let signed = self.validator_change.as_ref();
+        signed.map_or(remainder_hash, |signed| hash_change_metadata(&signed.change, remainder_hash))
+    }
+
+    /// Covers all that a change proof omits.
+    pub(crate) fn compute_remainder_hash(&self) -> Hash {
+        match &self.validator_change {
+            None => hash_value("metadata", &(&self.certificate, &self.reputation)),
+            Some(signed) => {
+                hash_value("remainder", &(&self.certificate, &self.reputation, &signed.approvals))
+            }
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Ballot, Committee, Decision, ExecutionResult, Header, Signature, SignatureCheck, SignedVote,
+    Ballot, Committee, Decision, ExecutionResult, Header, Height, Signature, SignatureCheck, SignedVote,
     ValidatorIndex, Vote, verify_signatures,
 };
 
@@ -15,7 +15,7 @@ pub struct Certificate {
     pub signatures: Vec<(ValidatorIndex, Signature)>,
 }
 
-/// Proves the header and the execution result of one height to anyone who has the genesis file.
+/// Proves the header and the execution result of one height to anyone who knows its validator set.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedHeader {
     pub header: Header,
@@ -35,6 +35,8 @@ pub enum CertificateError {
     InvalidSignature,
     #[error("certificate does not commit this block and execution result")]
     WrongSubject,
+    #[error("height {0} precedes the trusted checkpoint")]
+    BeforeCheckpoint(Height),
 }
 
 impl Certificate {

@@ -46,6 +46,7 @@ pub enum SignatureDomain {
     Proposal,
     Vote,
     ValidatorRecord,
+    ValidatorChange,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +71,7 @@ pub fn build_signed_bytes(domain: SignatureDomain, chain_id: ChainId, message: &
         SignatureDomain::Proposal => b"jonquil/proposal",
         SignatureDomain::Vote => b"jonquil/vote",
         SignatureDomain::ValidatorRecord => b"jonquil/validator-record",
+        SignatureDomain::ValidatorChange => b"jonquil/validator-change",
     };
     [&[(tag.len() + chain_id.0.len()) as u8], tag, &chain_id.0, message].concat()
 }

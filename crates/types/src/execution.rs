@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{MerkleTree, hash_leaf, hash_leaves};
-use crate::{Block, BlockEvents, CertifiedBlock, Hash, TransactionId, hash_value};
+use crate::{Block, BlockEvents, CertifiedBlock, ChangeProof, Hash, TransactionId, hash_value};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ExecutionResult {
@@ -37,6 +37,8 @@ pub enum BlockRecord {
     Body(Arc<Block>),
     /// A decided block. `output` is `None` for history that precedes a restored snapshot.
     Commit { certified: CertifiedBlock, output: Option<Arc<ExecutionOutput>> },
+    /// A verified change of the validator set. It precedes every commit of a later epoch.
+    ChangeProof(Arc<ChangeProof>),
 }
 
 impl ExecutionResult {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ChainId, Hash, ValidatorSet, hash_value};
+use crate::{BlockId, ChainId, Epoch, Hash, Height, ValidatorSet, hash_value};
 
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -21,10 +21,16 @@ pub struct Genesis {
     pub validators: ValidatorSet,
 }
 
-/// What signature verification needs: the chain ID and the validator keys.
-#[derive(Clone, Debug)]
+/// The validators of one epoch. Its JSON form is a trusted checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Committee {
     pub chain_id: ChainId,
+    pub epoch: Epoch,
+    /// Replaces the chain ID in the validators' signatures, and equals it in epoch 0. Otherwise votes that
+    /// are too few for this set could pass as a quorum of an earlier one.
+    pub epoch_id: ChainId,
+    pub first_height: Height,
     pub validators: ValidatorSet,
 }
 
@@ -58,7 +64,8 @@ impl Genesis {
     }
 
     pub fn to_committee(&self) -> Committee {
-        Committee { chain_id: self.compute_chain_id(), validators: self.validators.clone() }
+        let (chain_id, validators) = (self.compute_chain_id(), self.validators.clone());
+        Committee { chain_id, epoch: Epoch(0), epoch_id: chain_id, first_height: Height(1), validators }
     }
 }
 

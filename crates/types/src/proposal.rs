@@ -35,8 +35,8 @@ pub struct SignedProposal {
 }
 
 impl Proposal {
-    pub fn sign_as(self, signer: ValidatorIndex, key: &SigningKey, chain_id: ChainId) -> SignedProposal {
-        let signature = key.sign_message(SignatureDomain::Proposal, chain_id, &encode_value(&self));
+    pub fn sign_as(self, signer: ValidatorIndex, key: &SigningKey, epoch_id: ChainId) -> SignedProposal {
+        let signature = key.sign_message(SignatureDomain::Proposal, epoch_id, &encode_value(&self));
         SignedProposal { proposal: self, signer, signature }
     }
 }
@@ -48,7 +48,7 @@ impl SignedProposal {
         Some(SignatureCheck {
             public_key: committee.validators.get_validator(self.signer)?.public_key,
             signature: self.signature,
-            signed_bytes: build_signed_bytes(SignatureDomain::Proposal, committee.chain_id, &message),
+            signed_bytes: build_signed_bytes(SignatureDomain::Proposal, committee.epoch_id, &message),
         })
     }
 }

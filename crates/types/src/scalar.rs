@@ -45,7 +45,11 @@ define_counter!(
     Round(u32)
 );
 define_counter!(
-    /// Position of a validator in the validator set.
+    /// The heights that share one validator set. Epoch 0 has the set of the genesis file.
+    Epoch(u32)
+);
+define_counter!(
+    /// Position of a validator in the validator set of one epoch.
     ValidatorIndex(u16)
 );
 

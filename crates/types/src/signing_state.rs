@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Decision, Height, SignedProposal, SignedVote};
+use crate::{Certificate, Decision, Epoch, Height, SignedProposal, SignedVote};
 
 /// All that a validator must remember to never contradict itself. Each frame of the vote log holds
 /// the whole value, so the last intact frame is the state.
@@ -22,4 +22,6 @@ pub struct SigningState {
     pub vote_bound: Height,
     /// After a rollback, no proposal is signed at or below this height.
     pub proposal_bound: Height,
+    /// The epoch whose validators answered the handshake that set the bounds.
+    pub bound_epoch: Epoch,
 }

@@ -1,10 +1,12 @@
 //! Seed-derived keys and the reference network, for tests and test networks. Anyone can derive these keys.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
-    Certificate, ChainId, Genesis, Hash, SigningKey, Timestamp, Transaction, Validator, ValidatorIndex,
-    ValidatorSet, ValidityWindow, Vote,
+    AddedValidator, Ballot, Block, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, ChainId,
+    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Round, Signature, SignedChange, SigningKey,
+    Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex, ValidatorSet, ValidityWindow, Vote,
 };
 
 pub const REGION_NAMES: [&str; 4] = ["us-east", "us-west", "europe", "asia"];
@@ -82,4 +84,57 @@ pub fn sign_transaction(
     let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(60) };
     Transaction::sign_payload(&derive_account_key(0, account_index), chain_id, nonce, window, payload)
         .expect("payload is within the size limit")
+}
+
+/// Returns the key of `validator` if `derive_validator_key` made it from `seed` and an index below 256.
+fn find_validator_key(seed: u64, validator: &Validator) -> SigningKey {
+    let mut keys = (0..256).map(|index| derive_validator_key(seed, ValidatorIndex(index)));
+    keys.find(|key| key.get_public_key() == validator.public_key).expect("the key is derived from seed")
+}
+
+/// Describes the validator with derived key number `key_index`.
+pub fn build_added_validator(seed: u64, key_index: u16, peer_address: String) -> AddedValidator {
+    AddedValidator {
+        name: format!("validator-{key_index}"),
+        public_key: derive_validator_key(seed, ValidatorIndex(key_index)).get_public_key(),
+        region: REGION_NAMES[usize::from(key_index) % REGION_NAMES.len()].to_owned(),
+        peer_address,
+    }
+}
+
+fn sign_as_quorum(
+    seed: u64,
+    committee: &Committee,
+    sign: impl Fn(ValidatorIndex, &SigningKey) -> Signature,
+) -> Vec<(ValidatorIndex, Signature)> {
+    let validators = &committee.validators;
+    let signers = validators.iter_indexes().zip(validators.as_slice()).take(validators.get_quorum());
+    signers.map(|(index, validator)| (index, sign(index, &find_validator_key(seed, validator)))).collect()
+}
+
+/// Signs `change` with the derived keys of the first quorum of `committee`.
+pub fn approve_change(seed: u64, committee: &Committee, change: ValidatorChange) -> SignedChange {
+    SignedChange { approvals: sign_as_quorum(seed, committee, |_, key| change.sign_approval(key)), change }
+}
+
+/// Signs `vote` with the derived keys of the first quorum of `committee`.
+pub fn certify_vote(seed: u64, committee: &Committee, vote: Vote) -> Certificate {
+    let sign_vote = |signer, key: &SigningKey| vote.sign_as(signer, key, committee.epoch_id).signature;
+    Certificate { vote, signatures: sign_as_quorum(seed, committee, sign_vote) }
+}
+
+/// Builds an empty block at `height` with the default result, and certifies it as `committee`.
+pub fn certify_empty_block(
+    seed: u64,
+    committee: &Committee,
+    height: Height,
+    change: Option<ValidatorChange>,
+) -> CertifiedBlock {
+    let validator_change = change.map(|change| Arc::new(approve_change(seed, committee, change)));
+    let metadata = BlockMetadata { validator_change, ..BlockMetadata::default() };
+    let block = Arc::new(Block::new(BlockPosition { height, ..Default::default() }, metadata, Vec::new()));
+    let decision =
+        Decision { block_id: block.get_id(), result_hash: ExecutionResult::default().compute_hash() };
+    let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+    CertifiedBlock { block, certificate: certify_vote(seed, committee, vote) }
 }

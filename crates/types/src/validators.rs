@@ -21,7 +21,7 @@ pub struct Validator {
 #[serde(try_from = "Vec<Validator>")]
 pub struct ValidatorSet(Vec<Validator>);
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ValidatorSetError {
     #[error("expected 1 to {MAX_VALIDATOR_COUNT} validators, found {0}")]
     InvalidCount(usize),

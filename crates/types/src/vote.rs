@@ -70,8 +70,8 @@ impl Vote {
         (self.height, self.round, self.ballot.get_kind())
     }
 
-    pub fn sign_as(self, signer: ValidatorIndex, key: &SigningKey, chain_id: ChainId) -> SignedVote {
-        let signature = key.sign_message(SignatureDomain::Vote, chain_id, &encode_value(&self));
+    pub fn sign_as(self, signer: ValidatorIndex, key: &SigningKey, epoch_id: ChainId) -> SignedVote {
+        let signature = key.sign_message(SignatureDomain::Vote, epoch_id, &encode_value(&self));
         SignedVote { vote: self, signer, signature }
     }
 }
@@ -84,7 +84,7 @@ impl SignedVote {
             signature: self.signature,
             signed_bytes: build_signed_bytes(
                 SignatureDomain::Vote,
-                committee.chain_id,
+                committee.epoch_id,
                 &encode_value(&self.vote),
             ),
         })

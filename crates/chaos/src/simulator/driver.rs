@@ -46,6 +46,7 @@ impl Process {
         for (_, record) in queued.range(..queued.len() - self.block_log_queue.len()) {
             match record {
                 BlockRecord::Body(block) => drop(self.durable.bodies.insert(block.get_id())),
+                BlockRecord::ChangeProof(_) => {}
                 BlockRecord::Commit { certified, .. } => {
                     self.durable.commit_height = certified.block.get_height()
                 }

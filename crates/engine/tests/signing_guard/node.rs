@@ -129,6 +129,7 @@ impl Node {
             Action::WriteBlockLog { sequence, record } => {
                 match record {
                     BlockRecord::Body(block) => self.disk.bodies.push(block),
+                    BlockRecord::ChangeProof(_) => unreachable!("the set never changes"),
                     BlockRecord::Commit { certified, .. } => self.disk.blocks.push(certified),
                 }
                 Some(Event::BlockLogSynced(sequence))

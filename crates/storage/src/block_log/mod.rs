@@ -69,6 +69,8 @@ impl BlockLog {
         match record {
             BlockRecord::Body(block) => self.append_body(block).map(drop),
             BlockRecord::Commit { certified, output } => self.append_commit(certified, output.as_deref()),
+            // Retention would delete it here, so `ChangeProofStore` holds it.
+            BlockRecord::ChangeProof(_) => Ok(()),
         }
     }
 

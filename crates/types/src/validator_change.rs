@@ -1,0 +1,211 @@
+//! A change of the validator set, its approval by the operators, and the proof that it was committed.
+
+use std::num::NonZeroU16;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_CHANGED_VALIDATORS, MAX_EPOCH, MAX_VALIDATOR_TEXT_BYTES};
+use crate::{
+    Certificate, CertificateError, CertifiedBlock, ChainId, Committee, Epoch, Hash, Header, Height,
+    PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Validator, ValidatorIndex,
+    ValidatorSet, ValidatorSetError, build_signed_bytes, encode_value, hash_value, verify_signatures,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddedValidator {
+    pub name: String,
+    pub public_key: PublicKey,
+    pub region: String,
+    /// `host:port`, at which the other validators dial it.
+    pub peer_address: String,
+}
+
+/// A key rotation removes one key and adds another. A key in both lists gets a new name, region or address.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorChange {
+    /// The epoch that this change ends.
+    pub epoch: Epoch,
+    /// `Committee::epoch_id` of that epoch, which ties the change to one set of one chain.
+    pub epoch_id: ChainId,
+    pub removed: Vec<PublicKey>,
+    /// These follow the remaining validators in the next set.
+    pub added: Vec<AddedValidator>,
+}
+
+/// A change with the signatures that are claimed to authorize it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedChange {
+    pub change: ValidatorChange,
+    /// In strictly ascending order of signer.
+    pub approvals: Vec<(ValidatorIndex, Signature)>,
+}
+
+/// Proves to anyone who knows the set of `change.epoch` that this epoch ended at the height of `header`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChangeProof {
+    pub change: ValidatorChange,
+    /// The hash of the rest of the block's metadata.
+    pub remainder_hash: Hash,
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    #[error("the change is for epoch {found}, but the chain is in epoch {expected}")]
+    WrongEpoch { expected: Epoch, found: Epoch },
+    #[error("the change is for another chain: its epoch_id is {found}, expected {expected}")]
+    WrongChain { expected: ChainId, found: ChainId },
+    #[error("the chain has reached its limit of {MAX_EPOCH} validator set changes")]
+    EpochLimit,
+    #[error("expected 1 to {MAX_CHANGED_VALIDATORS} added and removed keys in total, found {0}")]
+    InvalidKeyCount(usize),
+    #[error("the removed key {0} is listed twice or is not a validator")]
+    UnknownKey(PublicKey),
+    #[error("the {0} of {1} must have 1 to {MAX_VALIDATOR_TEXT_BYTES} bytes and no control character")]
+    InvalidText(&'static str, PublicKey),
+    #[error("the peer_address of {0} is not host:port")]
+    InvalidAddress(PublicKey),
+    #[error("the next validator set is invalid: {0}")]
+    InvalidSet(#[from] ValidatorSetError),
+    #[error("the change has {signer_count} approvals, but needs {quorum}: more than 2/3 of the validators")]
+    NoQuorum { signer_count: usize, quorum: usize },
+    #[error("an approval is repeated, out of order, or not a validator's signature of this change")]
+    InvalidApproval,
+    #[error("invalid change proof: {0}")]
+    InvalidProof(#[from] CertificateError),
+    #[error("two different changes are certified for epoch {0}: a third or more of its keys are faulty")]
+    ConflictingProofs(Epoch),
+}
+
+pub fn is_host_and_port(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok())
+}
+
+/// Returns `Header::metadata_hash` of a block that has `change`.
+pub(crate) fn hash_change_metadata(change: &ValidatorChange, remainder_hash: Hash) -> Hash {
+    hash_value("change metadata", &(change, remainder_hash))
+}
+
+impl AddedValidator {
+    fn to_validator(&self) -> Result<Validator, ChangeError> {
+        let Self { name, public_key, region, peer_address } = self;
+        for (field, text) in [("name", name), ("region", region), ("peer_address", peer_address)] {
+            if !(1..=MAX_VALIDATOR_TEXT_BYTES).contains(&text.len()) || text.contains(char::is_control) {
+                return Err(ChangeError::InvalidText(field, *public_key));
+            }
+        }
+        if !is_host_and_port(peer_address) {
+            return Err(ChangeError::InvalidAddress(*public_key));
+        }
+        Ok(Validator { name: name.clone(), public_key: *public_key, region: region.clone() })
+    }
+}
+
+impl ValidatorChange {
+    pub fn new(committee: &Committee, removed: Vec<PublicKey>, added: Vec<AddedValidator>) -> Self {
+        Self { epoch: committee.epoch, epoch_id: committee.epoch_id, removed, added }
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("validator change", self)
+    }
+
+    pub fn sign_approval(&self, key: &SigningKey) -> Signature {
+        key.sign_message(SignatureDomain::ValidatorChange, self.epoch_id, &encode_value(self))
+    }
+
+    pub fn build_approval_check(&self, public_key: PublicKey, signature: Signature) -> SignatureCheck {
+        let message = encode_value(self);
+        let signed_bytes = build_signed_bytes(SignatureDomain::ValidatorChange, self.epoch_id, &message);
+        SignatureCheck { public_key, signature, signed_bytes }
+    }
+
+    /// Returns the set that follows `committee`, if this change applies to it.
+    pub fn build_next_set(&self, committee: &Committee) -> Result<ValidatorSet, ChangeError> {
+        if self.epoch != committee.epoch {
+            return Err(ChangeError::WrongEpoch { expected: committee.epoch, found: self.epoch });
+        }
+        if self.epoch_id != committee.epoch_id {
+            return Err(ChangeError::WrongChain { expected: committee.epoch_id, found: self.epoch_id });
+        }
+        if self.epoch.0 >= MAX_EPOCH {
+            return Err(ChangeError::EpochLimit);
+        }
+        let key_count = self.removed.len() + self.added.len();
+        if !(1..=MAX_CHANGED_VALIDATORS).contains(&key_count) {
+            return Err(ChangeError::InvalidKeyCount(key_count));
+        }
+        let mut validators = committee.validators.as_slice().to_vec();
+        for public_key in &self.removed {
+            let index = validators.iter().position(|validator| validator.public_key == *public_key);
+            validators.remove(index.ok_or(ChangeError::UnknownKey(*public_key))?);
+        }
+        for added in &self.added {
+            validators.push(added.to_validator()?);
+        }
+        Ok(validators.try_into()?)
+    }
+
+    /// Returns the committee that follows `committee` if the block at `height` commits this change.
+    pub fn build_next_committee(
+        &self,
+        committee: &Committee,
+        height: Height,
+    ) -> Result<Committee, ChangeError> {
+        Ok(Committee {
+            chain_id: committee.chain_id,
+            epoch: self.epoch + 1,
+            epoch_id: ChainId(hash_value("epoch", &(self, height)).0),
+            first_height: height + 1,
+            validators: self.build_next_set(committee)?,
+        })
+    }
+}
+
+impl SignedChange {
+    /// Checks that the change applies to `committee`, and that more than 2/3 of it signed the change.
+    pub fn verify_approvals(&self, committee: &Committee) -> Result<(), ChangeError> {
+        self.change.build_next_set(committee)?;
+        let (signer_count, quorum) = (self.approvals.len(), committee.validators.get_quorum());
+        if signer_count < quorum {
+            return Err(ChangeError::NoQuorum { signer_count, quorum });
+        }
+        let build_check = |(signer, signature): &(ValidatorIndex, Signature)| {
+            let public_key = committee.validators.get_validator(*signer)?.public_key;
+            Some(self.change.build_approval_check(public_key, *signature))
+        };
+        let is_valid = self.approvals.is_sorted_by(|left, right| left.0 < right.0)
+            && (self.approvals.iter().map(build_check).collect::<Option<Vec<_>>>())
+                .is_some_and(|checks| !verify_signatures(&checks).contains(&false));
+        if is_valid { Ok(()) } else { Err(ChangeError::InvalidApproval) }
+    }
+}
+
+impl ChangeProof {
+    /// Returns `None` unless the block has a change.
+    pub fn from_block(CertifiedBlock { block, certificate }: &CertifiedBlock) -> Option<Self> {
+        let metadata = block.get_metadata();
+        Some(Self {
+            change: metadata.validator_change.as_ref()?.change.clone(),
+            remainder_hash: metadata.compute_remainder_hash(),
+            header: block.get_header().clone(),
+            certificate: certificate.clone(),
+        })
+    }
+
+    /// Checks that the certificate commits a block with this change; verifies no signature.
+    pub fn check_subject(&self) -> Result<(), CertificateError> {
+        let has_change = self.header.metadata_hash == hash_change_metadata(&self.change, self.remainder_hash);
+        if has_change && self.certificate.commits_header(&self.header) {
+            Ok(())
+        } else {
+            Err(CertificateError::WrongSubject)
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Maps each height to its validator set, and advances by change proofs.
+
+use std::sync::Arc;
+
+use crate::limits::MAX_PROOFS_PER_PAGE;
+use crate::{
+    Certificate, CertificateError, CertifiedBlock, CertifiedHeader, ChangeError, ChangeProof, Committee,
+    Epoch, Genesis, Height,
+};
+
+/// The committees from a trusted one on. The latest applies to all later heights until a proof ends it.
+#[derive(Clone, Debug)]
+pub struct ValidatorHistory {
+    /// Consecutive epochs; never empty.
+    committees: Vec<Arc<Committee>>,
+    /// Each ends the committee with the same index.
+    proofs: Vec<Arc<ChangeProof>>,
+}
+
+impl ValidatorHistory {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self::from_committee(genesis.to_committee())
+    }
+
+    /// Starts at a trusted checkpoint. Heights below its `first_height` cannot be verified.
+    pub fn from_committee(trusted: Committee) -> Self {
+        Self { committees: vec![Arc::new(trusted)], proofs: Vec::new() }
+    }
+
+    pub fn get_committees(&self) -> &[Arc<Committee>] {
+        &self.committees
+    }
+
+    pub fn get_proofs(&self) -> &[Arc<ChangeProof>] {
+        &self.proofs
+    }
+
+    pub fn get_latest(&self) -> &Arc<Committee> {
+        &self.committees[self.proofs.len()]
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.get_latest().epoch
+    }
+
+    /// Returns `None` if `height` precedes the trusted committee.
+    pub fn get_committee(&self, height: Height) -> Option<&Arc<Committee>> {
+        let count =
+            self.committees.partition_point(|committee| committee.first_height <= height.max(Height(1)));
+        self.committees[..count].last()
+    }
+
+    /// Returns the proofs that end `first_epoch` and later epochs.
+    pub fn get_proofs_from(&self, first_epoch: Epoch) -> &[Arc<ChangeProof>] {
+        &self.proofs[self.proofs.partition_point(|proof| proof.change.epoch < first_epoch)..]
+    }
+
+    /// Returns the first `MAX_PROOFS_PER_PAGE` of [`Self::get_proofs_from`].
+    pub fn list_proofs(&self, first_epoch: Epoch) -> Vec<ChangeProof> {
+        let proofs = self.get_proofs_from(first_epoch).iter().take(MAX_PROOFS_PER_PAGE);
+        proofs.map(|proof| ChangeProof::clone(proof)).collect()
+    }
+
+    fn require_committee(&self, height: Height) -> Result<&Arc<Committee>, CertificateError> {
+        self.get_committee(height).ok_or(CertificateError::BeforeCheckpoint(height))
+    }
+
+    pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), CertificateError> {
+        certificate.verify_quorum(self.require_committee(certificate.vote.height)?)
+    }
+
+    pub fn verify_header(&self, certified: &CertifiedHeader) -> Result<(), CertificateError> {
+        certified.verify_commit(self.require_committee(certified.header.height)?)
+    }
+
+    /// Verifies `proof` and begins the next epoch. Returns `false` if its epoch is known to have ended.
+    pub fn add_proof(&mut self, proof: &ChangeProof) -> Result<bool, ChangeError> {
+        let (epoch, latest) = (proof.change.epoch, self.get_latest());
+        if epoch < latest.epoch {
+            return self.check_known_proof(proof).map(|()| false);
+        }
+        proof.change.build_next_set(latest)?;
+        proof.check_subject()?;
+        proof.certificate.verify_quorum(latest)?;
+        self.add_verified_proof(proof)
+    }
+
+    fn check_known_proof(&self, proof: &ChangeProof) -> Result<(), ChangeError> {
+        let epoch = proof.change.epoch;
+        let Some(index) = self.proofs.iter().position(|known| known.change.epoch == epoch) else {
+            return Ok(());
+        };
+        proof.check_subject()?;
+        if self.proofs[index].header == proof.header {
+            return Ok(());
+        }
+        proof.certificate.verify_quorum(&self.committees[index])?;
+        Err(ChangeError::ConflictingProofs(epoch))
+    }
+
+    /// Like [`Self::add_proof`], for a proof whose signatures are already verified.
+    pub fn add_verified_proof(&mut self, proof: &ChangeProof) -> Result<bool, ChangeError> {
+        let latest = self.get_latest();
+        if proof.change.epoch < latest.epoch {
+            return Ok(false);
+        }
+        let next = proof.change.build_next_committee(latest, proof.header.height)?;
+        if next.first_height <= latest.first_height {
+            return Err(CertificateError::WrongSubject.into());
+        }
+        self.committees.push(Arc::new(next));
+        self.proofs.push(Arc::new(proof.clone()));
+        Ok(true)
+    }
+
+    /// Adds the change of a block whose certificate is already verified. Returns whether it had a new one.
+    pub fn add_block(&mut self, certified: &CertifiedBlock) -> Result<bool, ChangeError> {
+        ChangeProof::from_block(certified).map_or(Ok(false), |proof| self.add_verified_proof(&proof))
+    }
+}

@@ -1,0 +1,147 @@
+//! Approvals, change proofs and the history that they advance.
+
+use std::time::Duration;
+
+use jonquil_types::limits::MAX_PROOFS_PER_PAGE;
+use jonquil_types::testing::*;
+use jonquil_types::*;
+
+fn build_committee() -> Committee {
+    build_genesis(0, 4, Duration::ZERO, Hash::default()).to_committee()
+}
+
+fn build_change(committee: &Committee, removed: &[u16], added: &[u16]) -> ValidatorChange {
+    let build_validator = |index: &u16| build_added_validator(0, *index, "localhost:1".into());
+    let removed = removed.iter().map(|index| build_validator(index).public_key).collect();
+    ValidatorChange::new(committee, removed, added.iter().map(build_validator).collect())
+}
+
+fn build_proof(committee: &Committee, height: u64, removed: &[u16], added: &[u16]) -> ChangeProof {
+    let change = build_change(committee, removed, added);
+    ChangeProof::from_block(&certify_empty_block(0, committee, Height(height), Some(change))).unwrap()
+}
+
+fn build_certificate(committee: &Committee, height: u64) -> Certificate {
+    certify_empty_block(0, committee, Height(height), None).certificate
+}
+
+#[test]
+fn change_needs_distinct_approvals_of_more_than_two_thirds() {
+    let committee = build_committee();
+    let signed = approve_change(0, &committee, build_change(&committee, &[1], &[4]));
+    assert_eq!(signed.verify_approvals(&committee), Ok(()));
+    let verify_edited = |edit: fn(&mut SignedChange)| {
+        let mut edited = signed.clone();
+        edit(&mut edited);
+        edited.verify_approvals(&committee).unwrap_err()
+    };
+    let error = verify_edited(|it| it.approvals.truncate(2));
+    assert_eq!(error, ChangeError::NoQuorum { signer_count: 2, quorum: 3 });
+    assert_eq!(verify_edited(|it| it.approvals[2] = it.approvals[1]), ChangeError::InvalidApproval);
+    assert_eq!(verify_edited(|it| it.approvals[2].0 = ValidatorIndex(4)), ChangeError::InvalidApproval);
+    assert_eq!(verify_edited(|it| it.change.added[0].peer_address.push('0')), ChangeError::InvalidApproval);
+}
+
+#[test]
+fn malformed_changes_are_refused() {
+    let committee = build_committee();
+    let get_error = |change: ValidatorChange| change.build_next_set(&committee).unwrap_err().to_string();
+    let many: Vec<_> = (4..21).collect();
+    let cases: [(&[u16], &[u16], &str); 6] = [
+        (&[], &[], "found 0"),
+        (&[], &many, "found 17"),
+        (&[9], &[], "is not a validator"),
+        (&[1, 1], &[], "is listed twice"),
+        (&[], &[1], "is listed twice"),
+        (&[0, 1, 2, 3], &[], "validators, found 0"),
+    ];
+    for (removed, added, expected) in cases {
+        assert!(get_error(build_change(&committee, removed, added)).contains(expected), "{expected}");
+    }
+    for (address, expected) in [("host", "not host:port"), ("a\nb:1", "control character")] {
+        let mut change = build_change(&committee, &[], &[4]);
+        change.added[0].peer_address = address.into();
+        assert!(get_error(change).contains(expected), "{expected}");
+    }
+}
+
+#[test]
+fn change_cannot_be_replayed_on_another_chain_or_an_equal_later_set() {
+    let committee = build_committee();
+    let mut signed = approve_change(0, &committee, build_change(&committee, &[], &[4]));
+    let other_chain = build_genesis(0, 4, Duration::from_secs(1), Hash::default()).to_committee();
+    let mut history = ValidatorHistory::from_committee(committee.clone());
+    history.add_proof(&build_proof(&committee, 5, &[], &[4])).unwrap();
+    history.add_proof(&build_proof(history.get_latest(), 9, &[4], &[])).unwrap();
+    for target in [&other_chain, history.get_latest()] {
+        assert_eq!(target.validators, committee.validators);
+        assert!(signed.verify_approvals(target).is_err());
+        (signed.change.epoch, signed.change.epoch_id) = (target.epoch, target.epoch_id);
+        assert_eq!(signed.verify_approvals(target), Err(ChangeError::InvalidApproval));
+    }
+}
+
+#[test]
+fn each_set_certifies_only_its_own_heights() {
+    let old = build_committee();
+    let mut history = ValidatorHistory::from_committee(old.clone());
+    let stale_history = history.clone();
+    assert_eq!(history.add_proof(&build_proof(&old, 5, &[], &[4])), Ok(true));
+    let new = history.get_latest();
+    assert_eq!(history.verify_certificate(&build_certificate(&old, 5)), Ok(()));
+    assert_eq!(history.verify_certificate(&build_certificate(new, 6)), Ok(()));
+    assert!(history.verify_certificate(&build_certificate(&old, 6)).is_err());
+    assert!(history.verify_certificate(&build_certificate(new, 5)).is_err());
+    // Three of five votes commit nothing, although these keys and indexes were a quorum before.
+    let mut partial = build_certificate(new, 6);
+    partial.signatures.truncate(3);
+    assert_eq!(stale_history.verify_certificate(&partial), Err(CertificateError::InvalidSignature));
+
+    let from_checkpoint = ValidatorHistory::from_committee(Committee::clone(new));
+    assert_eq!(from_checkpoint.verify_certificate(&build_certificate(new, 6)), Ok(()));
+    let error = from_checkpoint.verify_certificate(&build_certificate(&old, 5));
+    assert_eq!(error, Err(CertificateError::BeforeCheckpoint(Height(5))));
+}
+
+#[test]
+fn forged_skipping_and_conflicting_proofs_are_refused() {
+    let committee = build_committee();
+    let mut history = ValidatorHistory::from_committee(committee.clone());
+    let proof = build_proof(&committee, 5, &[0], &[4]);
+    let edits: [fn(&mut ChangeProof); 4] = [
+        |it| it.change.removed.clear(),
+        |it| it.remainder_hash = Hash::default(),
+        |it| it.header.height = Height(6),
+        |it| it.certificate.signatures.truncate(2),
+    ];
+    for edit in edits {
+        let mut forged = proof.clone();
+        edit(&mut forged);
+        assert!(matches!(history.add_proof(&forged), Err(ChangeError::InvalidProof(_))));
+    }
+    let next = proof.change.build_next_committee(&committee, Height(5)).unwrap();
+    assert!(matches!(
+        history.add_proof(&build_proof(&next, 9, &[1], &[])),
+        Err(ChangeError::WrongEpoch { .. })
+    ));
+    assert_eq!((history.add_proof(&proof), history.add_proof(&proof)), (Ok(true), Ok(false)));
+    let rival = build_proof(&committee, 7, &[], &[5]);
+    assert_eq!(history.add_proof(&rival), Err(ChangeError::ConflictingProofs(Epoch(0))));
+    assert!(history.add_proof(&build_proof(&next, 5, &[1], &[])).is_err());
+}
+
+#[test]
+fn pages_of_proofs_lead_to_the_latest_set() {
+    let mut source = ValidatorHistory::from_committee(build_committee());
+    let mut history = source.clone();
+    for index in 0..MAX_PROOFS_PER_PAGE as u16 + 3 {
+        let proof = build_proof(source.get_latest(), u64::from(index) + 1, &[index], &[index + 4]);
+        source.add_proof(&proof).unwrap();
+    }
+    for expected_count in [MAX_PROOFS_PER_PAGE, 3, 0] {
+        let page = source.list_proofs(history.get_epoch());
+        assert_eq!(page.len(), expected_count);
+        page.iter().for_each(|proof| assert_eq!(history.add_proof(proof), Ok(true)));
+    }
+    assert_eq!(history.get_committees(), source.get_committees());
+}
