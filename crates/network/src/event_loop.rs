@@ -44,7 +44,9 @@ pub(crate) struct EventLoop<Handler> {
     slots: Vec<PeerSlot>,
     /// Each schedule holds a peer at most once.
     read_schedule: Vec<usize>,
-    write_schedule: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// Due time, `scheduled_write_count` and peer: a frame is written in the order of its recipients.
+    write_schedule: BinaryHeap<Reverse<(Instant, u64, usize)>>,
+    scheduled_write_count: u64,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     send_queue_bytes: usize,
@@ -88,6 +90,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             counters,
             read_schedule: Vec::new(),
             write_schedule: BinaryHeap::new(),
+            scheduled_write_count: 0,
             read_buffer: vec![0; read_quantum_bytes],
             write_buffer: Vec::new(),
             send_queue_bytes,
@@ -139,7 +142,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         if !self.read_schedule.is_empty() {
             return Duration::ZERO;
         }
-        let write_time = self.write_schedule.peek().map(|Reverse((write_time, _))| *write_time);
+        let write_time = self.write_schedule.peek().map(|Reverse((write_time, ..))| *write_time);
         write_time.map_or(self.next_maintenance_at, |time| time.min(self.next_maintenance_at)) - now
     }
 
@@ -199,12 +202,13 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             && let Some(write_time) = slot.connection.as_ref().and_then(|item| item.get_next_write_time(now))
         {
             slot.is_write_scheduled = true;
-            self.write_schedule.push(Reverse((write_time, index)));
+            self.scheduled_write_count += 1;
+            self.write_schedule.push(Reverse((write_time, self.scheduled_write_count, index)));
         }
     }
 
     fn write_connections(&mut self, now: Instant, peer_indexes: &mut Vec<usize>) {
-        while let Some(&Reverse((write_time, index))) = self.write_schedule.peek()
+        while let Some(&Reverse((write_time, _, index))) = self.write_schedule.peek()
             && write_time <= now
         {
             self.write_schedule.pop();

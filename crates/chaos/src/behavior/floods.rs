@@ -138,6 +138,8 @@ impl LyingEngine {
         let batch = Arc::new(Batch { origin, number, previous_digest: sequence, transactions: Vec::new() });
         self.choose_item([
             GossipMessage::Publish(batch.clone()),
+            GossipMessage::Backup(batch.clone()),
+            GossipMessage::Missed(number),
             GossipMessage::Forward(vec![batch; length]),
             GossipMessage::Head { next: number, previous_digest: 0 },
             GossipMessage::Pull { origin, epoch, sequences: vec![sequence; length] },

@@ -29,8 +29,10 @@ pub(super) struct GossipState {
 impl LyingEngine {
     pub(super) fn rewrite_gossip(&mut self, behavior: Behavior, outgoing: &mut Outgoing) {
         let batches = match &mut outgoing.message {
-            Message::Gossip(GossipMessage::Publish(batch)) => std::slice::from_mut(batch),
-            Message::Gossip(GossipMessage::Forward(batches)) => batches,
+            Message::Gossip(GossipMessage::Publish(batch) | GossipMessage::Backup(batch)) => {
+                std::slice::from_mut(batch)
+            }
+            Message::Gossip(GossipMessage::Forward(batches) | GossipMessage::Reply(batches)) => batches,
             _ => return,
         };
         let has_own_batch = batches.iter().any(|batch| batch.origin == self.own_index);

@@ -339,7 +339,13 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         report.honest_proposer_count,
         report.lying_proposer_count,
     );
-    let counter_names = ["gossip_pulls", "gossip_duplicate_batches", "repaired_txs", "announcement_pulls"];
+    let counter_names = [
+        "gossip_pulls",
+        "gossip_forwarded_backups",
+        "gossip_relay_suspensions",
+        "repaired_txs",
+        "announcement_pulls",
+    ];
     println!(
         "after warm-up: commit gap {}, propose to commit {}; upload {} Mbit/s; {}",
         format_percentiles(report.commit_gap_after_warm_up),

@@ -7,7 +7,7 @@ use jonquil_types::{Channel, Transaction, ValidatorIndex, hash_value};
 
 /// Limit on [`Batch::get_size`]. A larger batch is ignored.
 pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
-/// Limit on the batches of one `Forward` and the sequences of one `Pull`. The excess is ignored.
+/// Limit on the batches of one `Forward` or `Reply` and the sequences of one `Pull`. The excess is ignored.
 pub(super) const MAX_MESSAGE_ITEMS: usize = 1024;
 /// What a batch costs besides its transactions, so that byte limits also bound empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 256;
@@ -33,12 +33,19 @@ pub struct Batch {
 pub enum GossipMessage {
     /// From the origin to a relay, which forwards the batch to its group.
     Publish(Arc<Batch>),
-    /// From a relay to its group, or in reply to a `Pull`.
+    /// From a relay to its group.
     Forward(Vec<Arc<Batch>>),
     /// From the origin: the number and the `previous_digest` that its next batch will have.
     Head { next: BatchNumber, previous_digest: u64 },
     /// Requests batches from a group member or from `origin`, which also replies with its `Head`.
     Pull { origin: ValidatorIndex, epoch: u64, sequences: Vec<u64> },
+    /// Answers a `Pull`.
+    Reply(Vec<Arc<Batch>>),
+    /// From the origin to a relay: a batch of the previous tick again. A relay that lacks it passes this
+    /// message on to its group.
+    Backup(Arc<Batch>),
+    /// To the origin: the relay did not deliver this batch in time. It gets no reply.
+    Missed(BatchNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

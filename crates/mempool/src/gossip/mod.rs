@@ -2,6 +2,7 @@
 //! relay to its group. Delivery is best effort; block repair covers what gossip loses.
 
 mod attribution;
+mod lanes;
 mod message;
 mod publisher;
 mod relay;
@@ -19,11 +20,12 @@ use jonquil_types::{
 use serde::{Deserialize, Serialize};
 
 use self::attribution::Attribution;
+use self::lanes::Lanes;
 pub use self::message::{Batch, BatchNumber, GossipAction, GossipMessage};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
 use self::publisher::Publisher;
 use self::relay::Relay;
-use self::stream::Stream;
+use self::stream::{Sender, Stream};
 
 const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
@@ -33,7 +35,7 @@ const MAX_STORED_BYTES: usize = 64 << 20;
 const REPLY_LIMIT: PeerRateLimit = PeerRateLimit {
     peer_bytes_per_second: 4 << 20,
     total_bytes_per_second: 16 << 20,
-    burst_duration: Duration::from_secs(1),
+    burst_duration: Duration::from_millis(250),
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +58,39 @@ struct Statistics {
     duplicate_batch_count: u64,
     invalid_batch_count: u64,
     pull_count: u64,
+    forwarded_backup_count: u64,
     skipped_gap_count: u64,
     suspension_count: u64,
+}
+
+/// What the roles share between calls.
+struct Shared {
+    topology: Arc<Topology>,
+    own_index: ValidatorIndex,
+    statistics: Statistics,
+    attribution: Attribution,
+    lanes: Lanes,
+}
+
+impl Shared {
+    fn build_context<'a>(
+        &'a mut self,
+        now: Now,
+        reachable: &'a [bool],
+        actions: &'a mut Vec<GossipAction>,
+    ) -> Context<'a> {
+        let Self { topology, own_index, statistics, attribution, lanes } = self;
+        Context {
+            topology,
+            own_index: *own_index,
+            now: now.monotonic,
+            reachable,
+            actions,
+            statistics,
+            attribution,
+            lanes,
+        }
+    }
 }
 
 /// What the roles share during one call.
@@ -69,9 +102,14 @@ struct Context<'a> {
     actions: &'a mut Vec<GossipAction>,
     statistics: &'a mut Statistics,
     attribution: &'a mut Attribution,
+    lanes: &'a mut Lanes,
 }
 
 impl Context<'_> {
+    fn record_volume(&mut self, origin: ValidatorIndex, byte_count: usize) {
+        self.lanes.record_batch(self.topology, self.own_index, origin, byte_count, self.now);
+    }
+
     fn is_due(&self, deadline: Option<MonotonicTime>) -> bool {
         deadline.is_some_and(|deadline| deadline <= self.now)
     }
@@ -108,10 +146,10 @@ struct Receiver {
 }
 
 impl Receiver {
-    fn update_stream(&mut self, origin: ValidatorIndex, update: impl FnOnce(&mut Stream)) {
+    fn update_stream<R>(&mut self, origin: ValidatorIndex, update: impl FnOnce(&mut Stream) -> R) -> R {
         let stream = &mut self.streams[origin.to_usize()];
         let (old_deadline, old_bytes) = (stream.deadline, stream.stored_bytes);
-        update(stream);
+        let result = update(stream);
         self.stored_bytes = self.stored_bytes - old_bytes + stream.stored_bytes;
         if stream.deadline != old_deadline {
             if let Some(deadline) = old_deadline {
@@ -119,6 +157,7 @@ impl Receiver {
             }
             self.deadlines.extend(stream.deadline.map(|deadline| (deadline, origin)));
         }
+        result
     }
 
     /// Returns whether `sender` may deliver `batch`: its own, or any other origin's inside the group.
@@ -132,22 +171,20 @@ impl Receiver {
         is_valid && batch.origin != context.own_index
     }
 
-    fn handle_batch(&mut self, sender: ValidatorIndex, batch: Arc<Batch>, context: &mut Context) {
+    /// Returns whether `batch` is new.
+    fn handle_batch(&mut self, sender: Sender, batch: Arc<Batch>, context: &mut Context) -> bool {
         let has_room = self.stored_bytes < MAX_STORED_BYTES
             || self.streams[batch.origin.to_usize()].stored_bytes < MAX_STORED_BYTES / self.streams.len();
-        self.update_stream(batch.origin, |stream| stream.handle_batch(sender, batch, has_room, context));
+        self.update_stream(batch.origin, |stream| stream.handle_batch(sender, batch, has_room, context))
     }
 }
 
 pub struct Gossip {
-    topology: Arc<Topology>,
-    own_index: ValidatorIndex,
+    shared: Shared,
     publisher: Publisher,
     relay: Relay,
     receiver: Receiver,
     reply_limiter: PeerRateLimiter,
-    attribution: Attribution,
-    statistics: Statistics,
 }
 
 impl Gossip {
@@ -162,24 +199,28 @@ impl Gossip {
         let (tick, validator_count) = (config.tick.clamp(MIN_TICK, MAX_TICK), topology.get_validator_count());
         let epoch_hash = hash_value("gossip-epoch", &(seed, now.wall, now.monotonic));
         let epoch = u64::from_le_bytes(*epoch_hash.0.first_chunk().expect("a hash is longer than an epoch"));
-        let members =
-            topology.get_group(own_index).iter().copied().filter(|member| *member != own_index).collect();
+        let mut members = topology.get_group(own_index).to_vec();
+        members.retain(|member| *member != own_index);
+        members.sort_by_key(|member| *member < own_index);
         let streams = (0..validator_count as u16).map(|origin| Stream::new(ValidatorIndex(origin))).collect();
         Self {
             publisher: Publisher::new(tick, epoch, validator_count),
             relay: Relay::new(members, validator_count, tick),
             receiver: Receiver { streams, deadlines: BTreeSet::new(), stored_bytes: 0 },
             reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
-            attribution: Attribution::default(),
-            statistics: Statistics::default(),
-            topology,
-            own_index,
+            shared: Shared {
+                topology,
+                own_index,
+                statistics: Statistics::default(),
+                attribution: Attribution::default(),
+                lanes: Lanes::default(),
+            },
         }
     }
 
     /// Queues a transaction that the local mempool has admitted, for the next tick.
     pub fn publish_transaction(&mut self, transaction: Transaction, now: Now) {
-        if self.topology.get_validator_count() > 1 {
+        if self.shared.topology.get_validator_count() > 1 {
             self.publisher.enqueue_transaction(transaction, now);
         }
     }
@@ -193,20 +234,12 @@ impl Gossip {
         reachable: &[bool],
         actions: &mut Vec<GossipAction>,
     ) {
-        let Self { topology, own_index, publisher, relay, receiver, reply_limiter, attribution, statistics } =
-            self;
-        if from == *own_index || from.to_usize() >= topology.get_validator_count() {
+        let Self { shared, publisher, relay, receiver, reply_limiter } = self;
+        if from == shared.own_index || from.to_usize() >= shared.topology.get_validator_count() {
             return;
         }
-        let context = &mut Context {
-            topology,
-            own_index: *own_index,
-            now: now.monotonic,
-            reachable,
-            actions,
-            statistics,
-            attribution,
-        };
+        let context = &mut shared.build_context(now, reachable, actions);
+        let sender = Sender { index: from, is_replying: matches!(message, GossipMessage::Reply(_)) };
         match message {
             GossipMessage::Publish(batch) => {
                 if batch.origin != from {
@@ -215,17 +248,28 @@ impl Gossip {
                     receiver.update_stream(from, |stream| {
                         stream.handle_head(batch.number, batch.previous_digest, context)
                     });
-                    receiver.handle_batch(from, batch.clone(), context);
+                    receiver.handle_batch(sender, batch.clone(), context);
                     relay.enqueue_batch(batch, context);
                 }
             }
-            GossipMessage::Forward(batches) => {
+            GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => {
                 for batch in batches.into_iter().take(MAX_MESSAGE_ITEMS) {
                     if Receiver::check_batch(from, &batch, context) {
-                        receiver.handle_batch(from, batch, context);
+                        receiver.handle_batch(sender, batch, context);
                     }
                 }
             }
+            GossipMessage::Backup(batch) => {
+                if Receiver::check_batch(from, &batch, context)
+                    && receiver.handle_batch(sender, batch.clone(), context)
+                {
+                    context.send_message([batch.origin], GossipMessage::Missed(batch.number));
+                    if from == batch.origin {
+                        relay.forward_backup(batch, context);
+                    }
+                }
+            }
+            GossipMessage::Missed(number) => publisher.handle_miss(from, number, context),
             GossipMessage::Head { next, previous_digest } => {
                 receiver.update_stream(from, |stream| stream.handle_head(next, previous_digest, context));
             }
@@ -237,16 +281,8 @@ impl Gossip {
     }
 
     pub fn handle_timeout(&mut self, now: Now, reachable: &[bool], actions: &mut Vec<GossipAction>) {
-        let Self { topology, own_index, publisher, relay, receiver, attribution, statistics, .. } = self;
-        let context = &mut Context {
-            topology,
-            own_index: *own_index,
-            now: now.monotonic,
-            reachable,
-            actions,
-            statistics,
-            attribution,
-        };
+        let Self { shared, publisher, relay, receiver, .. } = self;
+        let context = &mut shared.build_context(now, reachable, actions);
         publisher.handle_timeout(relay, context);
         relay.handle_timeout(context);
         while let Some(&(deadline, origin)) = receiver.deadlines.first()
@@ -268,13 +304,15 @@ impl Gossip {
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
+        let statistics = &self.shared.statistics;
         for (name, count) in [
-            ("gossip_published_batches", self.statistics.published_batch_count),
-            ("gossip_duplicate_batches", self.statistics.duplicate_batch_count),
-            ("gossip_invalid_batches", self.statistics.invalid_batch_count),
-            ("gossip_pulls", self.statistics.pull_count),
-            ("gossip_skipped_gaps", self.statistics.skipped_gap_count),
-            ("gossip_relay_suspensions", self.statistics.suspension_count),
+            ("gossip_published_batches", statistics.published_batch_count),
+            ("gossip_duplicate_batches", statistics.duplicate_batch_count),
+            ("gossip_invalid_batches", statistics.invalid_batch_count),
+            ("gossip_pulls", statistics.pull_count),
+            ("gossip_forwarded_backups", statistics.forwarded_backup_count),
+            ("gossip_skipped_gaps", statistics.skipped_gap_count),
+            ("gossip_relay_suspensions", statistics.suspension_count),
         ] {
             *counters.entry(name.to_owned()).or_default() += count;
         }
@@ -307,7 +345,7 @@ fn answer_pull(
         })
         .collect();
     if !batches.is_empty() {
-        context.send_message([requester], GossipMessage::Forward(batches));
+        context.send_message([requester], GossipMessage::Reply(batches));
     }
     if is_own_stream {
         context.send_message([requester], publisher.build_head());

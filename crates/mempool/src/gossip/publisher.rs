@@ -1,7 +1,7 @@
 //! The origin role: cuts the locally admitted transactions into numbered batches, chooses their relays,
 //! and avoids relays whose groups keep having to pull.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +9,11 @@ use jonquil_types::limits::MAX_TRANSACTION_BYTES;
 use jonquil_types::{MonotonicTime, Now, Transaction, ValidatorIndex};
 
 use super::Context;
+use super::lanes::Part;
 use super::message::{Batch, BatchNumber, GossipMessage, MAX_BATCH_BYTES};
 use super::relay::Relay;
 use super::relay_record::{RelayRecord, Turn};
 
-/// Relays of one group per tick. The origins of one region share a relay, as their batches arrive together.
-const RELAYS_PER_TICK: usize = 4;
 /// A batch of this size fits the initial TCP congestion window of a link that was idle.
 const TARGET_BATCH_BYTES: usize = 12 << 10;
 /// Beyond this many batches per tick, the batches grow instead.
@@ -29,6 +28,10 @@ const MAX_HISTORY_AGE: Duration = Duration::from_secs(5);
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A pull for a younger batch says nothing about its relay, which may still be combining it.
 const MIN_COMPLAINT_AGE: Duration = Duration::from_millis(30);
+/// A group that has missed a batch gets backups for this long. They double the origin's upload to it.
+const BACKUP_DURATION: Duration = Duration::from_secs(30);
+/// An older batch has been pulled by the time that its backup would arrive.
+const MAX_BACKUP_AGE: Duration = Duration::from_millis(400);
 
 struct SentBatch {
     batch: Arc<Batch>,
@@ -49,6 +52,8 @@ pub struct Publisher {
     history: VecDeque<SentBatch>,
     history_bytes: usize,
     relay_records: Vec<RelayRecord>,
+    /// By group.
+    backup_end_times: BTreeMap<usize, MonotonicTime>,
     head_count: usize,
     /// When `queue` is due or, if it is empty, the next `Head` broadcast.
     pub deadline: Option<MonotonicTime>,
@@ -66,6 +71,7 @@ impl Publisher {
             history: VecDeque::new(),
             history_bytes: 0,
             relay_records: vec![RelayRecord::default(); validator_count],
+            backup_end_times: BTreeMap::new(),
             head_count: 0,
             deadline: None,
         }
@@ -100,8 +106,17 @@ impl Publisher {
         }
         self.head_count = if self.queue.is_empty() { self.head_count + 1 } else { 0 };
         self.deadline = HEAD_DELAYS.get(self.head_count).map(|delay| context.now + *delay);
-        for (part_index, transactions) in self.split_queue().into_iter().enumerate() {
-            self.send_batch(transactions, part_index, own_relay, context);
+        let parts = self.split_queue();
+        let (count, backups) = (parts.len(), self.list_backups(context.now));
+        for (index, transactions) in parts.into_iter().enumerate() {
+            let part = Part { tick_index: self.tick_index, index, count };
+            let groups = context.topology.get_groups().iter();
+            let relays: Vec<_> = groups.filter_map(|group| self.choose_relay(group, part, context)).collect();
+            // Ahead of the new batch, so that its receivers see no gap.
+            for &backup in backups.iter().skip(index).step_by(count) {
+                self.send_backup(backup, &relays, context);
+            }
+            self.send_batch(transactions, relays, own_relay, context);
         }
         while let Some(sent) = self.history.pop_front_if(|sent| {
             self.history_bytes > MAX_HISTORY_BYTES || context.now - sent.sent_at > MAX_HISTORY_AGE
@@ -128,10 +143,35 @@ impl Publisher {
         parts
     }
 
+    /// Returns the positions in `history` of the batches of the previous tick, unless they are large.
+    fn list_backups(&self, now: MonotonicTime) -> Vec<usize> {
+        let Some(last) = self.history.back().filter(|last| now - last.sent_at <= MAX_BACKUP_AGE) else {
+            return Vec::new();
+        };
+        let start = self.history.partition_point(|sent| sent.sent_at < last.sent_at);
+        (start..self.history.len())
+            .filter(|index| self.history[*index].batch.get_size() <= 2 * TARGET_BATCH_BYTES)
+            .collect()
+    }
+
+    fn send_backup(&self, history_index: usize, relays: &[ValidatorIndex], context: &mut Context) {
+        let (sent, topology, now) = (&self.history[history_index], context.topology, context.now);
+        let needs_backup = |relay: &ValidatorIndex| {
+            self.backup_end_times
+                .get(&topology.get_group_index(*relay))
+                .is_some_and(|end_time| now < *end_time)
+                && sent.relays.iter().all(|item| item.0 != *relay)
+        };
+        context.send_message(
+            relays.iter().copied().filter(needs_backup),
+            GossipMessage::Backup(sent.batch.clone()),
+        );
+    }
+
     fn send_batch(
         &mut self,
         transactions: Vec<Transaction>,
-        part_index: usize,
+        relays: Vec<ValidatorIndex>,
         own_relay: &mut Relay,
         context: &mut Context,
     ) {
@@ -139,9 +179,7 @@ impl Publisher {
         let batch = Arc::new(Batch { origin: context.own_index, number, previous_digest, transactions });
         self.next_number.sequence += 1;
         self.previous_digest = batch.compute_digest();
-        let groups = context.topology.get_groups().iter();
-        let relays: Vec<_> =
-            groups.filter_map(|group| self.choose_relay(group, part_index, context)).collect();
+        context.record_volume(context.own_index, batch.get_size());
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));
         if relays.contains(&context.own_index) {
             own_relay.enqueue_batch(batch.clone(), context);
@@ -158,46 +196,67 @@ impl Publisher {
     fn choose_relay(
         &self,
         group: &[ValidatorIndex],
-        part_index: usize,
+        part: Part,
         context: &Context,
     ) -> Option<ValidatorIndex> {
-        let topology = context.topology;
-        let lane =
-            topology.get_group_index(context.own_index) * RELAYS_PER_TICK / topology.get_groups().len();
-        let start = (self.tick_index % group.len() as u64) as usize
-            + lane * group.len() / RELAYS_PER_TICK
-            + part_index;
-        let members = (start..start + group.len()).map(|position| group[position % group.len()]);
+        let start =
+            context.lanes.compute_relay_position(context.topology, context.own_index, part, group.len());
+        let members = group[start..].iter().chain(&group[..start]).copied();
         let mut candidates = members.filter(|member| context.is_reachable(*member));
-        let is_usable =
-            |member: &ValidatorIndex| !self.relay_records[member.to_usize()].is_suspended(context.now);
+        let is_usable = |member: &ValidatorIndex| !self.is_suspended(*member, context.now);
         candidates.clone().find(is_usable).or_else(|| candidates.next())
     }
 
-    /// Returns the batch that `requester` lacks. If over a third of its group lack it, their relay has missed it.
+    fn is_suspended(&self, relay: ValidatorIndex, now: MonotonicTime) -> bool {
+        self.relay_records[relay.to_usize()].is_suspended(now)
+    }
+
+    fn find_history_index(&self, number: BatchNumber) -> Option<usize> {
+        let first_number = self.history.front()?.batch.number;
+        let offset = number
+            .sequence
+            .checked_sub(first_number.sequence)
+            .filter(|_| number.epoch == first_number.epoch)?;
+        usize::try_from(offset).ok().filter(|index| *index < self.history.len())
+    }
+
+    /// Returns the batch that `requester` lacks.
     pub fn handle_pull(
         &mut self,
         requester: ValidatorIndex,
         number: BatchNumber,
         context: &mut Context,
     ) -> Option<Arc<Batch>> {
-        let first_number = self.history.front()?.batch.number;
-        let offset = number
-            .sequence
-            .checked_sub(first_number.sequence)
-            .filter(|_| number.epoch == first_number.epoch)?;
-        let sent = self.history.get_mut(usize::try_from(offset).ok()?)?;
-        if context.now - sent.sent_at >= MIN_COMPLAINT_AGE && !sent.requesters.contains(&requester) {
-            sent.requesters.push(requester);
-            let group = context.topology.get_group(requester);
-            let complaint_count = sent.requesters.iter().filter(|peer| group.contains(peer)).count();
-            if complaint_count == group.len() / 3 + 1
-                && let Some((relay, turn)) = sent.relays.iter().find(|item| group.contains(&item.0))
-                && self.relay_records[relay.to_usize()].record_miss(*turn, context.now)
-            {
-                context.statistics.suspension_count += 1;
-            }
+        let SentBatch { batch, sent_at, .. } = &self.history[self.find_history_index(number)?];
+        let batch = batch.clone();
+        if context.now - *sent_at >= MIN_COMPLAINT_AGE {
+            self.handle_miss(requester, number, context);
         }
-        Some(sent.batch.clone())
+        Some(batch)
+    }
+
+    /// If over a third of the group of `requester` have lacked a batch, their relay has missed it.
+    pub fn handle_miss(&mut self, requester: ValidatorIndex, number: BatchNumber, context: &mut Context) {
+        let Some(index) = self.find_history_index(number) else { return };
+        let (group, now) = (context.topology.get_group(requester), context.now);
+        // If most relays miss batches, the origin's own link is the likelier cause, and fewer relays would
+        // only be more congested.
+        let can_suspend =
+            group.iter().filter(|member| self.is_suspended(**member, now)).count() < group.len().div_ceil(2);
+        let sent = &mut self.history[index];
+        if sent.requesters.contains(&requester) {
+            return;
+        }
+        sent.requesters.push(requester);
+        if sent.requesters.iter().filter(|peer| group.contains(peer)).count() != group.len() / 3 + 1 {
+            return;
+        }
+        self.backup_end_times.insert(context.topology.get_group_index(requester), now + BACKUP_DURATION);
+        if let Some((relay, turn)) = sent.relays.iter().find(|item| group.contains(&item.0))
+            && can_suspend
+            && self.relay_records[relay.to_usize()].record_miss(*turn, now)
+        {
+            context.statistics.suspension_count += 1;
+        }
     }
 }

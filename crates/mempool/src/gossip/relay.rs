@@ -20,9 +20,14 @@ const MAX_QUEUE_BYTES: usize = 1 << 20;
 const MAX_ORIGIN_BYTES_PER_SECOND: u64 = 128 << 20;
 /// How far an origin may be ahead of that rate.
 const ORIGIN_BURST_DURATION: Duration = Duration::from_secs(1);
+/// In a congested group a batch is late, not lost, and its backup adds to the congestion. Backups
+/// therefore take at most one part in this many of the relayed bytes, after an initial credit.
+const BACKUP_SHARE_DIVISOR: usize = 8;
+const MAX_BACKUP_CREDIT_BYTES: usize = 64 << 10;
 
 pub struct Relay {
-    /// The other members of the own group.
+    /// The other members of the own group, starting with the relay of the next tick, which then holds a
+    /// batch before its backup arrives.
     members: Vec<ValidatorIndex>,
     /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
     message_interval: Duration,
@@ -30,6 +35,7 @@ pub struct Relay {
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
+    backup_credit_bytes: usize,
     pub deadline: Option<MonotonicTime>,
 }
 
@@ -42,6 +48,7 @@ impl Relay {
             origin_limiters: vec![TokenBucket::default(); validator_count],
             queue: Vec::new(),
             queue_bytes: 0,
+            backup_credit_bytes: MAX_BACKUP_CREDIT_BYTES,
             deadline: None,
         }
     }
@@ -55,12 +62,24 @@ impl Relay {
         limiter.add_bytes(size * self.members.len(), MAX_ORIGIN_BYTES_PER_SECOND, now);
         self.queue.push(batch);
         self.queue_bytes += size;
+        self.backup_credit_bytes =
+            MAX_BACKUP_CREDIT_BYTES.min(self.backup_credit_bytes + size / BACKUP_SHARE_DIVISOR);
         let delay =
             self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
         self.deadline
             .get_or_insert(now + delay.clamp(COMBINE_DELAY, self.message_interval.max(COMBINE_DELAY)));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
             self.forward_queue(context);
+        }
+    }
+
+    pub fn forward_backup(&mut self, batch: Arc<Batch>, context: &mut Context) {
+        if let Some(credit_bytes) = self.backup_credit_bytes.checked_sub(batch.get_size()) {
+            self.backup_credit_bytes = credit_bytes;
+            context.statistics.forwarded_backup_count += 1;
+            let origin = batch.origin;
+            let recipients = self.members.iter().copied().filter(|member| *member != origin);
+            context.send_message(recipients, GossipMessage::Backup(batch));
         }
     }
 

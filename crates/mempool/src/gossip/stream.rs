@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, ValidatorIndex};
+use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
 
 use super::Context;
 use super::message::{Batch, BatchNumber, GossipAction, GossipMessage};
@@ -32,6 +32,12 @@ const MAX_LEAD: u64 = 16;
 const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
 /// Limits per origin on the held and the delivered batches. The receiver also limits the sum.
 const MAX_STREAM_BYTES: usize = 16 << 20;
+/// Limit on the batches that arrive both from a relay and in a reply of the origin. They were late, not lost,
+/// and every further pull would add to the congestion, since a whole group pulls the same batch.
+const MAX_REDUNDANT_BYTES_PER_SECOND: u64 = 16 << 10;
+/// Beyond the first debt the origin is not asked for batches. The second bounds how long that lasts.
+const REDUNDANT_BURST_DURATION: Duration = Duration::from_millis(250);
+const MAX_REDUNDANT_DEBT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -39,9 +45,16 @@ enum Source {
     Origin,
 }
 
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub index: ValidatorIndex,
+    /// The batch answers a pull.
+    pub is_replying: bool,
+}
+
 struct Received {
     batch: Arc<Batch>,
-    sender: ValidatorIndex,
+    sender: Sender,
     digest: u64,
     arrived_at: MonotonicTime,
 }
@@ -65,6 +78,7 @@ pub struct Stream {
     gaps: BTreeMap<u64, Gap>,
     /// When to ask the origin for its head, because a batch has an unknown epoch or a distant sequence.
     head_request_at: Option<MonotonicTime>,
+    redundancy_limiter: TokenBucket,
     /// Summed sizes of `held` and `recent`.
     pub stored_bytes: usize,
     pub deadline: Option<MonotonicTime>,
@@ -80,6 +94,7 @@ impl Stream {
             recent: VecDeque::new(),
             gaps: BTreeMap::new(),
             head_request_at: None,
+            redundancy_limiter: TokenBucket::default(),
             stored_bytes: 0,
             deadline: None,
         }
@@ -120,22 +135,30 @@ impl Stream {
         self.check_predecessor(head, previous_digest, context.now);
     }
 
-    /// `has_room` is false when all streams together are at their memory limit.
+    /// Returns whether `batch` is new. `has_room` is false when all streams together are at their memory limit.
     pub fn handle_batch(
         &mut self,
-        sender: ValidatorIndex,
+        sender: Sender,
         batch: Arc<Batch>,
         has_room: bool,
         context: &mut Context,
-    ) {
+    ) -> bool {
         let (number, digest, now) = (batch.number, batch.compute_digest(), context.now);
         let is_current_epoch = self.is_current_epoch(number);
         if is_current_epoch {
             self.gaps.remove(&number.sequence);
         }
-        if self.iter_recent(number).chain(self.iter_held(number)).any(|received| received.digest == digest) {
+        let copy = self.iter_recent(number).chain(self.iter_held(number)).find(|copy| copy.digest == digest);
+        if let Some(first_sender) = copy.map(|copy| copy.sender) {
+            if first_sender.is_replying != sender.is_replying
+                && [first_sender, sender].iter().any(|it| it.is_replying && it.index == self.origin)
+                && self.redundancy_limiter.get_debt(now) < MAX_REDUNDANT_DEBT
+            {
+                let byte_count = batch.get_size().min(MAX_REDUNDANT_BYTES_PER_SECOND as usize);
+                self.redundancy_limiter.add_bytes(byte_count, MAX_REDUNDANT_BYTES_PER_SECOND, now);
+            }
             context.statistics.duplicate_batch_count += 1;
-            return;
+            return false;
         }
         self.stored_bytes += batch.get_size();
         let received = Received { batch, sender, digest, arrived_at: now };
@@ -156,13 +179,15 @@ impl Stream {
             self.record_gaps(number, now);
         }
         self.trim_recent(has_room, now);
+        true
     }
 
     fn deliver_batch(&mut self, received: Received, context: &mut Context) {
         let Batch { origin, number, previous_digest, ref transactions } = *received.batch;
         if !transactions.is_empty() {
-            let (sender, size) = (received.sender, received.batch.get_size());
+            let (sender, size) = (received.sender.index, received.batch.get_size());
             let member_count = context.topology.get_group(context.own_index).len();
+            context.record_volume(origin, size);
             let origin = context.attribution.attribute_batch(sender, origin, size, member_count, context.now);
             let transactions = transactions.clone();
             context.actions.push(GossipAction::Deliver { sender, origin, transactions });
@@ -288,6 +313,14 @@ impl Stream {
                 Some(member) => self.send_pull(member, member_sequences, context),
                 // A receiver without a reachable member would otherwise have only half of the attempts.
                 None => origin_sequences.append(&mut member_sequences),
+            }
+        }
+        if self.redundancy_limiter.get_debt(context.now) > REDUNDANT_BURST_DURATION
+            && let Some(head) = self.head
+        {
+            // The origin still learns which relays miss batches, so a liar gains little by causing duplicates.
+            for sequence in origin_sequences.drain(..) {
+                context.send_message([self.origin], GossipMessage::Missed(BatchNumber { sequence, ..head }));
             }
         }
         if needs_head || !origin_sequences.is_empty() {

@@ -18,6 +18,11 @@ fn is_faulty(index: usize) -> bool {
     index % 3 == 1
 }
 
+/// Whether a validator other than the origin may send `message` with the origin's batches.
+fn is_passed_on(message: &GossipMessage) -> bool {
+    matches!(message, GossipMessage::Forward(_) | GossipMessage::Reply(_) | GossipMessage::Backup(_))
+}
+
 fn list_honest(count: usize) -> Vec<usize> {
     (0..count).filter(|index| !is_faulty(*index)).collect()
 }
@@ -41,7 +46,7 @@ fn measure_frame_rate(network: &mut Network, label: &str) -> usize {
 
 #[test]
 fn healthy_networks_deliver_once_in_order_with_few_frames() {
-    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 450), (400, 800)] {
+    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 600), (400, 950)] {
         let mut network = Network::new(count);
         assert!(measure_frame_rate(&mut network, "healthy") <= max_frame_rate);
         assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
@@ -86,7 +91,7 @@ fn unreachable_relays_cost_no_latency() {
 
 /// Drops what a faulty validator sends about other origins.
 fn drop_relayed(from: usize, _: usize, message: GossipMessage) -> Vec<GossipMessage> {
-    Vec::from_iter((!is_faulty(from) || !matches!(message, GossipMessage::Forward(_))).then_some(message))
+    Vec::from_iter((!is_faulty(from) || !is_passed_on(&message)).then_some(message))
 }
 
 #[test]
@@ -110,7 +115,7 @@ fn dropped_batches_are_pulled_in_order_and_their_relays_suspended() {
 fn the_last_batch_before_silence_is_recovered() {
     let mut network = Network::new(100);
     network.filter = Box::new(|from, _, message| {
-        Vec::from_iter((from == 0 || !matches!(message, GossipMessage::Forward(_))).then_some(message))
+        Vec::from_iter((from == 0 || !is_passed_on(&message)).then_some(message))
     });
     network.publish_transaction(0);
     network.run_for(Duration::from_millis(500));
@@ -142,8 +147,12 @@ fn an_unrecoverable_gap_blocks_briefly() {
     let mut network = Network::new(16);
     network.filter = Box::new(|_, _, mut message| {
         match &mut message {
-            GossipMessage::Publish(batch) if batch.number.sequence == 5 => return Vec::new(),
-            GossipMessage::Forward(batches) => batches.retain(|batch| batch.number.sequence != 5),
+            GossipMessage::Publish(batch) | GossipMessage::Backup(batch) if batch.number.sequence == 5 => {
+                return Vec::new();
+            }
+            GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => {
+                batches.retain(|batch| batch.number.sequence != 5)
+            }
             _ => {}
         }
         vec![message]
@@ -180,7 +189,12 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
         let mut network = Network::new(100);
         let junk = network.build_transaction(u64::MAX);
         network.filter = Box::new(move |from, _, mut message| {
-            if let (true, GossipMessage::Forward(batches)) = (from % 25 == 1, &mut message) {
+            if from % 25 == 1 {
+                let batches = match &mut message {
+                    GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => &mut batches[..],
+                    GossipMessage::Backup(batch) => std::slice::from_mut(batch),
+                    _ => &mut [],
+                };
                 for batch in batches.iter_mut().map(Arc::make_mut) {
                     batch.transactions = vec![junk.clone()];
                     forge_batch(batch);
@@ -211,10 +225,13 @@ fn arbitrary_messages_keep_memory_bounded() {
         let origin = ValidatorIndex(rng.random_range(0..18));
         let transactions = vec![junk.clone(); rng.random_range(0..1100)];
         let batch = Arc::new(Batch { origin, number, previous_digest: rng.random(), transactions });
-        let message = match rng.random_range(0..6) {
+        let message = match rng.random_range(0..9) {
             0 => GossipMessage::Publish(batch),
             1 => GossipMessage::Head { next: number, previous_digest: 0 },
             2 => GossipMessage::Pull { origin, epoch: number.epoch, sequences: vec![sequence; 3] },
+            3 => GossipMessage::Backup(batch),
+            4 => GossipMessage::Missed(number),
+            5 => GossipMessage::Reply(vec![batch]),
             _ => GossipMessage::Forward(vec![batch]),
         };
         if rng.random_ratio(1, 50) {
@@ -229,4 +246,48 @@ fn arbitrary_messages_keep_memory_bounded() {
     network.run_load(&Vec::from_iter(0..16), 2000, 500);
     network.run_until_idle();
     assert_eq!(network.count_missing(), 0);
+}
+
+#[test]
+fn backups_replace_pulls_once_a_group_has_missed_a_batch() {
+    let mut network = Network::new(100);
+    network.filter = Box::new(|_, to, message| {
+        let is_lost =
+            matches!(&message, GossipMessage::Publish(batch) if to >= 25 && batch.number.sequence % 20 == 5);
+        Vec::from_iter((!is_lost).then_some(message))
+    });
+    network.run_load(&[0], 500, 700);
+    let pull_count = network.sum_counter("gossip_pulls");
+    network.run_load(&[0], 500, 300);
+    network.latencies.clear();
+    network.run_load(&[0], 500, 2000);
+    network.run_until_idle();
+    assert_exact_delivery(&network);
+    assert!(pull_count > 0 && network.sum_counter("gossip_forwarded_backups") >= 15);
+    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 20);
+}
+
+#[test]
+fn late_batches_are_not_pulled_again_and_again() {
+    let mut network = Network::new(100);
+    network.run_load(&[0], 5000, 300);
+    // Every other relay is late by more than the pull delay.
+    (0..100).step_by(2).for_each(|relay| network.add_delay_inside_group(relay, Duration::from_millis(150)));
+    network.run_load(&[0], 5000, 3000);
+    network.run_until_idle();
+    assert_eq!(network.count_missing(), 0);
+    let (origin_bytes, published_bytes) = (network.link_bytes[0].iter().sum::<usize>(), 16_500 * 250);
+    assert!(origin_bytes < 20 * published_bytes, "{} copies", origin_bytes / published_bytes);
+}
+
+#[test]
+fn a_busy_region_is_spread_over_several_relays_per_tick() {
+    let mut network = Network::new(100);
+    let origins = Vec::from_iter(0..25);
+    network.run_load(&origins, 10_000, 1200);
+    network.link_bytes.iter_mut().for_each(|row| row.fill(0));
+    network.run_load(&origins, 10_000, 20);
+    let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
+    // A single relay would send the 200 transactions of a tick to 24 members.
+    assert!((1..200 * 250 * 24 / 2).contains(&uploads.max().unwrap()));
 }

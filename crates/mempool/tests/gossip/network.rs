@@ -97,6 +97,12 @@ impl Network {
         }
     }
 
+    pub fn add_delay_inside_group(&mut self, sender: usize, delay: Duration) {
+        for member in self.topology.get_group(ValidatorIndex(sender as u16)) {
+            self.delays[sender][member.to_usize()] += delay;
+        }
+    }
+
     /// Gossip does not verify signatures, so a patched nonce is enough.
     pub fn build_transaction(&self, nonce: u64) -> Transaction {
         let mut bytes = self.template.clone();
@@ -159,8 +165,10 @@ impl Network {
     pub fn send_message(&mut self, from: usize, to: usize, message: GossipMessage) {
         self.frame_count += 1;
         let transaction_count = match &message {
-            GossipMessage::Publish(batch) => batch.transactions.len(),
-            GossipMessage::Forward(batches) => batches.iter().map(|batch| batch.transactions.len()).sum(),
+            GossipMessage::Publish(batch) | GossipMessage::Backup(batch) => batch.transactions.len(),
+            GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => {
+                batches.iter().map(|batch| batch.transactions.len()).sum()
+            }
             _ => 0,
         };
         self.link_bytes[from][to] += transaction_count * self.template.len();
