@@ -15,8 +15,8 @@ use crate::process::NodeCommand;
 pub async fn run_localnet(options: LocalnetOptions) -> Result<()> {
     let load = &options.load;
     ensure!(
-        load.is_load_requested() || (load.report.is_none() && load.history.is_none()),
-        "--report and --history need --duration or --trace"
+        load.is_load_requested() || (load.report.is_none() && load.html.is_none() && load.history.is_none()),
+        "--report, --html and --history need --duration or --trace"
     );
     eprintln!("Preparing the homes");
     let mut localnet = Localnet::create_homes(&options, NodeCommand::new(std::env::current_exe()?))?;

@@ -82,6 +82,9 @@ pub struct LoadOptions {
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Write a self-contained HTML report with charts to this file
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
     /// Record every outcome in this file, for `jonquil check`
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

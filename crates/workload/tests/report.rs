@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use jonquil_types::{BlockTimeline, Height, Round, Timestamp, ValidatorIndex};
 use jonquil_workload::report::*;
-use jonquil_workload::{Shard, Surge};
+use jonquil_workload::{Shard, Surge, Violation, ViolationKind};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -197,4 +197,51 @@ fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
     );
     assert_eq!(figures.recovery_s, Some(2));
     assert_eq!(build_figures(&[400, 900, 400, 600, 400, 400]).recovery_s, None);
+}
+
+#[test]
+fn the_block_timeline_surrounds_the_longest_gap() {
+    let mut node = observe_node(0, [0, 0], 99, 20);
+    let build_timeline = |height: u64| BlockTimeline {
+        height: Height(height),
+        proposed_at: START + convert_millis(height * 200 + 3000),
+        executed_at: Some(START + convert_millis(height * 200 + 3040)),
+        committed_at: START + convert_millis(height * 200 + 3150),
+        ..Default::default()
+    };
+    node.record_timelines((21..=40).map(build_timeline).collect());
+    let blocks = NodeFigures::new(&[node], &build_window()).blocks_around_longest_gap;
+    assert_eq!(blocks.iter().map(|block| block.height.0).collect::<Vec<_>>(), Vec::from_iter(15..=27));
+    assert_eq!((blocks[5].commit_gap_ms, blocks[6].commit_gap_ms), (Some(200.0), Some(3200.0)));
+    assert_eq!(blocks[6].since_proposal_ms, [("committed".into(), 150.0), ("executed".into(), 40.0)].into());
+}
+
+#[test]
+fn html_keeps_text_as_text_and_marks_unconfirmed_seconds() {
+    const MARKUP: &str = "\"></title></pre><script src=x>";
+    let mut measurements = build_report(0, &build_samples()).measurements;
+    let tally = Tally { counts: Counts { offered: 5, ..Default::default() }, ..Default::default() };
+    measurements.add_second(MARKUP, 3, tally);
+    measurements.run.workload = MARKUP.into();
+    measurements.warnings.push(MARKUP.into());
+    measurements.causes.insert(MARKUP.into(), 1);
+    measurements.violations.push(Violation { kind: ViolationKind::InvalidAnswer, detail: MARKUP.into() });
+    let nodes = NodeFigures::new(&[observe_node(0, [0, 0], 99, 20)], &build_window());
+    let page = Report::new(measurements, nodes).render_html();
+    assert!(page.contains("<td>&quot;&gt;&lt;/title&gt;&lt;/pre&gt;&lt;script src=x&gt;</td>"));
+    for forbidden in ["<script", "href", "url(", "://", "NaN"] {
+        assert!(!page.contains(forbidden), "{forbidden}");
+    }
+    // Second 3 in the overall chart and in the chart by region.
+    assert_eq!(page.matches("class=\"column infinite\"").count(), 2);
+    assert!(page.contains("commit at 150.0 ms"));
+}
+
+#[test]
+fn html_of_an_empty_or_day_long_run_is_small_and_keeps_the_worst_second() {
+    assert!(build_report(0, &[]).render_html().contains("polled no node"));
+    let samples: Vec<_> =
+        (0..86_400).map(|second| (second, Some(if second == 777 { 7000 } else { 400 }))).collect();
+    let page = build_report(0, &samples).render_html();
+    assert!(page.len() < 500_000 && page.contains("p99: 7,000 ms"), "{} bytes", page.len());
 }

@@ -105,6 +105,7 @@ pub fn run_scenario(arguments: &ScenarioArguments) -> Result<()> {
     })?;
     let options = &arguments.localnet.load;
     options.report.iter().try_for_each(|path| report.write_file(path))?;
+    options.html.iter().try_for_each(|path| report.load.write_html_file(path))?;
     jonquil::print_output(options.json, &report, &report)?;
     let violation_count = report.load.violations.len();
     ensure!(violation_count == 0, "the report has {violation_count} violations");

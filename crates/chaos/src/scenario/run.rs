@@ -58,11 +58,7 @@ impl<'a> Run<'a> {
             options.validators.is_none_or(|count| count >= 4),
             "--validators must be at least 4, so that f is 1"
         );
-        // An unwritable path must fail before the run, not after it.
-        if let Some(path) = &options.load.report {
-            std::fs::File::create(path)
-                .with_context(|| format!("cannot create report {}", path.display()))?;
-        }
+        options.load.create_report_files()?;
         if let Some(directory) = &options.data_dir {
             ensure!(
                 !directory.join(jonquil_node::GENESIS_FILE_NAME).exists(),
@@ -73,7 +69,8 @@ impl<'a> Run<'a> {
         eprintln!("Preparing the homes");
         let localnet = Localnet::create_homes(options, NodeCommand::new(std::env::current_exe()?))?;
         let history_directory = TempDir::with_prefix("jonquil-scenario-")?;
-        let mut load_options = LoadOptions { report: None, ..localnet.get_load_options().clone() };
+        let mut load_options =
+            LoadOptions { report: None, html: None, ..localnet.get_load_options().clone() };
         load_options.history.get_or_insert_with(|| history_directory.path().join("load.history"));
         if !load_options.is_load_requested() {
             load_options.duration = Some(DEFAULT_DURATION);

@@ -86,7 +86,7 @@ pub async fn run_load_command(arguments: &LoadArguments) -> Result<Report> {
         return run_load(&arguments.options, &genesis, &arguments.endpoints).await;
     }
     let report = Report::merge_files(&arguments.merge)?;
-    arguments.options.report.iter().try_for_each(|path| report.write_file(path))?;
+    report.write_files(&arguments.options)?;
     Ok(report)
 }
 
@@ -135,10 +135,7 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let part = Part { region_index: find_region(options, &region_names)?, shard: options.shard };
     let schedule = Schedule::new(options, genesis.block_interval, part, region_names.len())?;
     let (account_count, workload) = (schedule.header.account_count, schedule.description.clone());
-    // An unwritable path must fail before the run, not after it.
-    if let Some(path) = &options.report {
-        std::fs::File::create(path).with_context(|| format!("cannot create report {}", path.display()))?;
-    }
+    options.create_report_files()?;
     let history =
         options.history.as_ref().map(|path| HistoryWriter::create_file(path, chain_id)).transpose()?;
     let mut warnings = Vec::new();
@@ -187,7 +184,7 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let measurements =
         Measurements { run, started_at: clock.started_at, parts: vec![part], warnings, ..Default::default() };
     let report = Report::new(recorder.complete_measurements(measurements)?, nodes);
-    options.report.iter().try_for_each(|path| report.write_file(path))?;
+    report.write_files(options)?;
     Ok(report)
 }
 

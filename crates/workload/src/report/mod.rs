@@ -3,7 +3,9 @@
 //! Every client-side figure is derived from [`Measurements`], which the report also carries. Merging
 //! adds measurements and derives the figures again, so it is exact.
 
+mod blocks;
 mod histogram;
+mod html;
 mod nodes;
 mod summary;
 mod surge;
@@ -16,10 +18,11 @@ use anyhow::{Context, Result, bail, ensure};
 use jonquil_types::{ChainId, Counters, Timestamp, strip_byte_order_mark};
 use serde::{Deserialize, Serialize};
 
+pub use self::blocks::BlockFigures;
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::nodes::*;
 pub use self::surge::SurgeFigures;
-use crate::{Shard, Surge, Violation};
+use crate::{LoadOptions, Shard, Surge, Violation};
 
 const MAX_EXPECTED_SEND_LAG_MS: f64 = 50.0;
 const MAX_START_DIFFERENCE: Duration = Duration::from_millis(500);
@@ -86,6 +89,8 @@ pub struct Measurements {
     pub seconds: Vec<Tally>,
     /// Counts cover the whole run; the histograms leave out the warm-up and include infinite samples.
     pub regions: BTreeMap<String, Tally>,
+    /// The confirm latency of each region, by the second of the scheduled send time.
+    pub region_seconds: BTreeMap<String, Vec<Histogram>>,
     /// Confirmations verified between the end of the warm-up and the end of sending.
     pub measured_confirmation_count: u64,
     /// Counts of refusals, failed receipts and failed reads, by cause.
@@ -135,6 +140,26 @@ pub struct Report {
 /// Returns 0 for a zero denominator, because JSON has no NaN.
 fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
     if denominator > 0.0 { numerator / denominator } else { 0.0 }
+}
+
+/// Extends `seconds` with empty values up to `second`.
+fn get_second_mut<T: Default>(seconds: &mut Vec<T>, second: usize) -> &mut T {
+    seconds.resize_with(seconds.len().max(second + 1), T::default);
+    &mut seconds[second]
+}
+
+fn write_report_file(path: &Path, text: &str) -> Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write report {}", path.display()))
+}
+
+impl LoadOptions {
+    /// Creates the empty report files, so that an unwritable path fails before the run, not after it.
+    pub fn create_report_files(&self) -> Result<()> {
+        ensure!(self.html.is_none() || self.html != self.report, "--report and --html name the same file");
+        self.report.iter().chain(&self.html).try_for_each(|path| {
+            std::fs::write(path, "").with_context(|| format!("cannot create report {}", path.display()))
+        })
+    }
 }
 
 impl Counts {
@@ -199,7 +224,8 @@ impl Measurements {
             .record_infinite(fair_cancel_count - tally.fair_cancel_latency.count_finite());
         tally.decision_latency.record_infinite(tally.counts.offered - tally.decision_latency.count_finite());
         tally.read_latency.record_infinite(tally.counts.offered_reads - tally.counts.verified_reads);
-        self.get_second_mut(second).add_tally(&tally);
+        get_second_mut(&mut self.seconds, second).add_tally(&tally);
+        self.add_region_second(region, second, &tally.confirm_latency);
         let region_tally = self.regions.entry(region.to_owned()).or_default();
         if second as u64 >= self.run.warm_up_s {
             region_tally.add_tally(&tally);
@@ -208,9 +234,9 @@ impl Measurements {
         }
     }
 
-    fn get_second_mut(&mut self, second: usize) -> &mut Tally {
-        self.seconds.resize_with(self.seconds.len().max(second + 1), Tally::default);
-        &mut self.seconds[second]
+    fn add_region_second(&mut self, region: &str, second: usize, confirm_latency: &Histogram) {
+        let seconds = self.region_seconds.entry(region.to_owned()).or_default();
+        get_second_mut(seconds, second).add_histogram(confirm_latency);
     }
 
     fn add_measurements(&mut self, other: Self) -> Result<()> {
@@ -223,7 +249,12 @@ impl Measurements {
             self.warnings.push(format!("shards started {start_difference:.1?} apart; use --start-at"));
         }
         for (second, tally) in other.seconds.iter().enumerate() {
-            self.get_second_mut(second).add_tally(tally);
+            get_second_mut(&mut self.seconds, second).add_tally(tally);
+        }
+        for (region, seconds) in &other.region_seconds {
+            for (second, confirm_latency) in seconds.iter().enumerate() {
+                self.add_region_second(region, second, confirm_latency);
+            }
         }
         for (region, tally) in other.regions {
             self.regions.entry(region).or_default().add_tally(&tally);
@@ -306,7 +337,16 @@ impl Report {
     }
 
     pub fn write_file(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, serde_json::to_string(self)? + "\n")
-            .with_context(|| format!("cannot write report {}", path.display()))
+        write_report_file(path, &(serde_json::to_string(self)? + "\n"))
+    }
+
+    pub fn write_html_file(&self, path: &Path) -> Result<()> {
+        write_report_file(path, &self.render_html())
+    }
+
+    /// Writes the files that `--html` and `--report` name.
+    pub fn write_files(&self, options: &LoadOptions) -> Result<()> {
+        options.report.iter().try_for_each(|path| self.write_file(path))?;
+        options.html.iter().try_for_each(|path| self.write_html_file(path))
     }
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use jonquil_types::{BlockTimeline, Counters, Height, Timestamp, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
-use super::{Histogram, Percentiles, compute_ratio};
+use super::blocks::select_around_longest_gap;
+use super::{BlockFigures, Histogram, Percentiles, compute_ratio};
 
 /// A clock offset comes from the lowest round trip among this many polls on either side, which follows
 /// drift.
@@ -60,6 +61,7 @@ pub struct NodeFigures {
     /// Increase of every counter during the run, summed over the nodes.
     pub counters: Counters,
     pub commits_per_second: Vec<CommitFigures>,
+    pub blocks_around_longest_gap: Vec<BlockFigures>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -193,6 +195,41 @@ impl NodeObservation {
     }
 }
 
+/// Converts block times to the client's clock.
+struct ProposerClocks<'a>(BTreeMap<ValidatorIndex, &'a NodeObservation>);
+
+impl<'a> ProposerClocks<'a> {
+    fn new(nodes: &[&'a NodeObservation]) -> Self {
+        Self(nodes.iter().filter_map(|node| Some((node.last_sample.as_ref()?.validator?, *node))).collect())
+    }
+
+    /// The clock of a proposer that was never polled is taken to equal the client's.
+    fn convert_proposal_time(&self, timeline: &BlockTimeline) -> Timestamp {
+        let proposer = self.0.get(&timeline.proposer);
+        proposer.map_or(timeline.proposed_at, |proposer| proposer.convert_time(timeline.proposed_at))
+    }
+
+    fn describe_block(
+        &self,
+        node: &NodeObservation,
+        timeline: &BlockTimeline,
+        gap: Option<Duration>,
+    ) -> BlockFigures {
+        let proposed_at = self.convert_proposal_time(timeline);
+        let to_millis = |duration: Duration| duration.as_micros() as f64 / 1000.0;
+        let measure_stage = |(stage, get_time): &(&str, StageAccessor)| {
+            Some(((*stage).to_owned(), to_millis(node.convert_time(get_time(timeline)?) - proposed_at)))
+        };
+        BlockFigures {
+            height: timeline.height,
+            round: timeline.round,
+            proposer: timeline.proposer,
+            commit_gap_ms: gap.map(to_millis),
+            since_proposal_ms: STAGES.iter().filter_map(measure_stage).collect(),
+        }
+    }
+}
+
 /// The times of a run, by the client's clock.
 #[derive(Clone, Debug)]
 pub struct RunWindow {
@@ -250,20 +287,22 @@ impl NodeFigures {
 
     /// Counts each height once, from the node whose commit time is the median.
     fn set_block_figures(&mut self, nodes: &[&NodeObservation], window: &RunWindow) {
-        let mut heights: BTreeMap<Height, Vec<(Timestamp, &BlockTimeline)>> = BTreeMap::new();
+        let mut heights: BTreeMap<Height, Vec<(Timestamp, &NodeObservation, &BlockTimeline)>> =
+            BTreeMap::new();
         for node in nodes {
             for (height, timeline) in &node.timelines {
-                heights
-                    .entry(*height)
-                    .or_default()
-                    .push((node.convert_time(timeline.committed_at), timeline));
+                heights.entry(*height).or_default().push((
+                    node.convert_time(timeline.committed_at),
+                    node,
+                    timeline,
+                ));
             }
         }
         let (mut body_bytes, mut transaction_count, mut gaps) = (0, 0, Histogram::default());
-        let mut previous_commit = None;
+        let (mut previous_commit, mut blocks, clocks) = (None, Vec::new(), ProposerClocks::new(nodes));
         for (height, mut commits) in heights {
-            commits.sort_by_key(|(time, _)| *time);
-            let (time, timeline) = commits[(commits.len() - 1) / 2];
+            commits.sort_by_key(|(time, ..)| *time);
+            let (time, node, timeline) = commits[(commits.len() - 1) / 2];
             if time >= window.started_at {
                 self.failed_rounds += u64::from(timeline.round.0);
             }
@@ -272,13 +311,15 @@ impl NodeFigures {
                 body_bytes += u64::from(timeline.body_bytes);
                 transaction_count += u64::from(timeline.transaction_count);
             }
-            if let Some((previous_height, previous_time)) = previous_commit.replace((height, time))
-                && previous_height + 1 == height
-                && window.overlaps_gap(time, time - previous_time)
-            {
-                gaps.record_duration(time - previous_time);
+            let parent =
+                previous_commit.replace((height, time)).filter(|(previous, _)| *previous + 1 == height);
+            let gap = parent.map(|(_, parent_time)| time - parent_time);
+            if window.overlaps_gap(time, gap.unwrap_or_default()) {
+                gap.into_iter().for_each(|gap| gaps.record_duration(gap));
+                blocks.push(clocks.describe_block(node, timeline, gap));
             }
         }
+        self.blocks_around_longest_gap = select_around_longest_gap(&blocks);
         let last_poll_time = nodes.iter().filter_map(|node| Some(node.polls.last()?.client_time)).max();
         if let Some(((_, commit_time), poll_time)) = previous_commit.zip(last_poll_time)
             && window.overlaps_gap(poll_time, poll_time - commit_time)
@@ -291,8 +332,7 @@ impl NodeFigures {
     }
 
     fn set_latency_figures(&mut self, nodes: &[&NodeObservation], window: &RunWindow) {
-        let validators: BTreeMap<ValidatorIndex, &NodeObservation> =
-            nodes.iter().filter_map(|node| Some((node.last_sample.as_ref()?.validator?, *node))).collect();
+        let clocks = ProposerClocks::new(nodes);
         let second_count = (window.measured.end - window.started_at).as_secs_f64().ceil() as usize;
         let mut seconds = vec![(Histogram::default(), Histogram::default()); second_count];
         let (mut all_gaps, mut stages) = (Histogram::default(), STAGES.map(|_| Histogram::default()));
@@ -307,9 +347,7 @@ impl NodeFigures {
                 }
             }
             for timeline in node.timelines.values() {
-                // The clock of a proposer that was never polled is taken to equal the client's.
-                let proposed_at = (validators.get(&timeline.proposer))
-                    .map_or(timeline.proposed_at, |proposer| proposer.convert_time(timeline.proposed_at));
+                let proposed_at = clocks.convert_proposal_time(timeline);
                 let committed_at = node.convert_time(timeline.committed_at);
                 if let Some(second) = window.find_second(committed_at) {
                     seconds[second].1.record_duration(committed_at - proposed_at);
