@@ -143,7 +143,7 @@ pub enum ExecutionJob {
     FinishRestore,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SubmissionError {
     #[error("no quorum is reachable, or no block has committed recently")]
     ChainStalled,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_engine::SubmissionError;
-use jonquil_mempool::{AdmissionError, Inserted};
+use jonquil_mempool::Inserted;
 use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
@@ -115,22 +115,9 @@ impl PendingSubmission {
 
     pub(crate) fn send_reply(mut self, height: Height, verdicts: Vec<Result<Inserted, SubmissionError>>) {
         for (result, verdict) in self.results.iter_mut().filter(|result| result.is_ok()).zip(verdicts) {
-            *result = verdict.map(drop).map_err(convert_to_refusal);
+            *result = verdict.map(drop).map_err(Refusal::Engine);
         }
         // The client may have disconnected.
         let _ = self.reply.send(Admission { height, results: self.results });
-    }
-}
-
-fn convert_to_refusal(error: SubmissionError) -> Refusal {
-    match error {
-        SubmissionError::ChainStalled => Refusal::ChainStalled,
-        SubmissionError::NodeBehind => Refusal::NodeBehind,
-        SubmissionError::Refused(AdmissionError::Expired) => Refusal::Expired,
-        SubmissionError::Refused(AdmissionError::NotYetValid) => Refusal::NotYetValid,
-        SubmissionError::Refused(AdmissionError::NonceUsed) => Refusal::NonceUsed,
-        SubmissionError::Refused(AdmissionError::NonceConflict) => Refusal::NonceConflict,
-        SubmissionError::Refused(AdmissionError::MempoolFull) => Refusal::MempoolFull,
-        SubmissionError::Refused(AdmissionError::AccountLimit) => Refusal::AccountLimit,
     }
 }

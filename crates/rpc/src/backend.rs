@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use jonquil_engine::SubmissionError;
+use jonquil_mempool::AdmissionError;
 use jonquil_state::State;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
@@ -59,24 +61,16 @@ pub struct Admission {
 pub enum Refusal {
     #[error("the signature is invalid for this signer and chain")]
     InvalidSignature,
-    #[error("the validity window ended before the time of the latest block")]
-    Expired,
-    #[error("the validity window starts too far after the time of the latest block")]
-    NotYetValid,
-    #[error("a committed transaction of this account has the same nonce")]
-    NonceUsed,
-    #[error("a different pending transaction of this account has the same nonce")]
-    NonceConflict,
-    #[error("the mempool is full")]
-    MempoolFull,
-    #[error("the account has too many pending transactions")]
-    AccountLimit,
     #[error("the network is overloaded")]
     Overloaded,
-    #[error("no quorum is reachable, or no block has committed recently")]
-    ChainStalled,
-    #[error("this node is catching up with the chain")]
-    NodeBehind,
+    #[error(transparent)]
+    Engine(#[from] SubmissionError),
+}
+
+impl From<AdmissionError> for Refusal {
+    fn from(error: AdmissionError) -> Self {
+        Self::Engine(error.into())
+    }
 }
 
 /// A block that has been applied to the committed state.

@@ -8,6 +8,8 @@ use jonquil_api::{
     Base64, ErrorKind, RpcError, SendTransactionParameters, SendTransactionsParameters, SubmissionResult,
     TransactionResult, TransactionStatus,
 };
+use jonquil_engine::SubmissionError;
+use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
@@ -29,23 +31,30 @@ struct Candidate<'a> {
 
 impl Refusal {
     fn to_error(self) -> RpcError {
+        use AdmissionError::*;
         let kind = match self {
-            Self::InvalidSignature
-            | Self::Expired
-            | Self::NonceUsed
-            | Self::NonceConflict
-            | Self::NotYetValid => ErrorKind::InvalidTransaction,
-            Self::MempoolFull => ErrorKind::MempoolFull,
-            Self::AccountLimit | Self::Overloaded => ErrorKind::RateLimited,
-            Self::ChainStalled => ErrorKind::ChainStalled,
-            Self::NodeBehind => ErrorKind::NodeBehind,
+            Self::InvalidSignature => ErrorKind::InvalidTransaction,
+            Self::Overloaded => ErrorKind::RateLimited,
+            Self::Engine(SubmissionError::ChainStalled) => ErrorKind::ChainStalled,
+            Self::Engine(SubmissionError::NodeBehind) => ErrorKind::NodeBehind,
+            Self::Engine(SubmissionError::Refused(error)) => match error {
+                Expired | NotYetValid | NonceUsed | NonceConflict => ErrorKind::InvalidTransaction,
+                MempoolFull => ErrorKind::MempoolFull,
+                AccountLimit => ErrorKind::RateLimited,
+            },
         };
         kind.with_message(self)
     }
 
+    /// Whether an active node gives this refusal to a transaction that is already committed.
+    fn matches_resend(self) -> bool {
+        self == AdmissionError::NonceUsed.into() || self == AdmissionError::Expired.into()
+    }
+
     /// Whether a transaction that is already committed can get this refusal.
     fn may_hide_commit(self) -> bool {
-        matches!(self, Self::NonceUsed | Self::Expired | Self::ChainStalled | Self::NodeBehind)
+        self.matches_resend()
+            || matches!(self, Self::Engine(SubmissionError::ChainStalled | SubmissionError::NodeBehind))
     }
 }
 
@@ -116,7 +125,7 @@ impl Service {
                     candidates.push(Candidate { index, id: transaction.get_id(), registration });
                     transactions.push(transaction);
                 }
-                None => results[index] = Some(Err(Refusal::MempoolFull.to_error())),
+                None => results[index] = Some(Err(Refusal::from(AdmissionError::MempoolFull).to_error())),
             }
         }
         if let Some(admission) = self.request_admission(transactions, sequence, connection).await {
@@ -166,9 +175,12 @@ impl Service {
         if phase == NodePhase::Active && !transactions.is_empty() {
             self.backend.submit_transactions(transactions, reply);
         } else {
-            let refusal =
-                if phase == NodePhase::Syncing { Refusal::NodeBehind } else { Refusal::ChainStalled };
-            let results = vec![Err(refusal); transactions.len()];
+            let refusal = if phase == NodePhase::Syncing {
+                SubmissionError::NodeBehind
+            } else {
+                SubmissionError::ChainStalled
+            };
+            let results = vec![Err(refusal.into()); transactions.len()];
             let _ = reply.send(Admission { height: *self.dispatched_height.borrow(), results });
         }
         if let Some(sequence) = sequence {
@@ -231,7 +243,7 @@ impl Service {
                     ))
                 }
                 // A final refusal is given only when the lookup has ruled out a commit.
-                Err(error) if matches!(refusal, Refusal::NonceUsed | Refusal::Expired) => Err(error),
+                Err(error) if refusal.matches_resend() => Err(error),
                 _ => continue,
             });
         }

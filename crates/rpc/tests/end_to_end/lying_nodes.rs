@@ -6,6 +6,7 @@ use std::time::Duration;
 use jonquil_api::{Base64, Encoded};
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome, VerificationError, Verifier};
 use jonquil_exchange::{FailureReason, Receipt};
+use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Backend, Refusal};
 use jonquil_types::{
     Ballot, CertificateError, CertifiedHeader, Decision, Hash, Height, Timestamp, Vote, encode_value,
@@ -171,9 +172,9 @@ async fn a_forged_receipt_is_never_reported() {
 async fn dropped_and_falsely_refused_submissions_execute_once() {
     for (drops_submissions, refusal) in [
         (true, None),
-        (false, Some(Refusal::MempoolFull)),
+        (false, Some(AdmissionError::MempoolFull.into())),
         (false, Some(Refusal::InvalidSignature)),
-        (true, Some(Refusal::NonceUsed)),
+        (true, Some(AdmissionError::NonceUsed.into())),
     ] {
         let (chain, honest) = start_market().await;
         let liar = chain.start_node().await;

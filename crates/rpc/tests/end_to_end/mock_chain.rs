@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use jonquil_client::{Client, ClientConfig, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesis_state};
+use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{
     Admission, Backend, BackendError, CommittedBlock, Feed, Refusal, RpcConfig, RpcServer, StoredBlock,
 };
@@ -300,9 +301,9 @@ impl Backend for MockBackend {
             if !behavior.skips_signatures && is_forged(&item) {
                 return Err(Refusal::InvalidSignature);
             } else if item.get_window().expires_at <= block_time {
-                return Err(Refusal::Expired);
+                return Err(AdmissionError::Expired.into());
             } else if ledger.used_nonces.contains(&item.get_nonce_key()) {
-                return Err(Refusal::NonceUsed);
+                return Err(AdmissionError::NonceUsed.into());
             } else if !behavior.drops_submissions && ledger.pending_nonces.insert(item.get_nonce_key()) {
                 ledger.pending.push(item);
             }

@@ -76,7 +76,7 @@ async fn each_bad_transaction_gets_its_own_error() {
         (json!(Base64::from_bytes(&forged)), "signature is invalid"),
         (encode_transaction(&Chain::new(4).sign_transfer(1)), "signature is invalid"),
         (encode_transaction(&chain.sign_expiring_transfer(1, now + Duration::from_secs(60))), "same nonce"),
-        (encode_transaction(&chain.sign_expiring_transfer(2, now)), "window ended"),
+        (encode_transaction(&chain.sign_expiring_transfer(2, now)), "expires_at is not after"),
         (json!(Base64::from_bytes(&[1; 9000])), "exceeds the limit"),
         (json!(Base64::from_bytes(&[1; 10])), "shorter than"),
         (

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use jonquil_client::{Client, ClientConfig, ErrorKind, Outcome, TransactionLookup};
 use jonquil_exchange::{FailureReason, Operation, Side, TimeInForce};
-use jonquil_rpc::Refusal;
+use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp};
 
 use crate::mock_chain::*;
@@ -109,7 +109,7 @@ async fn a_refusal_is_reported_after_a_bounded_number_of_nodes() {
     let nodes = join_all((0..5).map(|_| chain.start_node())).await;
     for node in &nodes {
         let mut behavior = node.backend.behavior.lock();
-        (behavior.refusal, behavior.drops_submissions) = (Some(Refusal::MempoolFull), true);
+        (behavior.refusal, behavior.drops_submissions) = (Some(AdmissionError::MempoolFull.into()), true);
     }
     let endpoints: Vec<_> = nodes.iter().map(Node::get_endpoint).collect();
     let client = Client::new(&chain.genesis, &endpoints, ClientConfig::default()).unwrap();
