@@ -102,11 +102,12 @@ async fn copy_to_socket(
     mut socket: impl AsyncWrite + Unpin,
     is_rate_limited: &AtomicBool,
 ) -> io::Result<()> {
-    let mut chunk = Vec::with_capacity(MAX_BUFFERED_BYTES);
     let mut bucket = TokenBucket::new(Instant::now());
-    while source.read_buf(&mut chunk).await? > 0 {
-        socket.write_all(&chunk).await?;
-        if chunk.len() < MAX_BUFFERED_BYTES && is_rate_limited.load(Ordering::Relaxed) {
+    // The end of `source` is its only error.
+    while let Ok(first_byte) = source.read_u8().await {
+        if write_chunk(first_byte, &mut source, &mut socket).await? < MAX_BUFFERED_BYTES
+            && is_rate_limited.load(Ordering::Relaxed)
+        {
             let now = Instant::now();
             bucket.add_cost(FLUSH_INTERVAL, now);
             let delay = bucket.get_debt(now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
@@ -114,7 +115,24 @@ async fn copy_to_socket(
                 sleep_until(now + delay).await;
             }
         }
-        chunk.clear();
     }
     socket.shutdown().await
+}
+
+/// Writes `first_byte` and what `source` has ready, and returns the length. The chunk is allocated per
+/// write, because most of a server's thousands of connections are idle at any time.
+async fn write_chunk(
+    first_byte: u8,
+    source: &mut DuplexStream,
+    socket: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<usize> {
+    let mut chunk = Vec::with_capacity(MAX_BUFFERED_BYTES);
+    chunk.push(first_byte);
+    tokio::select! {
+        biased;
+        result = tokio::task::unconstrained(source.read_buf(&mut chunk)) => result.map(drop)?,
+        () = std::future::ready(()) => {}
+    }
+    socket.write_all(&chunk).await?;
+    Ok(chunk.len())
 }

@@ -1,5 +1,7 @@
 //! Errors with a stable code, a name and a retry hint.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// The discriminant is the JSON-RPC error code, and the variant is the name. Neither may change.
@@ -12,6 +14,7 @@ pub enum ErrorKind {
     RateLimited = 1004,
     HistoryPruned = 1005,
     InvalidTransaction = 1006,
+    SlowSubscriber = 1007,
     InvalidParams = -32602,
     InternalError = -32603,
 }
@@ -33,13 +36,18 @@ pub enum RetryHint {
 pub struct RpcError {
     pub kind: ErrorKind,
     pub message: String,
+    /// When a limit of the client admits the request again.
+    pub retry_after: Option<Duration>,
 }
 
 /// The `data` member of a JSON-RPC error object.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct ErrorData {
     pub name: ErrorKind,
     pub retry: RetryHint,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
 }
 
 /// An error inside a result has the same shape as the error of a call.
@@ -59,27 +67,42 @@ impl ErrorKind {
         match self {
             Self::InvalidTransaction | Self::InvalidParams => RetryHint::Never,
             Self::HistoryPruned | Self::InternalError => RetryHint::OtherNode,
-            Self::ChainStalled | Self::NodeBehind | Self::MempoolFull | Self::RateLimited => RetryHint::Later,
+            Self::ChainStalled
+            | Self::NodeBehind
+            | Self::MempoolFull
+            | Self::RateLimited
+            | Self::SlowSubscriber => RetryHint::Later,
         }
     }
 
-    pub fn to_data(self) -> ErrorData {
-        ErrorData { name: self, retry: self.get_retry_hint() }
+    pub fn with_message(self, message: impl ToString) -> RpcError {
+        RpcError { kind: self, message: message.to_string(), retry_after: None }
+    }
+}
+
+impl RpcError {
+    pub fn from_data(data: ErrorData, message: String) -> Self {
+        Self { kind: data.name, message, retry_after: data.retry_after_ms.map(Duration::from_millis) }
     }
 
-    pub fn with_message(self, message: impl ToString) -> RpcError {
-        RpcError { kind: self, message: message.to_string() }
+    pub fn with_retry_after(self, delay: Duration) -> Self {
+        Self { retry_after: Some(delay), ..self }
+    }
+
+    pub fn to_data(&self) -> ErrorData {
+        let retry_after_ms = self.retry_after.map(|delay| delay.as_nanos().div_ceil(1_000_000) as u64);
+        ErrorData { name: self.kind, retry: self.kind.get_retry_hint(), retry_after_ms }
     }
 }
 
 impl From<RpcError> for ErrorObject {
-    fn from(RpcError { kind, message }: RpcError) -> Self {
-        Self { code: kind.get_code(), message, data: kind.to_data() }
+    fn from(error: RpcError) -> Self {
+        Self { code: error.kind.get_code(), data: error.to_data(), message: error.message }
     }
 }
 
 impl From<ErrorObject> for RpcError {
     fn from(object: ErrorObject) -> Self {
-        Self { kind: object.data.name, message: object.message }
+        Self::from_data(object.data, object.message)
     }
 }

@@ -2,17 +2,21 @@
 //!
 //! Nothing here is verified: a value of these types is what a node claims.
 
+mod accounts;
 pub mod coalescing;
 mod encoding;
 mod error;
 pub mod limits;
 mod parameters;
 mod results;
+mod streams;
 
+pub use accounts::*;
 pub use encoding::{Base64, DecodeError, Encoded};
 pub use error::{ErrorData, ErrorKind, RetryHint, RpcError};
 pub use parameters::*;
 pub use results::*;
+pub use streams::*;
 
 /// Method names.
 pub mod methods {
@@ -20,12 +24,14 @@ pub mod methods {
     pub const SEND_TRANSACTIONS: &str = "sendTransactions";
     pub const GET_TRANSACTION: &str = "getTransaction";
     pub const GET_ACCOUNT: &str = "getAccount";
+    pub const GET_ACCOUNT_HISTORY: &str = "getAccountHistory";
     pub const GET_ORDER_BOOK: &str = "getOrderBook";
     pub const GET_OPEN_ORDERS: &str = "getOpenOrders";
     pub const GET_BLOCK: &str = "getBlock";
     pub const GET_STATUS: &str = "getStatus";
     pub const GET_BLOCK_TIMELINES: &str = "getBlockTimelines";
     pub const GET_EVIDENCE: &str = "getEvidence";
+    pub const DISCOVER: &str = "rpc.discover";
 
     /// The three method names of one subscription.
     #[derive(Clone, Copy, Debug)]
@@ -44,5 +50,20 @@ pub mod methods {
         subscribe: "subscribeBlocks",
         notification: "block",
         unsubscribe: "unsubscribeBlocks",
+    };
+    pub const ACCOUNT: SubscriptionMethods = SubscriptionMethods {
+        subscribe: "subscribeAccount",
+        notification: "account",
+        unsubscribe: "unsubscribeAccount",
+    };
+    pub const FILLS: SubscriptionMethods = SubscriptionMethods {
+        subscribe: "subscribeFills",
+        notification: "fills",
+        unsubscribe: "unsubscribeFills",
+    };
+    pub const BOOK: SubscriptionMethods = SubscriptionMethods {
+        subscribe: "subscribeBook",
+        notification: "book",
+        unsubscribe: "unsubscribeBook",
     };
 }

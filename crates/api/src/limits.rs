@@ -10,3 +10,5 @@ pub const MAX_SUBMISSION_BYTES: usize = 1 << 20;
 pub const MAX_RESPONSE_BYTES: u32 = 64 << 20;
 /// Length of `knownHeights`.
 pub const MAX_KNOWN_HEIGHTS: usize = 16;
+/// Entries in one page of `getAccountHistory`. A larger `limit` is reduced to this.
+pub const MAX_HISTORY_LIMIT: u32 = 1000;

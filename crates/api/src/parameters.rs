@@ -5,10 +5,10 @@ use jonquil_types::{Address, Height, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
 
-use crate::Base64;
+use crate::{Base64, HistoryCursor};
 
 const DEFAULT_BOOK_DEPTH: u32 = 10;
-const DEFAULT_ORDER_LIMIT: u32 = 100;
+const DEFAULT_PAGE_LIMIT: u32 = 100;
 
 /// Defines the parameters of a read: the given members, then those that every read takes.
 macro_rules! define_read_parameters {
@@ -62,6 +62,16 @@ define_read_parameters!(GetAccountParameters {
     pub proof_only: bool,
 });
 
+define_read_parameters!(GetAccountHistoryParameters {
+    pub address: Address,
+    /// Exclusive: `next_cursor` of the previous page.
+    pub cursor: Option<HistoryCursor>,
+    #[serde(default = "get_default_limit")]
+    pub limit: u32,
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
 define_read_parameters!(GetOrderBookParameters {
     pub market: MarketId,
     #[serde(default = "get_default_depth")]
@@ -100,5 +110,5 @@ fn get_default_depth() -> u32 {
 }
 
 fn get_default_limit() -> u32 {
-    DEFAULT_ORDER_LIMIT
+    DEFAULT_PAGE_LIMIT
 }

@@ -74,7 +74,7 @@ pub struct StateResult<T> {
     pub proof: Encoded<Vec<RangeProof>>,
 }
 
-/// The result of `getBlock`, and the notification of `subscribeBlocks`.
+/// The result of `getBlock`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct BlockResult {
@@ -110,6 +110,8 @@ pub struct NodeStatus {
     /// User and system time of the process.
     pub cpu_seconds: f64,
     pub peak_rss_bytes: u64,
+    /// Open RPC connections.
+    pub connection_count: u64,
 }
 
 /// One element of the result of `getEvidence`.

@@ -136,6 +136,10 @@ impl Localnet {
             let home = get_home_directory(&directory, index);
             let mut config = load_config(&home)?;
             layout.update_config(&mut config, &genesis, index);
+            // Under load the validators keep their default, so that the report measures that.
+            if !options.load.is_load_requested() {
+                config.rpc.account_history.get_or_insert(true);
+            }
             write_config(&home, &config)?;
         }
         Ok(Self {

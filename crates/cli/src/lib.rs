@@ -11,6 +11,7 @@ mod session;
 mod status;
 mod testnet;
 mod transaction;
+mod watch;
 
 use std::path::PathBuf;
 
@@ -47,6 +48,9 @@ pub enum Command {
     /// Read the chain, and verify the proof of the answer
     #[command(subcommand, after_help = query::ACCOUNT_EXAMPLE)]
     Query(query::QueryCommand),
+    /// Follow blocks, an account, fills or a book. Each update is verified, and a failover loses none
+    #[command(subcommand, after_help = watch::ACCOUNT_EXAMPLE)]
+    Watch(watch::WatchCommand),
     /// Show the phase and the verified height of each endpoint
     #[command(after_help = "Example:\n  \
         jonquil status --genesis net/genesis.json --endpoints 127.0.0.1:14001,127.0.0.1:14003")]
@@ -75,6 +79,7 @@ impl Command {
                 jonquil_node::run_node(jonquil_node::load_home(&home)?)
             }
             Self::Tx(command) => run_async(transaction::run_transaction(command)),
+            Self::Watch(command) => run_async(watch::run_watch(command)),
             Self::Query(command) => run_async(query::run_query(command)),
             Self::Status(options) => run_async(status::run_status(options)),
             Self::Keys(command) => keys::run_keys(command),

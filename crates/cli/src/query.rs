@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Subcommand;
-use jonquil_client::{BlockDetail, ErrorKind, TransactionLookup, Verified};
+use jonquil_client::{BlockDetail, ClientError, ErrorKind, HistoryCursor, TransactionLookup, Verified};
 use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, PriceLevel};
 use jonquil_types::{Height, TransactionId};
 use serde::Serialize;
@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::output::{build_row, format_table};
 use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::print_confirmation;
+use crate::watch::show_history;
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil query account 1 --genesis net/genesis.json";
 /// A node that was killed rebuilds the newest part of its transaction index after it has become active.
@@ -26,6 +27,20 @@ pub enum QueryCommand {
     Account {
         /// Address, or index of a test account
         account: AccountName,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Show the transactions that an account sent and the payments that it received, newest first
+    #[command(after_help = "Example:\n  jonquil query history 1 --limit 20 --cursor 1200:0")]
+    History {
+        /// Address, or index of a test account
+        account: AccountName,
+        /// Show the entries before this position, as printed by the previous page
+        #[arg(long, value_name = "HEIGHT:INDEX")]
+        cursor: Option<HistoryCursor>,
+        /// Most entries per page
+        #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
+        limit: u32,
         #[command(flatten)]
         session: SessionOptions,
     },
@@ -82,6 +97,7 @@ fn build_limit_parser() -> clap::builder::RangedI64ValueParser<u32> {
 pub async fn run_query(command: QueryCommand) -> Result<()> {
     use QueryCommand::*;
     let (Account { session, .. }
+    | History { session, .. }
     | Book { session, .. }
     | Orders { session, .. }
     | Transaction { session, .. }
@@ -89,6 +105,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     let session = &Session::new(session)?;
     let result = match command {
         Account { account, .. } => show_account(session, account).await,
+        History { account, cursor, limit, .. } => show_history(session, account, cursor, limit).await,
         Book { market, depth, .. } => show_book(session, market, depth).await,
         Orders { account, after, limit, .. } => show_orders(session, account, after, limit).await,
         Transaction { id, .. } => show_transaction(session, id).await,
@@ -137,10 +154,10 @@ async fn show_orders(session: &Session, name: AccountName, after: Option<OrderId
 }
 
 /// Retries while the nodes answer `NodeBehind`, for at most `LOOKUP_RETRY_TIMEOUT`.
-async fn find_transaction(session: &Session, id: TransactionId) -> Result<TransactionLookup> {
+pub async fn wait_for_index<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) -> Result<T> {
     let deadline = Instant::now() + LOOKUP_RETRY_TIMEOUT;
     loop {
-        let result = session.client.get_transaction(id).await;
+        let result = look_up().await;
         let rpc_error = result.as_ref().err().and_then(|error| error.get_rpc_error());
         if rpc_error.is_none_or(|error| error.kind != ErrorKind::NodeBehind) || Instant::now() >= deadline {
             return Ok(result?);
@@ -150,7 +167,7 @@ async fn find_transaction(session: &Session, id: TransactionId) -> Result<Transa
 }
 
 async fn show_transaction(session: &Session, id: TransactionId) -> Result<()> {
-    let status = match find_transaction(session, id).await? {
+    let status = match wait_for_index(async || session.client.get_transaction(id).await).await? {
         TransactionLookup::Confirmed(confirmation) => {
             return print_confirmation(session, &confirmation).map(drop);
         }

@@ -100,7 +100,10 @@ fn bad_input_is_refused_and_changes_nothing() {
     let payload = original.get_payload();
     assert_refused(sign_payload(Default::default(), 1, now, payload).as_bytes(), "signature");
     assert_refused(sign_payload(chain_id, original.get_nonce(), now, payload).as_bytes(), "nonce");
-    assert_refused(sign_payload(chain_id, 2, now - 5 * TIMEOUT, payload).as_bytes(), "expires_at is not after");
+    assert_refused(
+        sign_payload(chain_id, 2, now - 5 * TIMEOUT, payload).as_bytes(),
+        "expires_at is not after",
+    );
     assert_refused(sign_payload(chain_id, 3, now, b"\xff").as_bytes(), "malformed");
     assert_refused(&[1; 9000], "exceeds the limit");
     workspace.assert_failure(&format!("{transfer} --memo {}", "x".repeat(4097)), "memo of 4097 bytes");

@@ -23,6 +23,8 @@ pub struct ClientConfig {
     pub max_read_attempt_count: usize,
     /// Time after the end of a validity window in which the client tries to verify the expiry.
     pub expiry_timeout: Duration,
+    /// Time in which no endpoint serves a stream, after which `receive_update` fails.
+    pub stream_timeout: Duration,
 }
 
 impl Default for ClientConfig {
@@ -36,6 +38,7 @@ impl Default for ClientConfig {
             max_refusal_count: 3,
             max_read_attempt_count: 4,
             expiry_timeout: Duration::from_secs(30),
+            stream_timeout: Duration::from_secs(30),
         }
     }
 }

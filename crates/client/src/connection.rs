@@ -5,7 +5,8 @@ use std::sync::{Arc, Weak};
 
 use jonquil_api::coalescing::wrap_stream;
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
-use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, methods};
+use jonquil_api::methods::{self, SubscriptionMethods};
+use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, Notification, RpcError};
 use jsonrpsee::client_transport::ws::{Url, WsTransportClientBuilder};
 use jsonrpsee::core::client::{self as json_rpc, ClientT, Subscription, SubscriptionClientT};
 use jsonrpsee::core::traits::ToRpcParams;
@@ -20,8 +21,8 @@ use crate::{ClientConfig, ClientError};
 
 /// Further calls wait for the socket.
 const MAX_QUEUED_CALLS: usize = 4096;
-/// A longer backlog ends the subscription, and with it the connection.
-const MAX_QUEUED_NOTIFICATIONS: usize = 256;
+/// A longer backlog ends the subscription. That of confirmations ends the connection, and a stream resumes.
+pub(crate) const MAX_QUEUED_NOTIFICATIONS: usize = 256;
 
 pub(crate) type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -72,22 +73,37 @@ impl Connection {
         method: &str,
         parameters: impl Serialize + Send,
     ) -> Result<R, ClientError> {
-        self.client.request(method, NamedParameters(parameters)).await.map_err(|error| {
-            let endpoint = self.endpoint_name.clone();
-            match error {
-                json_rpc::Error::Call(object) => ClientError::Rpc {
-                    endpoint,
-                    error: get_error_kind(&object).with_message(object.message()),
-                },
-                error => ClientError::NoResponse { endpoint, reason: error.to_string() },
+        self.client
+            .request(method, NamedParameters(parameters))
+            .await
+            .map_err(|error| self.convert_error(error))
+    }
+
+    pub async fn open_subscription(
+        &self,
+        SubscriptionMethods { subscribe, unsubscribe, .. }: SubscriptionMethods,
+        parameters: impl Serialize + Send,
+    ) -> Result<Subscription<Notification>, ClientError> {
+        let result = self.client.subscribe(subscribe, NamedParameters(parameters), unsubscribe).await;
+        result.map_err(|error| self.convert_error(error))
+    }
+
+    fn convert_error(&self, error: json_rpc::Error) -> ClientError {
+        let endpoint = self.endpoint_name.clone();
+        match error {
+            json_rpc::Error::Call(object) => {
+                ClientError::Rpc { endpoint, error: convert_error_object(&object) }
             }
-        })
+            error => ClientError::NoResponse { endpoint, reason: error.to_string() },
+        }
     }
 }
 
-fn get_error_kind(object: &ErrorObjectOwned) -> ErrorKind {
-    let data = object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok());
-    data.map_or(ErrorKind::InternalError, |data| data.name)
+fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {
+    match object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok()) {
+        Some(data) => RpcError::from_data(data, object.message().to_owned()),
+        None => ErrorKind::InternalError.with_message(object.message()),
+    }
 }
 
 /// Verifies each notification and wakes its submissions, until the connection ends or the node lies.

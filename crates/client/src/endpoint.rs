@@ -154,7 +154,7 @@ impl Endpoint {
         }
     }
 
-    async fn get_connection(self: &Arc<Self>) -> Result<Arc<Connection>, ClientError> {
+    pub async fn get_connection(self: &Arc<Self>) -> Result<Arc<Connection>, ClientError> {
         if let Some(connection) = self.connection.lock().clone() {
             return Ok(connection);
         }

@@ -18,7 +18,7 @@ use crate::{Client, ClientError, TransactionLookup, VerificationError, Verified,
 impl Client {
     /// Asks one node after another until `verify` accepts an answer. `Ok(None)` from `verify` means
     /// that the answer is valid, but that another node may have a better one.
-    async fn try_endpoints<R: DeserializeOwned, T>(
+    pub(crate) async fn try_endpoints<R: DeserializeOwned, T>(
         &self,
         method: &str,
         parameters: impl Serialize + Send + Sync,

@@ -93,6 +93,10 @@ pub enum VerificationError {
     InvalidBlockContents,
     #[error("invalid state proof: {0}")]
     InvalidStateProof(#[from] QueryError),
+    #[error(transparent)]
+    InvalidEvents(#[from] jonquil_exchange::EventError),
+    #[error("the answer has {0}")]
+    WrongSubject(&'static str),
     #[error("the evidence is not a pair of conflicting signed votes")]
     InvalidEvidence,
     #[error("two different blocks are certified at height {0}: a third or more of the validators are faulty")]
@@ -180,7 +184,7 @@ impl Verifier {
     }
 
     /// Returns the cached header of `height` without decoding `encoded`, if there is one.
-    fn resolve_header(
+    pub(crate) fn resolve_header(
         &self,
         height: Height,
         encoded: &OptionalHeader,

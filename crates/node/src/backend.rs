@@ -82,6 +82,10 @@ impl Backend for NodeBackend {
         self.block_reader.get_earliest_height().unwrap_or(Height(1))
     }
 
+    fn get_lowest_height(&self) -> Height {
+        self.block_reader.get_lowest_height().unwrap_or(Height(1))
+    }
+
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
         let Some(CertifiedBlock { block, certificate }) = self.block_reader.read_block(height)? else {
             return Ok(None);

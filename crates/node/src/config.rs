@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use jonquil_engine::EngineConfig;
 use jonquil_network::TransportConfig;
+use jonquil_rpc::RpcLimits;
 use jonquil_types::{PublicKey, TransactionVerifier, check_peer_address, strip_byte_order_mark};
 use jonquil_workers::StorageConfig;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,10 @@ pub struct NetworkSection {
 #[serde(default, deny_unknown_fields)]
 pub struct RpcSection {
     pub listen_address: SocketAddr,
+    /// Indexes accounts for `getAccountHistory`. `None` is on for a follower, and off for a validator, whose
+    /// CPU and disk serve consensus. Turn it on where users connect to a validator. See `journal/streams.md`.
+    pub account_history: Option<bool>,
+    pub limits: RpcLimits,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,7 +102,11 @@ impl Default for NetworkSection {
 
 impl Default for RpcSection {
     fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_RPC_PORT).into() }
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_RPC_PORT).into(),
+            account_history: None,
+            limits: RpcLimits::default(),
+        }
     }
 }
 

@@ -249,6 +249,8 @@ pub(crate) fn start_rpc_server<Key>(
         chain_id: home.genesis.compute_chain_id(),
         validator_index,
         region: region.to_owned(),
+        account_history: home.config.rpc.account_history,
+        limits: home.config.rpc.limits.clone(),
     };
     let server = runtime.block_on(RpcServer::start(config, backend))?;
     Ok((runtime, server))

@@ -81,14 +81,14 @@ fn measure_index(transaction_count: u64) {
     let node = runtime.block_on(chain.start_node());
     let (directory, chain_id) = (node.directory.path().join("measured"), chain.genesis.compute_chain_id());
     let (index, writer) =
-        TransactionIndex::start_writer(&directory, chain_id, Height(0), node.backend.clone()).unwrap();
+        TransactionIndex::start_writer(&directory, chain_id, false, Height(0), node.backend.clone()).unwrap();
     let build_id = |number: u64| TransactionId(hash_value("id", &number).0);
     let mut insert_times = Vec::new();
     for height in 1..=transaction_count / BLOCK_TRANSACTIONS {
         let ids: Vec<_> =
             ((height - 1) * BLOCK_TRANSACTIONS..height * BLOCK_TRANSACTIONS).map(build_id).collect();
         let start = Instant::now();
-        index.insert_block(Height(height), &ids);
+        index.insert_block(Height(height), &ids, Vec::new());
         insert_times.push(start.elapsed());
         assert_eq!(index.get_indexed_height(), Height(height), "the writer fell behind");
         std::thread::sleep(Duration::from_millis(8));

@@ -38,6 +38,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the lowest height from which the block log has every block up to its last.
     fn get_earliest_height(&self) -> Height;
 
+    /// Returns the lowest stored height, which may precede a gap. The index is pruned below it.
+    fn get_lowest_height(&self) -> Height {
+        self.get_earliest_height()
+    }
+
     /// Returns `None` if the block log has no commit at `height`. May block.
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError>;
 

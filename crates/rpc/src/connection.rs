@@ -1,84 +1,128 @@
 //! What the server keeps for one client connection.
 
-use std::net::{Shutdown, TcpStream};
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
 
+use jonquil_api::{ErrorKind, Notification};
 use jsonrpsee::server::SubscriptionSink;
 use parking_lot::Mutex;
+use rustix::net::Shutdown;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use tokio::sync::{OwnedSemaphorePermit, RwLock, watch};
+use tokio::io::AsyncWrite;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::runtime::Handle;
+use tokio::sync::{RwLock, watch};
 
-use crate::limits::{MAX_SUBSCRIBER_BACKLOG, MAX_SUBSCRIBER_BACKLOG_BYTES, SEQUENCE_WAIT_TIMEOUT};
-
-#[derive(Clone, Copy)]
-pub enum Topic {
-    Confirmations,
-    Blocks,
-}
+use crate::limits::{
+    DISCONNECT_TIMEOUT, MAX_CONFIRMATION_BACKLOG_BYTES, MAX_SUBSCRIBER_BACKLOG, SEQUENCE_WAIT_TIMEOUT,
+};
+use crate::quota::{ClientQuota, ConnectionPermit};
 
 /// Lives as long as the connection is served. Everything else refers to it weakly.
 pub struct Connection {
     /// Held for writing from before the client learns of its subscription until the sink is stored.
     pub subscription_lock: RwLock<()>,
-    /// By topic. A second subscription to a topic replaces the first.
-    subscribers: [Mutex<Option<Subscriber>>; 2],
+    /// Of `subscribeConfirmations`. A second subscription replaces the first.
+    confirmation_sink: Mutex<Option<SubscriptionSink>>,
+    /// Sizes of the newest notifications, among them all that are still queued.
+    notification_sizes: Mutex<VecDeque<usize>>,
+    is_closing: AtomicBool,
     next_sequence: watch::Sender<u64>,
-    /// A second handle on the socket, which can end a write that is blocked.
-    socket: TcpStream,
-    _permit: OwnedSemaphorePermit,
+    socket: SharedWriter,
+    permit: ConnectionPermit,
+    runtime: Handle,
 }
 
-struct Subscriber {
-    sink: SubscriptionSink,
-    /// Bytes queued since the queue was last seen empty.
-    backlog_bytes: usize,
-}
+/// The write half of a socket. A clone can end a blocked write, and takes no second file descriptor.
+#[derive(Clone)]
+pub struct SharedWriter(pub Arc<OwnedWriteHalf>);
 
 pub fn encode_notification(notification: &impl Serialize) -> Box<RawValue> {
     serde_json::value::to_raw_value(notification).expect("notifications have only string keys")
 }
 
 impl Connection {
-    pub fn new(socket: TcpStream, permit: OwnedSemaphorePermit) -> Self {
+    pub fn new(socket: SharedWriter, permit: ConnectionPermit) -> Self {
         Self {
             subscription_lock: RwLock::default(),
-            subscribers: Default::default(),
+            confirmation_sink: Mutex::default(),
+            notification_sizes: Mutex::default(),
+            is_closing: AtomicBool::new(false),
             next_sequence: watch::Sender::new(0),
             socket,
-            _permit: permit,
+            permit,
+            runtime: Handle::current(),
         }
     }
 
-    pub fn set_subscriber(&self, topic: Topic, sink: SubscriptionSink) {
-        *self.subscribers[topic as usize].lock() = Some(Subscriber { sink, backlog_bytes: 0 });
+    pub fn get_quota(&self) -> &ClientQuota {
+        &self.permit.quota
     }
 
-    pub fn is_subscribed(&self, topic: Topic) -> bool {
-        self.subscribers[topic as usize]
-            .lock()
-            .as_ref()
-            .is_some_and(|subscriber| !subscriber.sink.is_closed())
+    pub fn set_confirmation_sink(&self, sink: SubscriptionSink) {
+        *self.confirmation_sink.lock() = Some(sink);
+    }
+
+    pub fn has_confirmation_sink(&self) -> bool {
+        self.confirmation_sink.lock().as_ref().is_some_and(|sink| !sink.is_closed())
     }
 
     /// Never waits: a subscriber that is too far behind is disconnected.
-    pub fn send_notification(&self, topic: Topic, message: Box<RawValue>) {
-        let mut slot = self.subscribers[topic as usize].lock();
-        let Some(Subscriber { sink, backlog_bytes }) = slot.as_mut().filter(|item| !item.sink.is_closed())
-        else {
-            return;
-        };
-        let backlog = sink.max_capacity() - sink.capacity();
-        *backlog_bytes = if backlog == 0 { 0 } else { *backlog_bytes + message.get().len() };
-        let is_slow = backlog > MAX_SUBSCRIBER_BACKLOG || *backlog_bytes > MAX_SUBSCRIBER_BACKLOG_BYTES;
-        if is_slow || sink.try_send(message).is_err() {
-            tracing::debug!(peer = ?self.socket.peer_addr().ok(), backlog, "disconnecting a slow subscriber");
+    pub fn send_confirmations(self: &Arc<Self>, message: &RawValue) {
+        let mut slot = self.confirmation_sink.lock();
+        if let Some(sink) = slot.as_mut().filter(|sink| !sink.is_closed())
+            && !self.queue_notification(sink, message, MAX_CONFIRMATION_BACKLOG_BYTES)
+        {
+            self.disconnect_subscriber(sink, "confirmations were not sent");
             *slot = None;
-            self.close_socket();
         }
     }
 
+    /// Returns false, and queues nothing, while the connection has a backlog above `max_backlog_bytes`.
+    pub fn queue_notification(
+        &self,
+        sink: &mut SubscriptionSink,
+        message: &RawValue,
+        max_backlog_bytes: usize,
+    ) -> bool {
+        let mut sizes = self.notification_sizes.lock();
+        let backlog = sink.max_capacity() - sink.capacity();
+        sizes.truncate(backlog);
+        let is_queued = backlog <= MAX_SUBSCRIBER_BACKLOG
+            && sizes.iter().sum::<usize>() <= max_backlog_bytes
+            && !self.is_closing.load(Ordering::Relaxed)
+            && sink.try_send(message.to_owned()).is_ok();
+        if is_queued {
+            sizes.push_front(message.get().len());
+        }
+        is_queued
+    }
+
+    /// Queues `SlowSubscriber` behind the backlog, and closes the connection once the client has read
+    /// that, or after `DISCONNECT_TIMEOUT`.
+    pub fn disconnect_subscriber(self: &Arc<Self>, sink: &mut SubscriptionSink, detail: &str) {
+        let error = ErrorKind::SlowSubscriber.with_message(format!("the client reads too slowly; {detail}"));
+        let _ = sink.try_send(encode_notification(&Notification::Error(error)));
+        if self.is_closing.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        tracing::debug!(peer = ?self.socket.0.peer_addr().ok(), "disconnecting a slow subscriber");
+        // At the end of its input, the WebSocket server writes its queue and a close frame.
+        let _ = self.socket.shut_down_socket(Shutdown::Read);
+        let connection = Arc::downgrade(self);
+        self.runtime.spawn(async move {
+            tokio::time::sleep(DISCONNECT_TIMEOUT).await;
+            connection.upgrade().inspect(|connection| connection.close_socket());
+        });
+    }
+
     pub fn close_socket(&self) {
-        let _ = self.socket.shutdown(Shutdown::Both);
+        let _ = self.socket.shut_down_socket(Shutdown::Both);
     }
 
     /// Waits until the call before `sequence` has been queued for admission. Calls on one connection
@@ -91,5 +135,31 @@ impl Connection {
 
     pub fn complete_sequence(&self, sequence: u64) {
         self.next_sequence.send_modify(|next| *next = sequence.saturating_add(1).max(*next));
+    }
+}
+
+impl SharedWriter {
+    fn shut_down_socket(&self, direction: Shutdown) -> io::Result<()> {
+        Ok(rustix::net::shutdown((*self.0).as_ref(), direction)?)
+    }
+}
+
+impl AsyncWrite for SharedWriter {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        loop {
+            ready!((*self.0).as_ref().poll_write_ready(context))?;
+            match self.0.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.shut_down_socket(Shutdown::Write))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jonquil_types::{BlockTimeline, Timestamp};
 
 use crate::CommittedBlock;
-use crate::connection::{Topic, encode_notification};
+use crate::connection::encode_notification;
 use crate::limits::{MAX_QUEUED_BLOCKS, MAX_TIMELINES};
 use crate::receipts::BlockReceipts;
 use crate::service::Service;
@@ -59,7 +59,6 @@ fn dispatch_blocks(service: &Weak<Service>, receiver: &mpsc::Receiver<CommittedB
     let mut next_sweep_time = Timestamp(0);
     for committed in receiver {
         let Some(service) = service.upgrade() else { return };
-        // The bodies are freed after the notifications are sent.
         let block = committed.block.clone();
         dispatch_block(&service, Arc::new(BlockReceipts::new(committed)));
         let time = block.get_header().time;
@@ -76,19 +75,15 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
     if block.summary.height > *service.dispatched_height.borrow() + 1 {
         service.tracker.forget_acceptances();
     }
-    service.recent_blocks.insert_block(block.clone());
-    service.index.insert_block(block.summary.height, &block.ids);
+    // Freed after the notifications are sent.
+    let _evicted = service.recent_blocks.insert_block(block.clone());
+    let accounts = if service.index.has_accounts() { block.get_accounts().list_keys() } else { Vec::new() };
+    service.index.insert_block(block.summary.height, &block.ids, accounts);
     for (connection, indexes) in service.tracker.remove_committed(&block.ids) {
         if let Some(connection) = connection.upgrade() {
             let message = encode_notification(&block.build_confirmations(&indexes));
-            connection.send_notification(Topic::Confirmations, message);
+            connection.send_confirmations(&message);
         }
     }
     service.dispatched_height.send_replace(block.summary.height);
-    let mut message = None;
-    for connection in service.list_connections().into_iter().filter(|item| item.is_subscribed(Topic::Blocks))
-    {
-        let message = message.get_or_insert_with(|| encode_notification(&block.summary));
-        connection.send_notification(Topic::Blocks, message.clone());
-    }
 }

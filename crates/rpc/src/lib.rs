@@ -6,17 +6,22 @@
 mod backend;
 mod connection;
 mod feed;
+mod history;
 pub mod index;
 mod limits;
 mod process;
+mod quota;
 mod reads;
 mod receipts;
 mod routes;
 mod server;
 mod service;
+mod streams;
 mod submission;
+mod topics;
 mod tracker;
 
 pub use backend::*;
 pub use feed::Feed;
+pub use quota::RpcLimits;
 pub use server::{RpcConfig, RpcServer, StartError};

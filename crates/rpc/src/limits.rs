@@ -2,16 +2,29 @@
 
 use std::time::Duration;
 
-/// Further connections are closed at once.
-pub const MAX_CONNECTIONS: usize = 1024;
+/// Refused connections that are being told so. Further ones are closed at once.
+pub const MAX_REFUSED_CONNECTIONS: usize = 256;
 /// Calls in one JSON-RPC batch. A larger batch is refused whole.
 pub const MAX_BATCH_CALLS: u32 = 256;
 /// Calls in progress on one WebSocket, and messages queued for it. The socket is then not read.
 pub const MAX_CONNECTION_BACKLOG: u32 = 2048;
-/// A subscriber with more queued messages than this is disconnected.
+/// Subscriptions on one WebSocket. Further ones get the JSON-RPC error -32006.
+pub const MAX_CONNECTION_SUBSCRIPTIONS: u32 = 1024;
+/// Past this many queued messages a stream waits, and a subscriber of confirmations is disconnected.
 pub const MAX_SUBSCRIBER_BACKLOG: usize = 512;
-/// A subscriber that has been sent this many bytes without its queue becoming empty is disconnected.
-pub const MAX_SUBSCRIBER_BACKLOG_BYTES: usize = 64 << 20;
+/// A subscriber of confirmations with more queued bytes than this is disconnected.
+pub const MAX_CONFIRMATION_BACKLOG_BYTES: usize = 64 << 20;
+/// A stream waits while its connection has more queued bytes than this.
+pub const MAX_STREAM_BACKLOG_BYTES: usize = 256 << 10;
+/// The connection of a stream that has waited this long is closed.
+pub const STREAM_BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
+/// So is that of a waiting stream whose distance to the latest block has grown by this many blocks.
+pub const MAX_STREAM_LAG_GROWTH: u64 = 64;
+/// Time in which a slow subscriber can read its backlog and the reason for the disconnection.
+pub const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Encoded notifications that are kept for further subscribers. The lowest height is evicted.
+pub const MAX_SHARED_NOTIFICATION_BYTES: usize = 64 << 20;
+pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 8;
 
 /// How long a call waits for a height before it gets `NodeBehind`.
 pub const HEIGHT_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -28,6 +41,9 @@ pub const MAX_QUEUED_DISK_READS: usize = 256;
 pub const MAX_BLOCK_LOADS_PER_CALL: usize = 16;
 /// Receipt bytes in one response. Further transactions of the call get `RateLimited`.
 pub const MAX_RECEIPT_BYTES_PER_CALL: usize = 16 << 20;
+/// A page of history ends after the block that takes it past this size or this time.
+pub const MAX_HISTORY_PAGE_BYTES: usize = 4 << 20;
+pub const HISTORY_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Pending transactions submitted through this node. Further ones get `MempoolFull`.
 pub const MAX_TRACKED_TRANSACTIONS: usize = 1 << 21;
@@ -40,7 +56,7 @@ pub const MAX_EXPIRED_TRANSACTIONS: usize = 65_536;
 pub const MAX_QUEUED_BLOCKS: usize = 32;
 /// Blocks in each of the two receipt caches. The oldest is evicted.
 pub const MAX_CACHED_BLOCKS: usize = 256;
-/// Transactions in each of the two receipt caches, at about 120 bytes each. The oldest block is evicted.
-pub const MAX_CACHED_RECEIPTS: usize = 128 * 1024;
+/// Estimated size of each of the two receipt caches. The oldest block is evicted.
+pub const MAX_CACHED_BYTES: usize = 48 << 20;
 /// The oldest is evicted.
 pub const MAX_TIMELINES: usize = 1024;

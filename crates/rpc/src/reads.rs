@@ -23,9 +23,23 @@ use crate::submission::build_confirmed_result;
 /// A commit reaches the block log a few milliseconds after it reaches the state.
 const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Repeats `read` for a short time while the block log lacks a committed height.
+pub async fn wait_for_block_log<T, F: Future<Output = Result<T, RpcError>>>(
+    read: impl Fn() -> F,
+) -> Result<T, RpcError> {
+    let deadline = Instant::now() + HEIGHT_WAIT_TIMEOUT;
+    loop {
+        match read().await {
+            Err(error) if error.kind == ErrorKind::NodeBehind && Instant::now() < deadline => {}
+            result => return result,
+        }
+        tokio::time::sleep(BLOCK_LOG_POLL_INTERVAL).await;
+    }
+}
+
 impl Service {
     /// Checks the parameters that every read has, and returns the height that the node has reached.
-    async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
+    pub async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
         if known_heights.len() > MAX_KNOWN_HEIGHTS {
             let message = format!("knownHeights has more than {MAX_KNOWN_HEIGHTS} elements");
             return Err(ErrorKind::InvalidParams.with_message(message));
@@ -121,15 +135,7 @@ impl Service {
         let latest_height =
             self.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
         let height = height.unwrap_or(latest_height);
-        let deadline = Instant::now() + HEIGHT_WAIT_TIMEOUT;
-        let mut result = loop {
-            match self.read_block_result(height, detail).await {
-                Err(error) if error.kind == ErrorKind::NodeBehind && Instant::now() < deadline => {
-                    tokio::time::sleep(BLOCK_LOG_POLL_INTERVAL).await;
-                }
-                result => break result?,
-            }
-        };
+        let mut result = wait_for_block_log(|| self.read_block_result(height, detail)).await?;
         result.certified_header.take_if(|_| known_heights.contains(&height));
         Ok(result)
     }
@@ -152,17 +158,16 @@ impl Service {
             }
             (BlockDetail::Full, _) => {
                 let read = move |service: &Self| {
-                    let committed = service.read_committed_block(height)?;
-                    let contents =
-                        Encoded::from_value(&(committed.block.clone(), committed.output.receipts.clone()));
-                    Ok(BlockResult { contents: Some(contents), ..BlockReceipts::new(committed).summary })
+                    let block = service.load_block(height)?;
+                    let contents = Encoded::from_value(&(block.block.clone(), block.output.receipts.clone()));
+                    Ok(BlockResult { contents: Some(contents), ..block.summary.clone() })
                 };
                 self.read_disk(read).await
             }
         }
     }
 
-    fn read_summary(&self, height: Height) -> Result<BlockResult, RpcError> {
+    pub fn read_summary(&self, height: Height) -> Result<BlockResult, RpcError> {
         let mut certified = self.backend.read_certified_header(height).map_err(report_disk_error)?;
         if certified.is_none() {
             // The block log has no output for the height of a restored snapshot.
@@ -179,8 +184,11 @@ impl Service {
     /// Answers in every phase.
     pub fn get_status(&self) -> NodeStatus {
         let (cpu_seconds, peak_rss_bytes) = crate::process::read_resource_usage();
+        let mut engine = self.backend.get_status();
+        engine.counters.insert("rpc_rate_limited".into(), self.quotas.get_refusal_count());
         NodeStatus {
-            engine: self.backend.get_status(),
+            engine,
+            connection_count: self.quotas.get_connection_count(),
             chain_id: self.config.chain_id,
             validator_index: self.config.validator_index,
             region: self.config.region.clone(),

@@ -9,8 +9,10 @@ use jsonrpsee::{Extensions, RpcModule};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::connection::{Connection, Topic};
+use crate::connection::Connection;
 use crate::service::Service;
+use crate::streams::Stream;
+use crate::topics::StreamRequest;
 
 /// An error that quotes the caller's input is cut to this length.
 const MAX_MESSAGE_CHARACTERS: usize = 400;
@@ -19,21 +21,23 @@ const MAX_MESSAGE_CHARACTERS: usize = 400;
 #[serde(deny_unknown_fields)]
 struct NoParameters {}
 
-fn convert_error(RpcError { kind, message }: RpcError) -> ErrorObjectOwned {
-    let message: String = message.chars().take(MAX_MESSAGE_CHARACTERS).collect();
-    ErrorObjectOwned::owned(kind.get_code(), message, Some(kind.to_data()))
+fn convert_error(error: RpcError) -> ErrorObjectOwned {
+    let message: String = error.message.chars().take(MAX_MESSAGE_CHARACTERS).collect();
+    ErrorObjectOwned::owned(error.kind.get_code(), message, Some(error.to_data()))
 }
 
-fn parse_parameters<P: DeserializeOwned>(parameters: &Params<'_>) -> Result<P, RpcError> {
+/// Charges the call to its client, and returns its parameters and its connection.
+fn begin_call<P: DeserializeOwned>(
+    parameters: &Params<'_>,
+    extensions: &Extensions,
+) -> Result<(P, Arc<Connection>), RpcError> {
+    let connection: &Arc<Connection> =
+        extensions.get().expect("the accept loop attaches a connection to each request");
+    connection.get_quota().charge_request()?;
     let text = parameters.as_str().filter(|text| !["[]", "null"].contains(text)).unwrap_or("{}");
-    serde_json::from_str(text).map_err(|error| ErrorKind::InvalidParams.with_message(error))
-}
-
-fn get_connection(extensions: &Extensions) -> Arc<Connection> {
-    extensions
-        .get::<Arc<Connection>>()
-        .expect("the accept loop attaches a connection to each request")
-        .clone()
+    let parameters =
+        serde_json::from_str(text).map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
+    Ok((parameters, connection.clone()))
 }
 
 fn add_method<P, R, F>(
@@ -47,32 +51,60 @@ fn add_method<P, R, F>(
 {
     let registration =
         module.register_async_method(name, move |parameters, service, extensions| async move {
-            let parameters = parse_parameters(&parameters).map_err(convert_error)?;
-            handle(service, parameters, get_connection(&extensions)).await.map_err(convert_error)
+            let (parameters, connection) = begin_call(&parameters, &extensions).map_err(convert_error)?;
+            handle(service, parameters, connection).await.map_err(convert_error)
         });
     registration.expect("method names are distinct");
 }
 
-fn add_subscription(module: &mut RpcModule<Service>, names: SubscriptionMethods, topic: Topic) {
-    let SubscriptionMethods { subscribe, notification, unsubscribe } = names;
+fn add_confirmations(module: &mut RpcModule<Service>) {
+    let SubscriptionMethods { subscribe, notification, unsubscribe } = methods::CONFIRMATIONS;
     let registration = module.register_subscription(
         subscribe,
         notification,
         unsubscribe,
-        move |parameters, pending, _, extensions| async move {
-            if let Err(error) = parse_parameters::<NoParameters>(&parameters) {
-                return pending.reject(convert_error(error)).await;
-            }
-            let connection = get_connection(&extensions);
+        |parameters, pending, _, extensions| async move {
+            let connection = match begin_call(&parameters, &extensions) {
+                Ok((NoParameters {}, connection)) => connection,
+                Err(error) => return pending.reject(convert_error(error)).await,
+            };
             let _guard = connection.subscription_lock.write().await;
             if let Ok(sink) = pending.accept().await {
-                connection.set_subscriber(topic, sink);
+                connection.set_confirmation_sink(sink);
             }
         },
     );
     registration.expect("method names are distinct");
 }
 
+fn add_stream<P: DeserializeOwned + Send + 'static>(
+    module: &mut RpcModule<Service>,
+    SubscriptionMethods { subscribe, notification, unsubscribe }: SubscriptionMethods,
+    build_request: fn(P) -> Result<StreamRequest, RpcError>,
+) {
+    let registration = module.register_subscription(
+        subscribe,
+        notification,
+        unsubscribe,
+        move |parameters, pending, service, extensions| async move {
+            let open_stream = async move {
+                let (parameters, connection) = begin_call(&parameters, &extensions)?;
+                Stream::new(service, connection, build_request(parameters)?).await
+            };
+            match Box::pin(open_stream).await {
+                Ok(stream) => {
+                    if let Ok(sink) = pending.accept().await {
+                        stream.run_until_closed(sink).await;
+                    }
+                }
+                Err(error) => pending.reject(convert_error(error)).await,
+            }
+        },
+    );
+    registration.expect("method names are distinct");
+}
+
+/// Each method must also be in `docs/openrpc.json`.
 pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
     let mut module = RpcModule::from_arc(service);
     let table = &mut module;
@@ -80,6 +112,9 @@ pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
     add_method(table, methods::SEND_TRANSACTIONS, Service::send_transactions);
     add_method(table, methods::GET_TRANSACTION, |service, parameters, _| service.get_transaction(parameters));
     add_method(table, methods::GET_ACCOUNT, |service, parameters, _| service.get_account(parameters));
+    add_method(table, methods::GET_ACCOUNT_HISTORY, |service, parameters, _| {
+        service.get_account_history(parameters)
+    });
     add_method(table, methods::GET_ORDER_BOOK, |service, parameters, _| service.get_order_book(parameters));
     add_method(table, methods::GET_OPEN_ORDERS, |service, parameters, _| service.get_open_orders(parameters));
     add_method(table, methods::GET_BLOCK, |service, parameters, _| service.get_block(parameters));
@@ -92,7 +127,10 @@ pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
         Ok(service.get_block_timelines(&parameters))
     });
     add_method(table, methods::GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
-    add_subscription(table, methods::CONFIRMATIONS, Topic::Confirmations);
-    add_subscription(table, methods::BLOCKS, Topic::Blocks);
+    add_confirmations(table);
+    add_stream(table, methods::BLOCKS, StreamRequest::for_blocks);
+    add_stream(table, methods::ACCOUNT, StreamRequest::for_account);
+    add_stream(table, methods::FILLS, StreamRequest::for_fills);
+    add_stream(table, methods::BOOK, StreamRequest::for_book);
     module
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use jonquil_api::coalescing::wrap_stream;
+use jonquil_api::RpcError;
+use jonquil_api::coalescing::{CoalescingWriter, LINGER_TIMEOUT};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_types::{ChainId, ValidatorIndex};
 use jsonrpsee::Methods;
@@ -15,19 +16,24 @@ use jsonrpsee::server::ws::is_upgrade_request;
 use jsonrpsee::server::{
     BatchRequestConfig, HttpRequest, Server, ServerConfig, serve_with_graceful_shutdown, stop_channel,
 };
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tower::ServiceExt;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, SharedWriter};
 use crate::index::{IndexWriter, TransactionIndex};
-use crate::limits::{MAX_BATCH_CALLS, MAX_CONNECTION_BACKLOG, MAX_CONNECTIONS};
+use crate::limits::{
+    MAX_BATCH_CALLS, MAX_CONNECTION_BACKLOG, MAX_CONNECTION_SUBSCRIPTIONS, MAX_REFUSED_CONNECTIONS,
+};
 use crate::service::{Service, read_state_height};
-use crate::{Backend, Feed};
+use crate::{Backend, Feed, RpcLimits};
 
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The subscribers of a failed node all connect at once.
+const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Clone, Debug)]
 pub struct RpcConfig {
@@ -37,6 +43,9 @@ pub struct RpcConfig {
     pub chain_id: ChainId,
     pub validator_index: Option<ValidatorIndex>,
     pub region: String,
+    /// Whether to index accounts. `None` means: unless the node is a validator.
+    pub account_history: Option<bool>,
+    pub limits: RpcLimits,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,12 +71,18 @@ impl RpcServer {
     /// height of the block log: index entries above its height are written again.
     pub async fn start(config: RpcConfig, backend: Arc<dyn Backend>) -> Result<Self, StartError> {
         let build_listen_error = |error| StartError::Listen { address: config.listen_address, error };
-        let listener = TcpListener::bind(config.listen_address).await.map_err(build_listen_error)?;
+        let listener = bind_listener(config.listen_address).map_err(build_listen_error)?;
         let local_address = listener.local_addr().map_err(build_listen_error)?;
         let height = read_state_height(&*backend);
-        let (index, index_writer) =
-            TransactionIndex::start_writer(&config.index_directory, config.chain_id, height, backend.clone())
-                .map_err(|error| StartError::Index { directory: config.index_directory.clone(), error })?;
+        let has_accounts = config.account_history.unwrap_or(config.validator_index.is_none());
+        let (index, index_writer) = TransactionIndex::start_writer(
+            &config.index_directory,
+            config.chain_id,
+            has_accounts,
+            height,
+            backend.clone(),
+        )
+        .map_err(|error| StartError::Index { directory: config.index_directory.clone(), error })?;
         let service = Arc::new(Service::new(config, backend, index, height));
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
         let accept_task = tokio::spawn(accept_connections(listener, service.clone()));
@@ -91,19 +106,35 @@ impl RpcServer {
     }
 }
 
-fn prepare_connection(
-    stream: TcpStream,
-    permit: OwnedSemaphorePermit,
-) -> io::Result<(TcpStream, Arc<Connection>)> {
-    stream.set_nodelay(true)?;
-    let stream = stream.into_std()?;
-    let connection = Arc::new(Connection::new(stream.try_clone()?, permit));
-    Ok((TcpStream::from_std(stream)?, connection))
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Answers HTTP 429 without parsing the request.
+async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: OwnedSemaphorePermit) {
+    let retry_seconds = error.retry_after.unwrap_or_default().as_secs();
+    let body = serde_json::json!({"jsonrpc": "2.0", "id": null, "error": error}).to_string();
+    let response = format!(
+        "HTTP/1.1 429 Too Many Requests\r\nRetry-After: {retry_seconds}\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{body}",
+        body.len()
+    );
+    let respond = async {
+        stream.write_all(response.as_bytes()).await?;
+        stream.shutdown().await?;
+        // To close a socket with unread input resets the connection, which may discard the response.
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(LINGER_TIMEOUT, respond).await;
 }
 
 async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
     let config = ServerConfig::builder()
-        .max_connections(MAX_CONNECTIONS as u32)
+        .max_connections(service.config.limits.max_connections.get())
+        .max_subscriptions_per_connection(MAX_CONNECTION_SUBSCRIPTIONS)
         .max_request_body_size(MAX_REQUEST_BYTES)
         .max_response_body_size(MAX_RESPONSE_BYTES)
         .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_CALLS))
@@ -111,20 +142,31 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         .build();
     let builder = Server::builder().set_config(config).to_service_builder();
     let methods = Methods::from(crate::routes::build_module(service.clone()));
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
     // Dropping `_server_handle` with this task stops the connections.
     let (stop_handle, _server_handle) = stop_channel();
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, peer_address)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
-        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-        let Ok((stream, connection)) = prepare_connection(stream, permit) else { continue };
+        let permit = match service.quotas.add_connection(peer_address.ip()) {
+            Ok(permit) => permit,
+            Err(error) => {
+                if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
+                    tokio::spawn(refuse_connection(stream, error, permit));
+                }
+                continue;
+            }
+        };
+        let Ok(()) = stream.set_nodelay(true) else { continue };
+        let (reader, writer) = stream.into_split();
+        let writer = SharedWriter(Arc::new(writer));
+        let connection = Arc::new(Connection::new(writer.clone(), permit));
         service.add_connection(&connection);
         // HTTP/1.1 has one call in progress per connection, so a delay would coalesce nothing.
         let is_websocket = Arc::new(AtomicBool::new(false));
-        let stream = wrap_stream(stream, is_websocket.clone());
+        let stream = tokio::io::join(reader, CoalescingWriter::new(writer, is_websocket.clone()));
         let handler = builder.clone().build(methods.clone(), stop_handle.clone());
         let handler = handler.map_request(move |mut request: HttpRequest<_>| {
             is_websocket.store(is_upgrade_request(&request), Ordering::Relaxed);

@@ -14,7 +14,9 @@ use crate::limits::{
     HEIGHT_WAIT_TIMEOUT, MAX_BLOCK_LOADS_PER_CALL, MAX_HEIGHT_WAITERS, MAX_QUEUED_DISK_READS,
     MAX_RUNNING_DISK_READS,
 };
+use crate::quota::QuotaTable;
 use crate::receipts::{BlockReceipts, ReceiptCache};
+use crate::topics::NotificationCache;
 use crate::tracker::Tracker;
 use crate::{Backend, BackendError, CommittedBlock, RpcConfig};
 
@@ -27,6 +29,8 @@ pub struct Service {
     /// Filled by the feed. Reads of old blocks use a cache of their own, so they evict nothing here.
     pub recent_blocks: ReceiptCache,
     loaded_blocks: ReceiptCache,
+    pub notifications: NotificationCache,
+    pub quotas: QuotaTable,
     pub timelines: Mutex<VecDeque<BlockTimeline>>,
     /// The highest height whose confirmations have been sent. The state may be ahead of it.
     pub dispatched_height: watch::Sender<Height>,
@@ -34,6 +38,7 @@ pub struct Service {
     height_waiters: Semaphore,
     queued_disk_reads: Semaphore,
     running_disk_reads: Arc<Semaphore>,
+    replay_lock: tokio::sync::Mutex<()>,
 }
 
 /// A committed transaction: its block and its index in it.
@@ -64,6 +69,7 @@ impl Service {
         height: Height,
     ) -> Self {
         Self {
+            quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
             config,
             backend,
             started_at: Timestamp::read_system_clock(),
@@ -71,18 +77,25 @@ impl Service {
             tracker: Tracker::default(),
             recent_blocks: ReceiptCache::default(),
             loaded_blocks: ReceiptCache::default(),
+            notifications: NotificationCache::default(),
             timelines: Mutex::default(),
             dispatched_height: watch::Sender::new(height),
             connections: Mutex::default(),
             height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
             queued_disk_reads: Semaphore::new(MAX_QUEUED_DISK_READS),
             running_disk_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
+            replay_lock: tokio::sync::Mutex::default(),
         }
     }
 
     pub fn add_connection(&self, connection: &Arc<Connection>) {
         let mut connections = self.connections.lock();
-        connections.retain(|connection| connection.strong_count() > 0);
+        if connections.len() == connections.capacity() {
+            connections.retain(|connection| connection.strong_count() > 0);
+            // The next sweep follows as many insertions as this one has kept entries.
+            let kept_count = connections.len();
+            connections.reserve(kept_count);
+        }
         connections.push(Arc::downgrade(connection));
     }
 
@@ -126,9 +139,19 @@ impl Service {
         let service = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _running = running;
+            crate::process::lower_thread_priority();
             read(&service)
         });
         task.await.map_err(|error| report_disk_error(error.into()))?
+    }
+
+    /// As [`Self::read_disk`], for streams. They read one at a time, and so leave room for calls.
+    pub async fn read_replay<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let _guard = self.replay_lock.lock().await;
+        self.read_disk(read).await
     }
 
     /// Returns the error for a committed height that the block log cannot answer for.
@@ -143,7 +166,7 @@ impl Service {
     }
 
     /// Reads the block at `height` from the block log. Blocks the thread.
-    pub fn read_committed_block(&self, height: Height) -> Result<CommittedBlock, RpcError> {
+    fn read_committed_block(&self, height: Height) -> Result<CommittedBlock, RpcError> {
         let stored = self.backend.read_block(height).map_err(report_disk_error)?;
         let stored = stored.ok_or_else(|| self.explain_missing_block(height))?;
         let output = stored.output.ok_or_else(|| {
@@ -159,8 +182,11 @@ impl Service {
         self.recent_blocks.get_block(height).or_else(|| self.loaded_blocks.get_block(height))
     }
 
-    /// Reads the block at `height` into the cache. Blocks the thread.
+    /// Reads the block at `height` into the cache, unless it is there. Blocks the thread.
     pub fn load_block(&self, height: Height) -> Result<Arc<BlockReceipts>, RpcError> {
+        if let Some(block) = self.get_cached_block(height) {
+            return Ok(block);
+        }
         let block = Arc::new(BlockReceipts::new(self.read_committed_block(height)?));
         self.loaded_blocks.insert_block(block.clone());
         Ok(block)
@@ -194,20 +220,9 @@ impl Service {
         load_count: &mut usize,
     ) -> Result<Option<Inclusion>, RpcError> {
         // Read first: the index may advance during the lookup.
-        let indexed_height = self.index.get_indexed_height();
-        let unreadable_height = self.index.get_unreadable_height();
+        let completeness = self.index.check_complete(height);
         let Some(location) = self.index.find_location(id).map_err(report_disk_error)? else {
-            let message =
-                format!("the transaction index is being rebuilt, and is at height {indexed_height}");
-            return if indexed_height < height {
-                Err(ErrorKind::NodeBehind.with_message(message))
-            } else if let Some(height) = unreadable_height {
-                let message =
-                    format!("this node cannot read height {height}, which may have the transaction");
-                Err(ErrorKind::InternalError.with_message(message))
-            } else {
-                Ok(None)
-            };
+            return completeness.map(|()| None);
         };
         let block = match self.get_cached_block(location.height) {
             Some(block) => block,

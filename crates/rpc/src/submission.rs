@@ -13,7 +13,7 @@ use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
-use crate::connection::{Connection, Topic};
+use crate::connection::Connection;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::service::{Inclusion, Service};
 use crate::tracker::Registration;
@@ -116,8 +116,15 @@ impl Service {
         connection: &Arc<Connection>,
     ) -> Vec<ItemResult> {
         drop(connection.subscription_lock.read().await);
-        let subscriber = connection.is_subscribed(Topic::Confirmations).then(|| Arc::downgrade(connection));
+        let subscriber = connection.has_confirmation_sink().then(|| Arc::downgrade(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
+        let encoded = match connection.get_quota().charge_transactions(encoded.len()) {
+            Ok(()) => encoded,
+            Err((admitted_count, error)) => {
+                results[admitted_count..].fill(Some(Err(error)));
+                &encoded[..admitted_count]
+            }
+        };
         let (mut transactions, mut candidates) = (Vec::new(), Vec::new());
         for (index, transaction) in self.screen_transactions(encoded, &mut results) {
             match self.tracker.register_transaction(&transaction, subscriber.as_ref()) {

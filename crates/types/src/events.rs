@@ -57,6 +57,11 @@ impl BlockEvents {
         self.0.binary_search_by_key(&topic, |(topic, _)| *topic).map_or(&[], |index| &self.0[index].1)
     }
 
+    /// Returns the topics that have events, in ascending order.
+    pub fn iter_topics(&self) -> impl Iterator<Item = (EventTopic, &[u8])> {
+        self.0.iter().map(|(topic, events)| (*topic, events.as_slice()))
+    }
+
     /// Returns `None` unless the topics ascend, as they do unless `self` was decoded from untrusted bytes.
     pub fn compute_root(&self) -> Option<Hash> {
         self.0.is_sorted_by(|left, right| left.0 < right.0).then(|| self.build_tree().get_root())
@@ -65,9 +70,8 @@ impl BlockEvents {
     pub fn build_tree(&self) -> EventTree {
         let starts_at_zero = self.0.first().is_some_and(|(topic, _)| *topic == 0);
         let padding = (!starts_at_zero).then_some((0, [].as_slice()));
-        let topics = self.0.iter().map(|(topic, events)| (*topic, events.as_slice()));
         let mut ranges: Vec<TopicRange> = Vec::with_capacity(self.0.len() + 1);
-        for (first_topic, events) in padding.into_iter().chain(topics) {
+        for (first_topic, events) in padding.into_iter().chain(self.iter_topics()) {
             if let Some(previous) = ranges.last_mut() {
                 previous.last_topic = first_topic.wrapping_sub(1);
             }

@@ -66,6 +66,11 @@ impl Receipts {
         self.bytes.get(start as usize..end as usize)
     }
 
+    /// Returns the summed sizes of the receipts and the events.
+    pub fn get_size(&self) -> usize {
+        self.bytes.len() + self.events.iter_topics().map(|(_, events)| events.len()).sum::<usize>()
+    }
+
     pub fn iter_receipts(&self) -> impl Iterator<Item = &[u8]> {
         (0..self.end_offsets.len()).map_while(|index| self.get_receipt(index))
     }

@@ -1,9 +1,10 @@
-//! The transaction index: from an ID to a position in the block log.
+//! The transaction index: from an ID to a position in the block log, and optionally from an account to heights.
 //!
 //! New entries are in memory at once, and a low-priority thread writes them to the disk in large
 //! sorted runs. Whatever a crash, a lost directory or an overflow leaves out is read from the block
 //! log again. An entry is only a hint: the caller checks it against the block.
 
+mod accounts;
 mod store;
 
 use std::collections::BTreeSet;
@@ -14,9 +15,11 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
+use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{ChainId, Height, TransactionId};
 use parking_lot::RwLock;
 
+pub use self::accounts::{AccountKey, AccountTable, SearchOrder};
 use self::store::Store;
 use crate::{Backend, BackendError};
 
@@ -31,7 +34,13 @@ const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The first 128 bits of an ID. To hide another's transaction would take a second preimage.
 type Key = u128;
-type Run = HashMap<Key, Location>;
+
+#[derive(Default)]
+struct Run {
+    locations: HashMap<Key, Location>,
+    /// The keys of each block are in ascending order.
+    accounts: Vec<(Height, Vec<AccountKey>)>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
@@ -40,6 +49,7 @@ pub struct Location {
 }
 
 pub struct TransactionIndex {
+    has_accounts: bool,
     memory: RwLock<Memory>,
     /// `None` until the writer has opened it.
     store: RwLock<Option<Arc<Store>>>,
@@ -49,6 +59,8 @@ struct Memory {
     active: Run,
     /// The run that is being written.
     frozen: Option<Arc<Run>>,
+    /// The log lacked the block below this height when the index passed it.
+    first_height: Height,
     /// Every block of the log up to this height is indexed, except those of `unreadable_heights`.
     indexed_height: Height,
     /// At most one element per stored block. A damaged block must not hide all later ones.
@@ -78,8 +90,17 @@ fn get_key(id: &TransactionId) -> Key {
 }
 
 impl Memory {
-    fn insert_ids(&mut self, height: Height, ids: impl Iterator<Item = TransactionId>) {
-        self.active.extend(ids.zip(0..).map(|(id, index)| (get_key(&id), Location { height, index })));
+    fn insert_ids(
+        &mut self,
+        height: Height,
+        ids: impl Iterator<Item = TransactionId>,
+        accounts: Vec<AccountKey>,
+    ) {
+        let Run { locations, accounts: blocks } = &mut self.active;
+        locations.extend(ids.zip(0..).map(|(id, index)| (get_key(&id), Location { height, index })));
+        if !accounts.is_empty() {
+            blocks.push((height, accounts));
+        }
     }
 
     fn advance_height(&mut self, height: Height) {
@@ -96,19 +117,21 @@ impl TransactionIndex {
     pub fn start_writer(
         directory: &Path,
         chain_id: ChainId,
+        has_accounts: bool,
         start_height: Height,
         backend: Arc<dyn Backend>,
     ) -> std::io::Result<(Arc<Self>, IndexWriter)> {
         std::fs::create_dir_all(directory)?;
         let live_heights = start_height + 1..start_height + 1;
         let memory = Memory {
-            active: Run::new(),
+            active: Run::default(),
+            first_height: Height(1),
             frozen: None,
             indexed_height: Height(0),
             unreadable_heights: BTreeSet::new(),
             live_heights,
         };
-        let index = Arc::new(Self { memory: RwLock::new(memory), store: RwLock::new(None) });
+        let index = Arc::new(Self { has_accounts, memory: RwLock::new(memory), store: RwLock::new(None) });
         let directory = directory.to_owned();
         let writer = Writer {
             index: index.clone(),
@@ -125,14 +148,18 @@ impl TransactionIndex {
         Ok((index, IndexWriter { stop_signal, thread }))
     }
 
-    /// Makes `ids`, the transactions of the block at `height`, findable. Never touches the disk.
-    pub fn insert_block(&self, height: Height, ids: &[TransactionId]) {
+    pub fn has_accounts(&self) -> bool {
+        self.has_accounts
+    }
+
+    /// Makes the transactions and the accounts of the block at `height` findable. Never touches the disk.
+    pub fn insert_block(&self, height: Height, ids: &[TransactionId], accounts: Vec<AccountKey>) {
         let mut memory = self.memory.write();
-        if memory.active.len() >= MAX_MEMORY_ENTRIES {
+        if memory.active.locations.len() >= MAX_MEMORY_ENTRIES {
             memory.live_heights = height + 1..height + 1;
             return;
         }
-        memory.insert_ids(height, ids.iter().copied());
+        memory.insert_ids(height, ids.iter().copied(), accounts);
         let start = if memory.live_heights.end == height { memory.live_heights.start } else { height };
         memory.live_heights = start..height + 1;
         memory.advance_height(Height(0));
@@ -144,13 +171,32 @@ impl TransactionIndex {
     }
 
     /// Returns the first block that could not be indexed. While there is one, a failed lookup proves nothing.
-    pub fn get_unreadable_height(&self) -> Option<Height> {
+    fn get_unreadable_height(&self) -> Option<Height> {
         self.memory.read().unreadable_heights.first().copied()
+    }
+
+    /// Returns the height from which the index has no gap.
+    pub fn get_first_height(&self) -> Height {
+        self.memory.read().first_height
+    }
+
+    /// Fails unless a lookup that starts now covers every stored block up to `height`.
+    pub fn check_complete(&self, height: Height) -> Result<(), RpcError> {
+        let indexed_height = self.get_indexed_height();
+        if indexed_height < height {
+            let message =
+                format!("the transaction index is being rebuilt, and is at height {indexed_height}");
+            return Err(ErrorKind::NodeBehind.with_message(message));
+        }
+        self.get_unreadable_height().map_or(Ok(()), |height| {
+            let message = format!("this node cannot read height {height}, which may have the transaction");
+            Err(ErrorKind::InternalError.with_message(message))
+        })
     }
 
     pub fn find_in_memory(&self, id: &TransactionId) -> Option<Location> {
         let (memory, key) = (self.memory.read(), get_key(id));
-        memory.active.get(&key).or_else(|| memory.frozen.as_ref()?.get(&key)).copied()
+        memory.active.locations.get(&key).or_else(|| memory.frozen.as_ref()?.locations.get(&key)).copied()
     }
 
     /// May block. Memory is searched first, because a run leaves it only once it is on the disk.
@@ -199,8 +245,9 @@ impl Writer {
     }
 
     fn open_store(&mut self) -> Result<Arc<Store>, BackendError> {
+        let name = format!("{}{}", self.chain_id, if self.index.has_accounts { "-accounts" } else { "" });
         let open = || {
-            let store = Store::open_directory(&self.directory, &self.chain_id.to_string())?;
+            let store = Store::open_directory(&self.directory, &name)?;
             store.read_progress().map(|progress| (Arc::new(store), progress))
         };
         let (store, progress) = match open() {
@@ -212,9 +259,11 @@ impl Writer {
             result => result?,
         };
         // An index that is ahead of a rolled-back log is not trusted past that log.
-        self.stored_height = progress.min(self.start_height);
+        self.stored_height = self.start_height.min(*progress.end());
         *self.index.store.write() = Some(store.clone());
-        self.index.memory.write().advance_height(self.stored_height);
+        let mut memory = self.index.memory.write();
+        memory.first_height = (self.stored_height + 1).min(*progress.start());
+        memory.advance_height(self.stored_height);
         Ok(store)
     }
 
@@ -224,22 +273,22 @@ impl Writer {
             let memory = &mut *self.index.memory.write();
             if let Some(run) = &memory.frozen {
                 (run.clone(), self.stored_height)
-            } else if memory.active.len() >= RUN_ENTRY_COUNT
+            } else if memory.active.locations.len() >= RUN_ENTRY_COUNT
                 || memory.indexed_height >= self.stored_height + RUN_BLOCK_COUNT
             {
                 // Reserved now, so that the map is not rehashed on the confirmation path.
-                let next_run = Run::with_capacity(memory.active.len().min(RUN_ENTRY_COUNT));
+                let locations = HashMap::with_capacity(memory.active.locations.len().min(RUN_ENTRY_COUNT));
+                let next_run = Run { locations, accounts: Vec::new() };
                 let run = Arc::new(std::mem::replace(&mut memory.active, next_run));
                 (memory.frozen.insert(run).clone(), memory.indexed_height)
             } else {
                 return Ok(());
             }
         };
-        let mut entries: Vec<_> = run.iter().map(|(key, location)| (*key, *location)).collect();
-        entries.sort_unstable_by_key(|(key, _)| *key);
+        store.set_retained_height(self.backend.get_lowest_height());
         // The next start must find the unreadable blocks again.
         let complete_height = self.index.get_unreadable_height().map_or(progress, |height| height - 1);
-        store.write_entries(&entries, progress.min(complete_height))?;
+        store.write_run(&run, self.index.get_first_height()..=progress.min(complete_height))?;
         self.stored_height = progress;
         self.index.memory.write().frozen = None;
         Ok(())
@@ -256,7 +305,9 @@ impl Writer {
         }
         let earliest_height = self.backend.get_earliest_height();
         if height < earliest_height {
-            self.index.memory.write().advance_height(earliest_height.min(live_start) - 1);
+            let (mut memory, first_height) = (self.index.memory.write(), earliest_height.min(live_start));
+            memory.first_height = first_height;
+            memory.advance_height(first_height - 1);
             return true;
         }
         match self.index_block(height) {
@@ -275,7 +326,9 @@ impl Writer {
     fn index_block(&self, height: Height) -> Result<bool, BackendError> {
         let Some(stored) = self.backend.read_block(height)? else { return Ok(false) };
         let ids = stored.block.get_transactions().iter().map(|item| item.get_id());
-        self.index.memory.write().insert_ids(height, ids);
+        let accounts =
+            if self.index.has_accounts { AccountTable::new(&stored.block).list_keys() } else { Vec::new() };
+        self.index.memory.write().insert_ids(height, ids, accounts);
         Ok(true)
     }
 

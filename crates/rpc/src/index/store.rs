@@ -1,31 +1,47 @@
 //! The disk part of the index: an LSM tree that is written only by bulk ingestion.
 //!
 //! Ingestion skips the journal and the memtable, and is atomic, so the progress record always
-//! matches the entries.
+//! matches the entries. Compaction drops the entries of pruned blocks, at no cost in writes.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use fjall::compaction::filter::{
+    CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
+};
 use fjall::config::{BlockSizePolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use jonquil_types::Height;
 
-use super::{Key, Location};
+use super::accounts::{AccountKey, SearchOrder};
+use super::{Key, Location, Run};
 
-/// Part of the keyspace name. An index of another version is ignored and rebuilt.
-const FORMAT_VERSION: u32 = 1;
-/// Shorter than every transaction key, and sorts before them all.
-const PROGRESS_KEY: &[u8] = &[0];
+/// Part of the keyspace name. An index of another version is deleted and rebuilt.
+const FORMAT_VERSION: u32 = 2;
+/// The first byte of a key. The first two keys have no other.
+const FIRST_HEIGHT_TAG: u8 = 0;
+const LAST_HEIGHT_TAG: u8 = 1;
+/// Followed by a [`Key`]. The value is `height << INDEX_BITS | index`.
+const TRANSACTION_TAG: u8 = 2;
+/// Followed by an [`AccountKey`] and a height. The value is empty.
+const ACCOUNT_TAG: u8 = 3;
 const CACHE_BYTES: u64 = 4 << 20;
 const DATA_BLOCK_BYTES: u32 = 16 << 10;
 const MAX_OPEN_FILES: usize = 64;
-/// A value is `height << INDEX_BITS | index`.
 const INDEX_BITS: u32 = jonquil_types::limits::MAX_BLOCK_TRANSACTIONS.ilog2();
 
 pub struct Store {
     keyspace: Keyspace,
+    filter: RetentionFilter,
     /// Owns the compaction thread.
     _database: Database,
 }
+
+/// Drops the entries below the height that it holds.
+#[derive(Clone, Default)]
+struct RetentionFilter(Arc<AtomicU64>);
 
 fn decode_integer(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte))
@@ -36,13 +52,57 @@ fn encode_integer(value: u64) -> fjall::UserValue {
     value.to_le_bytes()[..8 - value.leading_zeros() as usize / 8].into()
 }
 
+fn encode_key(tag: u8, key: u128) -> [u8; 17] {
+    let mut bytes = [tag; 17];
+    bytes[1..].copy_from_slice(&key.to_be_bytes());
+    bytes
+}
+
+fn combine_account_key(key: AccountKey, height: Height) -> u128 {
+    u128::from(key) << 64 | u128::from(height.0)
+}
+
+fn decode_account_height(key: &[u8]) -> Height {
+    Height(key.last_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)))
+}
+
+fn decode_location(value: &[u8]) -> Location {
+    let value = decode_integer(value);
+    Location { height: Height(value >> INDEX_BITS), index: (value % (1 << INDEX_BITS)) as u32 }
+}
+
+impl Factory for RetentionFilter {
+    fn name(&self) -> &str {
+        "retention"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(self.clone())
+    }
+}
+
+impl CompactionFilter for RetentionFilter {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        let height = match item.key().first() {
+            Some(&TRANSACTION_TAG) => decode_location(&item.value()?).height,
+            Some(&ACCOUNT_TAG) => decode_account_height(item.key()),
+            _ => return Ok(Verdict::Keep),
+        };
+        // No tombstone is needed, since another version of the key has the same height.
+        Ok(if height.0 < self.0.load(Ordering::Relaxed) { Verdict::Destroy } else { Verdict::Keep })
+    }
+}
+
 impl Store {
-    /// Opens or creates the index of the chain named `chain_name`.
-    pub fn open_directory(directory: &Path, chain_name: &str) -> fjall::Result<Self> {
+    /// Opens or creates the index named `name`, and deletes any other in `directory`.
+    pub fn open_directory(directory: &Path, name: &str) -> fjall::Result<Self> {
+        let filter = RetentionFilter::default();
+        let factory: Arc<dyn Factory> = Arc::new(filter.clone());
         let database = Database::builder(directory)
             .cache_size(CACHE_BYTES)
             .worker_threads(1)
             .max_cached_files(Some(MAX_OPEN_FILES))
+            .with_compaction_filter_factories(Arc::new(move |_| Some(factory.clone())))
             .open()?;
         // Lookups are rare beside inserts, so filters would cost more than they save. Nothing that
         // grows with the history stays in memory.
@@ -53,29 +113,61 @@ impl Store {
                 .index_block_pinning_policy(PinningPolicy::disabled())
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
-        let keyspace = database.keyspace(&format!("v{FORMAT_VERSION}-{chain_name}"), build_options)?;
-        Ok(Self { keyspace, _database: database })
+        let name = format!("v{FORMAT_VERSION}-{name}");
+        for other in database.list_keyspace_names().iter().filter(|other| ***other != *name) {
+            database.delete_keyspace(database.keyspace(other, build_options)?)?;
+        }
+        Ok(Self { keyspace: database.keyspace(&name, build_options)?, filter, _database: database })
     }
 
-    /// Returns the height up to which every block is stored.
-    pub fn read_progress(&self) -> fjall::Result<Height> {
-        Ok(Height(self.keyspace.get(PROGRESS_KEY)?.map_or(0, |value| decode_integer(&value))))
+    /// Later compactions drop the entries below `height`.
+    pub fn set_retained_height(&self, height: Height) {
+        self.filter.0.store(height.0, Ordering::Relaxed);
+    }
+
+    /// Returns the heights of which every block is stored.
+    pub fn read_progress(&self) -> fjall::Result<RangeInclusive<Height>> {
+        let read_height =
+            |tag| fjall::Result::Ok(self.keyspace.get([tag])?.map_or(0, |value| decode_integer(&value)));
+        Ok(Height(read_height(FIRST_HEIGHT_TAG)?)..=Height(read_height(LAST_HEIGHT_TAG)?))
     }
 
     pub fn read_location(&self, key: Key) -> fjall::Result<Option<Location>> {
-        let value = self.keyspace.get(key.to_be_bytes())?.map(|value| decode_integer(&value));
-        Ok(value.map(|value| Location {
-            height: Height(value >> INDEX_BITS),
-            index: (value % (1 << INDEX_BITS)) as u32,
-        }))
+        Ok(self.keyspace.get(encode_key(TRANSACTION_TAG, key))?.map(|value| decode_location(&value)))
     }
 
-    /// Stores `entries`, which are in ascending order of key, together with `progress`.
-    pub fn write_entries(&self, entries: &[(Key, Location)], progress: Height) -> fjall::Result<()> {
+    pub fn read_account_height(
+        &self,
+        key: AccountKey,
+        heights: RangeInclusive<Height>,
+        order: SearchOrder,
+    ) -> fjall::Result<Option<Height>> {
+        let encode_bound = |height: &Height| encode_key(ACCOUNT_TAG, combine_account_key(key, *height));
+        let mut entries = self.keyspace.range(encode_bound(heights.start())..=encode_bound(heights.end()));
+        let entry = if order == SearchOrder::Ascending { entries.next() } else { entries.next_back() };
+        entry.map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
+    }
+
+    /// Stores `run` together with `progress`.
+    pub fn write_run(&self, run: &Run, progress: RangeInclusive<Height>) -> fjall::Result<()> {
         let mut ingestion = self.keyspace.start_ingestion()?;
-        ingestion.write(PROGRESS_KEY, encode_integer(progress.0))?;
-        for (key, Location { height, index }) in entries {
-            ingestion.write(key.to_be_bytes(), encode_integer(height.0 << INDEX_BITS | u64::from(*index)))?;
+        ingestion.write([FIRST_HEIGHT_TAG], encode_integer(progress.start().0))?;
+        ingestion.write([LAST_HEIGHT_TAG], encode_integer(progress.end().0))?;
+        let mut locations: Vec<_> = run.locations.iter().map(|(key, location)| (*key, *location)).collect();
+        locations.sort_unstable_by_key(|(key, _)| *key);
+        for (key, Location { height, index }) in locations {
+            let value = encode_integer(height.0 << INDEX_BITS | u64::from(index));
+            ingestion.write(encode_key(TRANSACTION_TAG, key), value)?;
+        }
+        let mut account_keys = Vec::new();
+        for (height, keys) in &run.accounts {
+            account_keys.extend(keys.iter().map(|key| combine_account_key(*key, *height)));
+        }
+        account_keys.sort_unstable();
+        // A block that was read again from the log is in the run twice.
+        account_keys.dedup();
+        for key in account_keys {
+            ingestion.write(encode_key(ACCOUNT_TAG, key), [])?;
         }
         ingestion.finish()
     }

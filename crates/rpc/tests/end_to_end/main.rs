@@ -1,9 +1,12 @@
 //! Real servers and real clients over a mock chain with real state and certificates.
 
+mod account_history;
 mod failover;
 mod history;
 mod lying_nodes;
 mod mock_chain;
 mod protocol;
 mod proxy;
+mod rate_limits;
+mod streams;
 mod submissions;

@@ -1,7 +1,7 @@
 //! A chain with real execution and certificates but no consensus, and nodes that serve it.
 
 use std::collections::{BTreeMap, HashSet};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use jonquil_client::{Client, ClientConfig, Confirmation, Outcome, TransactionSig
 use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesis_state};
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{
-    Admission, Backend, BackendError, CommittedBlock, Feed, Refusal, RpcConfig, RpcServer, StoredBlock,
+    Admission, Backend, BackendError, CommittedBlock, Feed, Refusal, RpcConfig, RpcLimits, RpcServer,
+    StoredBlock,
 };
 use jonquil_state::{State, execute_block};
 use jonquil_types::testing::{build_genesis, derive_account_key, sign_certificate};
@@ -23,6 +24,9 @@ pub const ACCOUNT_COUNT: u64 = 8;
 
 pub struct Chain {
     pub genesis: Genesis,
+    /// Both apply to the nodes that start later.
+    pub has_account_history: AtomicBool,
+    pub limits: Mutex<RpcLimits>,
     seed: u64,
     genesis_state: State,
     ledger: Mutex<Ledger>,
@@ -122,7 +126,14 @@ impl Chain {
             build_genesis_state(parameters, (0..ACCOUNT_COUNT).flat_map(allocate).collect()).unwrap();
         let genesis =
             build_genesis(seed, validator_count, Duration::from_millis(200), genesis_state.get_root());
-        Arc::new(Self { genesis, seed, genesis_state, ledger: Mutex::default() })
+        Arc::new(Self {
+            genesis,
+            has_account_history: true.into(),
+            limits: Mutex::default(),
+            seed,
+            genesis_state,
+            ledger: Mutex::default(),
+        })
     }
 
     pub fn build_signer(&self, account: u64) -> TransactionSigner {
@@ -203,6 +214,10 @@ impl Chain {
         self.ledger.lock().damaged_height = height;
     }
 
+    pub fn get_output(&self, height: Height) -> Arc<ExecutionOutput> {
+        self.ledger.lock().blocks[height.0 as usize - 1].output.clone()
+    }
+
     pub fn count_inclusions(&self, transaction: &Transaction) -> usize {
         let ledger = self.ledger.lock();
         ledger
@@ -239,6 +254,8 @@ impl Chain {
             chain_id: self.genesis.compute_chain_id(),
             validator_index: Some(ValidatorIndex(2)),
             region: "europe".into(),
+            account_history: Some(self.has_account_history.load(Ordering::Relaxed)),
+            limits: self.limits.lock().clone(),
         };
         let server = RpcServer::start(config, backend.clone()).await.unwrap();
         let mut ledger = self.ledger.lock();

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use jonquil_api::Base64;
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{
@@ -15,12 +14,12 @@ use tokio::net::TcpStream;
 use crate::mock_chain::*;
 use crate::proxy::RawConnection;
 
-fn encode_transaction(transaction: &Transaction) -> Value {
+pub fn encode_transaction(transaction: &Transaction) -> Value {
     json!(Base64::from_bytes(transaction.as_bytes()))
 }
 
 /// Returns the whole HTTP response.
-async fn post_request(endpoint: &str, body: &str, content_length: usize) -> String {
+pub async fn post_request(endpoint: &str, body: &str, content_length: usize) -> String {
     let mut stream = TcpStream::connect(endpoint).await.unwrap();
     let headers = format!("Host: {endpoint}\r\nContent-Type: application/json\r\nConnection: close");
     let request = format!("POST / HTTP/1.1\r\n{headers}\r\nContent-Length: {content_length}\r\n\r\n{body}");
@@ -128,6 +127,7 @@ async fn a_connection_gets_one_notification_with_its_own_transactions_in_sequenc
     let chain = Chain::new(4);
     let node = chain.start_node().await;
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    chain.commit_block(Vec::new());
     connection.call_method("subscribeConfirmations", json!([])).await;
     connection.call_method("subscribeBlocks", json!([])).await;
     let own = [chain.sign_transfer(1), chain.sign_transfer(2)];
@@ -148,33 +148,9 @@ async fn a_connection_gets_one_notification_with_its_own_transactions_in_sequenc
     );
     let block = connection.receive_json().await;
     assert_eq!(
-        (&block["method"], &block["params"]["result"]["transactionCount"]),
+        (&block["method"], &block["params"]["result"]["block"]["transactionCount"]),
         (&json!("block"), &json!(3))
     );
-}
-
-#[tokio::test]
-async fn a_subscriber_that_does_not_read_is_disconnected() {
-    const CALL_COUNT: usize = 1500;
-    let chain = Chain::new(400);
-    let node = chain.start_node().await;
-    chain.commit_block(Vec::new());
-    let mut slow = RawConnection::connect_to(&node.get_endpoint()).await;
-    slow.call_method("subscribeBlocks", json!([])).await;
-    // The responses, 35 KB each, fill the socket buffers and then the queue of the connection.
-    for id in 0..CALL_COUNT {
-        slow.send_json(json!({"jsonrpc": "2.0", "id": id, "method": "getBlock"})).await;
-    }
-    chain.start_producing(Duration::from_millis(100));
-    let client = chain.build_client(&[node.get_endpoint()]);
-    for _ in 0..10 {
-        expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
-    }
-    let mut message_count = 0;
-    while let Some(Ok(_)) = slow.0.next().await {
-        message_count += 1;
-        assert!(message_count < CALL_COUNT, "the connection is still open");
-    }
 }
 
 #[tokio::test]

@@ -51,6 +51,11 @@ impl BlockReader {
         }))
     }
 
+    /// Returns the lowest stored height, which may precede a gap.
+    pub fn get_lowest_height(&self) -> Option<Height> {
+        self.catalog.read().iter_ranges().map(|range| range.first_height).min()
+    }
+
     /// Returns the last height at the latest `BlockLog::sync_records`, or 0 before the first.
     pub fn get_synced_height(&self) -> Height {
         self.catalog.read().synced_height

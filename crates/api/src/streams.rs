@@ -1,0 +1,84 @@
+//! Parameters and notifications of the subscriptions that resume from a height.
+//!
+//! `from_height` is the first height to send. By default it follows the latest block.
+
+use std::time::Duration;
+
+use jonquil_exchange::{MarketEvents, MarketId, OrderBook};
+use jonquil_types::{Address, EventProof, Height};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountBatch, Base64, BlockResult, Encoded, OptionalHeader, RpcError, StateResult};
+
+/// A stream of one account reports a height without data once it has been silent for this long.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct SubscribeBlocksParameters {
+    pub from_height: Option<Height>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct SubscribeAccountParameters {
+    pub address: Address,
+    pub from_height: Option<Height>,
+    #[serde(default)]
+    pub proof_only: bool,
+}
+
+/// Takes exactly one of `market` and `address`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct SubscribeFillsParameters {
+    pub market: Option<MarketId>,
+    pub address: Option<Address>,
+    pub from_height: Option<Height>,
+    #[serde(default)]
+    pub proof_only: bool,
+}
+
+/// Without `from_height`, the first notification is a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct SubscribeBookParameters {
+    pub market: MarketId,
+    pub from_height: Option<Height>,
+    #[serde(default)]
+    pub proof_only: bool,
+}
+
+/// A stream sends at most one for each height, in ascending order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Notification {
+    /// On a stream of one account: it had no data up to and including this block.
+    Block(BlockResult),
+    Account(AccountBatch),
+    Events(EventBatch),
+    Snapshot(StateResult<OrderBook>),
+    /// The last notification of the subscription.
+    Error(RpcError),
+}
+
+/// The events of some markets in one block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct EventBatch {
+    pub height: Height,
+    pub certified_header: OptionalHeader,
+    /// In ascending order of market.
+    pub markets: Vec<ProvenEvents>,
+}
+
+/// All events of one market in one block; possibly none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvenEvents {
+    pub market: MarketId,
+    pub events: Base64,
+    pub proof: Encoded<EventProof>,
+    /// `events` decoded, for callers that trust the node.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<MarketEvents>,
+}

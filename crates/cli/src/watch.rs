@@ -1,0 +1,238 @@
+//! The `watch` commands, and `query history`, which prints the same entries.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use jonquil_client::{
+    AccountEntry, AccountFill, BookUpdate, ClientError, HistoryCursor, Stream, Verified, VerifiedHeader,
+};
+use jonquil_exchange::{LevelChange, MarketId, Operation, PriceLevel, Side, Trade};
+use jonquil_types::Height;
+use serde_json::{Value, json};
+
+use crate::query::wait_for_index;
+use crate::session::{AccountName, Session, SessionOptions};
+
+pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil watch account 1 --from-height 1200 --json";
+
+#[derive(Debug, Subcommand)]
+pub enum WatchCommand {
+    /// Print each block header
+    #[command(after_help = "Example:\n  jonquil watch blocks --count 10")]
+    Blocks(WatchOptions),
+    /// Print the transactions that an account sends and the payments that it receives
+    #[command(after_help = ACCOUNT_EXAMPLE)]
+    Account {
+        /// Address, or index of a test account
+        account: AccountName,
+        #[command(flatten)]
+        options: WatchOptions,
+    },
+    /// Print the trades of a market or of an account
+    #[command(after_help = "Example:\n  jonquil watch fills --market 3")]
+    Fills {
+        /// Market M trades asset M + 1 against asset 0
+        #[arg(long, required_unless_present = "account", conflicts_with = "account")]
+        market: Option<MarketId>,
+        /// Address, or index of a test account
+        #[arg(long)]
+        account: Option<AccountName>,
+        #[command(flatten)]
+        options: WatchOptions,
+    },
+    /// Print a snapshot of a book, then its changes; with --from-height, only the changes
+    #[command(after_help = "Example:\n  jonquil watch book 3 --json")]
+    Book {
+        /// Market M trades asset M + 1 against asset 0
+        market: MarketId,
+        #[command(flatten)]
+        options: WatchOptions,
+    },
+}
+
+#[derive(Debug, Args)]
+pub struct WatchOptions {
+    /// First height to print; to resume, the last printed height plus 1 [default: the next block]
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
+    from_height: Option<u64>,
+    /// Exit after printing this many heights [default: run until interrupted]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    count: Option<u64>,
+    #[command(flatten)]
+    session: SessionOptions,
+}
+
+/// The JSON members and the text lines of one height. A height without lines is not printed.
+type Output = (Value, Vec<String>);
+
+pub async fn run_watch(command: WatchCommand) -> Result<()> {
+    use WatchCommand::*;
+    let (Blocks(options) | Account { options, .. } | Fills { options, .. } | Book { options, .. }) = &command;
+    let session = &Session::new(&options.session)?;
+    let printer = Printer { session, count: options.count.unwrap_or(u64::MAX) };
+    let result = watch_topic(printer, &command, options.from_height.map(Height)).await;
+    result.map_err(|error| session.explain_error(error))
+}
+
+async fn watch_topic(
+    printer: Printer<'_>,
+    command: &WatchCommand,
+    from_height: Option<Height>,
+) -> Result<()> {
+    let (session, client) = (printer.session, &printer.session.client);
+    match *command {
+        WatchCommand::Blocks(_) => {
+            printer
+                .print_stream(client.subscribe_blocks(from_height).await?, |header, ()| format_block(header))
+                .await
+        }
+        WatchCommand::Account { account, .. } => {
+            let stream =
+                client.subscribe_confirmations(session.resolve_address(account)?, from_height).await?;
+            printer.print_stream(stream, |_, entries| format_entries(&entries)).await
+        }
+        WatchCommand::Fills { market: Some(market), .. } => {
+            let add_market = |trade| AccountFill { market, trade };
+            let stream = client.subscribe_market_fills(market, from_height).await?;
+            printer
+                .print_stream(stream, |_, trades| format_fills(trades.into_iter().map(add_market).collect()))
+                .await
+        }
+        WatchCommand::Fills { account, .. } => {
+            let address = session.resolve_address(account.expect("clap requires --market or --account"))?;
+            let stream = client.subscribe_account_fills(address, from_height).await?;
+            printer.print_stream(stream, |_, fills| format_fills(fills)).await
+        }
+        WatchCommand::Book { market, .. } if from_height.is_some() => {
+            let stream = client.subscribe_book_changes(market, from_height).await?;
+            printer.print_stream(stream, |_, changes| format_book(BookUpdate::Changes(changes))).await
+        }
+        WatchCommand::Book { market, .. } => {
+            let mut stream = client.subscribe_book(market).await?;
+            printer
+                .print_updates(async || stream.receive_update().await, |_, update| format_book(update))
+                .await
+        }
+    }
+}
+
+struct Printer<'a> {
+    session: &'a Session,
+    count: u64,
+}
+
+impl Printer<'_> {
+    async fn print_stream<T>(
+        self,
+        mut stream: Stream<T>,
+        format: impl Fn(&VerifiedHeader, T) -> Output,
+    ) -> Result<()> {
+        self.print_updates(async || stream.receive_update().await, format).await
+    }
+
+    async fn print_updates<T>(
+        mut self,
+        mut receive_update: impl AsyncFnMut() -> Result<Verified<T>, ClientError>,
+        format: impl Fn(&VerifiedHeader, T) -> Output,
+    ) -> Result<()> {
+        while self.count > 0 {
+            let Verified { header, value } = receive_update().await?;
+            let (mut value, lines) = format(&header, value);
+            if !lines.is_empty() {
+                let height = header.get_height();
+                (value["height"], value["time"]) = (json!(height), json!(header.header.time));
+                let text: String = lines.iter().map(|line| format!("{height}  {line}\n")).collect();
+                self.session.print_result(&value, text)?;
+                self.count -= 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn format_block(VerifiedHeader { header, block_id, .. }: &VerifiedHeader) -> Output {
+    let (proposer, count) = (header.proposer, header.transaction_count);
+    let line = format!("block {block_id}  proposer {proposer}  {count} transactions");
+    (json!({"blockId": block_id, "proposer": proposer, "transactionCount": count}), vec![line])
+}
+
+fn format_fills(fills: Vec<AccountFill>) -> Output {
+    let format_fill = |AccountFill { market, trade }: &AccountFill| {
+        let Trade { quantity, price, taker, taker_order_id, maker, maker_order_id, .. } = trade;
+        let side = trade.maker_side.get_opposite();
+        format!(
+            "market {market}  {side} {quantity} at {price}  \
+             taker {taker} order {taker_order_id}  maker {maker} order {maker_order_id}"
+        )
+    };
+    (json!({"fills": fills}), fills.iter().map(format_fill).collect())
+}
+
+fn format_book(update: BookUpdate) -> Output {
+    let format_level = |side, price, quantity, order_count| {
+        let name = if side == Side::Buy { "bid" } else { "ask" };
+        format!("{name} {price}  quantity {quantity}  orders {order_count}")
+    };
+    let lines = match &update {
+        BookUpdate::Snapshot(book) => {
+            let asks = book.asks.iter().rev().map(|level| (Side::Sell, level));
+            let levels = asks.chain(book.bids.iter().map(|level| (Side::Buy, level)));
+            let lines = levels.map(|(side, &PriceLevel { price, quantity, order_count })| {
+                format_level(side, price, quantity, order_count)
+            });
+            std::iter::once("snapshot".to_owned()).chain(lines).collect()
+        }
+        BookUpdate::Changes(changes) => (changes.iter())
+            .map(|&LevelChange { side, price, quantity, order_count }| {
+                format_level(side, price, quantity, order_count)
+            })
+            .collect(),
+    };
+    (json!(update), lines)
+}
+
+fn format_entry(AccountEntry { confirmation, transaction, payload, receipt }: &AccountEntry) -> String {
+    let signer = transaction.get_signer();
+    let operation = match payload.as_ref().map(|payload| &payload.operation) {
+        Some(Operation::Transfer { to, asset, amount }) => {
+            format!("transfer {amount} of asset {asset} from {signer} to {to}")
+        }
+        operation => json!(operation).to_string(),
+    };
+    let result = receipt.get_failure_reason().map_or("success".into(), |reason| format!("failure: {reason}"));
+    let memo = payload.as_ref().map(|payload| &payload.memo).filter(|memo| !memo.is_empty());
+    // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
+    let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
+    format!("{}  {operation}  {result}{memo}", confirmation.transaction_id)
+}
+
+fn format_entries(entries: &[AccountEntry]) -> Output {
+    let build_value = |AccountEntry { confirmation, transaction, payload, receipt }: &AccountEntry| {
+        json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
+            "time": confirmation.header.header.time, "signer": transaction.get_signer(), "payload": payload,
+            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt})
+    };
+    (
+        json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
+        entries.iter().map(format_entry).collect(),
+    )
+}
+
+pub async fn show_history(
+    session: &Session,
+    name: AccountName,
+    cursor: Option<HistoryCursor>,
+    limit: u32,
+) -> Result<()> {
+    let address = session.resolve_address(name)?;
+    let page =
+        wait_for_index(async || session.client.get_account_history(address, cursor, limit).await).await?;
+    let (mut value, lines) = format_entries(&page.entries);
+    (value["nextCursor"], value["earliestHeight"]) = (json!(page.next_cursor), json!(page.earliest_height));
+    let heights = page.entries.iter().map(|entry| entry.confirmation.get_height());
+    let mut text: String = heights.zip(lines).map(|(height, line)| format!("{height}  {line}\n")).collect();
+    text += &match page.next_cursor {
+        Some(cursor) => format!("next page: --cursor {cursor}"),
+        None => format!("end of the history, which this node has from height {}", page.earliest_height),
+    };
+    session.print_result(&value, text)
+}

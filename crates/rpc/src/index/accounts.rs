@@ -1,0 +1,93 @@
+//! The account index: from an address to the heights whose transactions name it.
+
+use std::ops::RangeInclusive;
+
+use jonquil_api::iter_named_accounts;
+use jonquil_types::{Address, Block, Height};
+
+use super::{Run, TransactionIndex};
+use crate::BackendError;
+
+/// The first 64 bits of an address. A collision only makes a reader load a block in vain.
+pub type AccountKey = u64;
+
+/// The accounts that one block names, each with the index of the transaction, in ascending order.
+pub struct AccountTable(Vec<(AccountKey, u32)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SearchOrder {
+    Ascending,
+    Descending,
+}
+
+fn get_account_key(address: Address) -> AccountKey {
+    AccountKey::from_be_bytes(address.0.as_chunks().0[0])
+}
+
+impl AccountTable {
+    pub fn new(block: &Block) -> Self {
+        let mut entries = Vec::with_capacity(2 * block.get_transactions().len());
+        for (transaction, index) in block.get_transactions().iter().zip(0..) {
+            entries.extend(iter_named_accounts(transaction).map(|address| (get_account_key(address), index)));
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        Self(entries)
+    }
+
+    /// Returns the distinct keys in ascending order.
+    pub fn list_keys(&self) -> Vec<AccountKey> {
+        self.0.chunk_by(|left, right| left.0 == right.0).map(|entries| entries[0].0).collect()
+    }
+
+    /// Returns the indexes of the transactions that may name `address`, in ascending order.
+    pub fn iter_indexes(&self, address: Address) -> impl Iterator<Item = usize> {
+        let key = get_account_key(address);
+        let entries = &self.0[self.0.partition_point(|entry| entry.0 < key)..];
+        entries.iter().take_while(move |entry| entry.0 == key).map(|entry| entry.1 as usize)
+    }
+}
+
+impl SearchOrder {
+    fn select_first(self, heights: impl Iterator<Item = Height>) -> Option<Height> {
+        match self {
+            Self::Ascending => heights.min(),
+            Self::Descending => heights.max(),
+        }
+    }
+}
+
+impl Run {
+    fn iter_account_heights(
+        &self,
+        key: AccountKey,
+        heights: &RangeInclusive<Height>,
+    ) -> impl Iterator<Item = Height> {
+        let blocks = self.accounts.iter().filter(|(height, _)| heights.contains(height));
+        blocks.filter(move |(_, keys)| keys.binary_search(&key).is_ok()).map(|(height, _)| *height)
+    }
+}
+
+impl TransactionIndex {
+    /// Returns the first of `heights`, in `order`, that may name `address`. May block.
+    pub fn find_account_height(
+        &self,
+        address: Address,
+        heights: RangeInclusive<Height>,
+        order: SearchOrder,
+    ) -> Result<Option<Height>, BackendError> {
+        if heights.is_empty() {
+            return Ok(None);
+        }
+        let key = get_account_key(address);
+        // Memory is searched first, because a run leaves it only once it is on the disk.
+        let in_memory = {
+            let memory = self.memory.read();
+            let runs = std::iter::once(&memory.active).chain(memory.frozen.as_deref());
+            order.select_first(runs.flat_map(|run| run.iter_account_heights(key, &heights)))
+        };
+        let store = self.store.read().clone();
+        let on_disk = store.map(|store| store.read_account_height(key, heights, order)).transpose()?;
+        Ok(order.select_first(in_memory.into_iter().chain(on_disk.flatten())))
+    }
+}
