@@ -3,6 +3,7 @@
 //! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
 //! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
 
+mod conflicts;
 mod containers;
 mod expiry;
 mod misses;
@@ -25,6 +26,7 @@ use jonquil_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::conflicts::ConflictStore;
 use self::containers::{Slot, SlotIndex};
 use self::expiry::ExpiryIndex;
 use self::misses::MissFilter;
@@ -120,6 +122,7 @@ pub struct Mempool {
     prefix_index: SlotIndex,
     nonce_index: SlotIndex,
     expiry_index: ExpiryIndex,
+    conflicts: ConflictStore,
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
@@ -140,6 +143,7 @@ impl Mempool {
             prefix_index: SlotIndex::new(seed),
             nonce_index: SlotIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
+            conflicts: ConflictStore::new(seed),
             removal: None,
             replay_set: ReplaySet::new(seed),
             quota: Quota::new(&config),
@@ -190,8 +194,13 @@ impl Mempool {
         self.nonce_index.find_slots(key).find(|slot| self.get_slot_transaction(*slot).get_nonce_key() == key)
     }
 
+    fn find_conflicting(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        self.conflicts.find_transactions(self.get_prefix(id)).find(|item| item.get_id() == *id)
+    }
+
+    /// Also finds a recent gossiped transaction that was refused with [`AdmissionError::NonceConflict`].
     pub fn get_transaction(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
-        self.find_by_id(id).map(|slot| self.get_slot_transaction(slot))
+        self.find_by_id(id).map(|slot| self.get_slot_transaction(slot)).or_else(|| self.find_conflicting(id))
     }
 
     pub fn get_arrival_time(&self, id: &TransactionId) -> Option<MonotonicTime> {
@@ -257,9 +266,12 @@ impl Mempool {
         transactions
     }
 
-    /// Returns false if `transaction` is expired, or its nonce is pending or committed: it would not be added.
+    /// Returns false if `transaction` is expired or already stored, or its nonce is committed.
     pub fn needs_verification(&self, transaction: &Transaction) -> bool {
-        self.check_novelty(transaction) == Ok(Inserted::New)
+        match self.check_novelty(transaction) {
+            Err(AdmissionError::NonceConflict) => self.find_conflicting(&transaction.get_id()).is_none(),
+            verdict => verdict == Ok(Inserted::New),
+        }
     }
 
     /// Adds `transaction`, which validator `origin` admitted. A pending transaction is never evicted.
@@ -270,10 +282,17 @@ impl Mempool {
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
         self.remove_expired(EXPIRIES_PER_INSERTION);
-        if self.check_novelty(&transaction)? == Inserted::AlreadyPending {
-            return Ok(Inserted::AlreadyPending);
-        }
         let (window, is_local) = (transaction.get_window(), self.own_index == Some(origin));
+        let (id, verdict) = (transaction.get_id(), self.check_novelty(&transaction));
+        if verdict != Ok(Inserted::New) {
+            if verdict == Err(AdmissionError::NonceConflict)
+                && !is_local
+                && self.find_conflicting(&id).is_none()
+            {
+                self.conflicts.insert_transaction(transaction, self.get_prefix(&id), origin);
+            }
+            return verdict;
+        }
         let latest_valid_from = now.wall.max(self.replay_set.get_committed_time())
             + self.config.max_valid_from_lead
             + if is_local { Duration::ZERO } else { CLOCK_TOLERANCE };
@@ -289,7 +308,7 @@ impl Mempool {
         })?;
         self.quota.used_weight += weight;
         self.origins.get_origin_mut(origin).weight += weight;
-        let (prefix, nonce_key) = (self.get_prefix(&transaction.get_id()), transaction.get_nonce_key());
+        let (prefix, nonce_key) = (self.get_prefix(&id), transaction.get_nonce_key());
         let priority = (self.classify)(transaction.get_payload());
         let slot = self.queues.push_entry(Arrival { transaction, origin, priority, weight, now });
         self.prefix_index.insert_slot(prefix, slot);
@@ -317,9 +336,10 @@ impl Mempool {
         }
     }
 
-    /// Calls `visit(position, candidate)` for each pending transaction whose ID agrees with
-    /// `prefixes[position]` on the low `prefix_bits` bits, at most [`MAX_PREFIX_CANDIDATES`] times per
-    /// position, in ascending position. The prefix of an ID is `u32::from_le_bytes(id[..4])`.
+    /// Calls `visit(position, candidate)` for each transaction of [`Self::get_transaction`] whose ID agrees with
+    /// `prefixes[position]` on the low `prefix_bits` bits. Per position it visits at most
+    /// [`MAX_PREFIX_CANDIDATES`] pending ones, and as many conflicting ones. The prefix of an ID is
+    /// `u32::from_le_bytes(id[..4])`.
     pub fn visit_candidates(&self, prefixes: &[u32], mut visit: impl FnMut(usize, &VerifiedTransaction)) {
         let mut slots = Vec::new();
         for (chunk, start) in prefixes.chunks(PREFETCH_COUNT).zip((0..).step_by(PREFETCH_COUNT)) {
@@ -336,6 +356,17 @@ impl Mempool {
                     visit(position, candidate);
                 }
             }
+        }
+        if self.conflicts.is_empty() {
+            return;
+        }
+        for (position, prefix) in prefixes.iter().enumerate() {
+            let candidates =
+                self.conflicts.find_transactions(self.mask_prefix(*prefix)).take(MAX_PREFIX_CANDIDATES);
+            // One whose rival has expired may have been admitted since.
+            candidates
+                .filter(|item| self.find_by_id(&item.get_id()).is_none())
+                .for_each(|item| visit(position, item));
         }
     }
 
@@ -405,7 +436,11 @@ impl Mempool {
                     .insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
             }
         }
-        self.queues.activate_accounts(block.get_header().time, MAX_MAINTENANCE_COUNT);
+        let time = block.get_header().time;
+        self.queues.activate_accounts(time, MAX_MAINTENANCE_COUNT);
+        self.conflicts.remove_obsolete(|item| {
+            item.get_window().expires_at <= time || self.replay_set.is_nonce_used(item.get_nonce_key(), time)
+        });
     }
 
     /// Removes the pending transactions that have the nonce of one of `transactions`.

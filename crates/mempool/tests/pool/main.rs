@@ -12,6 +12,33 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 #[test]
+fn conflicting_gossip_is_stored_for_reconstruction_and_never_selected() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let [pending, rival, local_rival] = [NORMAL, HIGH, b"local"].map(|payload| sign_payload(1, 1, payload));
+    let count_visits = |fixture: &Fixture, transaction: &VerifiedTransaction| {
+        let (prefix, mut count) = (u32::from_le_bytes(transaction.get_id().0.as_chunks().0[0]), 0);
+        fixture.mempool.visit_candidates(&[prefix], |_, item| count += usize::from(item == transaction));
+        count
+    };
+    fixture.insert_new(&pending);
+    assert!(fixture.mempool.needs_verification(&rival));
+    for (transaction, origin) in [(&rival, 2), (&rival, 3), (&local_rival, OWN_INDEX)] {
+        assert_eq!(fixture.try_insert(transaction, origin), Err(AdmissionError::NonceConflict));
+    }
+    assert!(!fixture.mempool.needs_verification(&rival));
+    assert_eq!([&pending, &rival, &local_rival].map(|item| count_visits(&fixture, item)), [1, 1, 0]);
+
+    // A flood displaces only the transactions of its own origin.
+    let flood: Vec<_> = (0..100).map(|byte| sign_payload(1, 1, &[byte; 4000])).collect();
+    flood.iter().for_each(|item| _ = fixture.try_insert(item, 3));
+    assert_eq!(flood.iter().map(|item| count_visits(&fixture, item)).sum::<usize>(), 31);
+    assert_eq!(fixture.mempool.get_transaction(&rival.get_id()), Some(&rival));
+
+    assert_eq!(fixture.commit_next_block(10), [pending.into_inner()]);
+    assert_eq!([&rival, &flood[99]].map(|item| count_visits(&fixture, item)), [0, 0]);
+}
+
+#[test]
 fn admission_names_each_refusal() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let (transaction, rival) = (sign_payload(1, 1, NORMAL), sign_payload(1, 1, HIGH));
