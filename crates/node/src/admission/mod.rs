@@ -22,7 +22,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use self::capacity::CapacityEstimator;
-use self::queues::{BATCH_SIGNATURES, Job, Queues, Source};
+use self::queues::{Job, Queues, Source};
 use self::throttle::Throttle;
 use self::usage::AccountUsage;
 use crate::inbox::{Inbox, Input, Lane};
@@ -190,8 +190,8 @@ impl AdmissionVerifier {
 
     /// Also returns the number of signatures checked, which leaves out those that repair has verified.
     fn verify_batch(&self, mut jobs: Vec<Job>) -> (Vec<Input>, usize) {
-        let mut transactions = Vec::with_capacity(2 * BATCH_SIGNATURES);
         let counts: Vec<_> = jobs.iter().map(|job| job.transactions.len()).collect();
+        let mut transactions = Vec::with_capacity(counts.iter().sum());
         jobs.iter_mut().for_each(|job| transactions.append(&mut job.transactions));
         let cached = self.verifier.find_cached(&transactions);
         let signature_count = cached.iter().filter(|is_cached| !**is_cached).count();

@@ -11,8 +11,8 @@ use jonquil_types::{Priority, Transaction, ValidatorIndex};
 use tokio::sync::oneshot;
 
 /// Signatures that a batch takes from submissions, and again from gossip. Larger batches gain
-/// little. The separate share keeps a flood of submissions from turning every block into a repair.
-pub const BATCH_SIGNATURES: usize = 256;
+/// little (`journal/transaction-verifier.md`). The separate share keeps a flood of submissions from turning every block into a repair.
+pub const BATCH_SIGNATURES: usize = 1024;
 /// Charged on top of each transaction's size, so that the byte limits also bound the work.
 const TRANSACTION_OVERHEAD_BYTES: usize = 256;
 /// Further submissions are refused. The throttle normally keeps the queue far below this.
@@ -295,6 +295,7 @@ mod tests {
         let get_origin =
             |job: Job| if let Source::Gossip(origin) = job.source { Some(origin.0) } else { None };
         let origins: Vec<_> = queues.take_batch().into_iter().map(get_origin).collect();
-        assert_eq!(origins, [None, None, None, Some(0), Some(1), Some(0), Some(0)]);
+        let expected = [vec![None; 11], vec![Some(0), Some(1)], vec![Some(0); 10]];
+        assert_eq!(origins, expected.concat());
     }
 }
