@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use fjall::compaction::Leveled;
 use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
@@ -30,6 +31,9 @@ const ACCOUNT_TAG: u8 = 3;
 const CACHE_BYTES: u64 = 4 << 20;
 const DATA_BLOCK_BYTES: u32 = 16 << 10;
 const MAX_OPEN_FILES: usize = 64;
+/// Keys are random, so each compaction of level 0 rewrites all of level 1, whose size is the product of these.
+const COMPACTION_RUN_COUNT: u8 = 16;
+const TABLE_BYTES: u64 = 16 << 20;
 const INDEX_BITS: u32 = jonquil_types::limits::MAX_BLOCK_TRANSACTIONS.ilog2();
 
 pub struct Store {
@@ -107,7 +111,11 @@ impl Store {
         // Lookups are rare beside inserts, so filters would cost more than they save. Nothing that
         // grows with the history stays in memory.
         let build_options = || {
+            let strategy = Leveled::default()
+                .with_l0_threshold(COMPACTION_RUN_COUNT)
+                .with_table_target_size(TABLE_BYTES);
             KeyspaceCreateOptions::default()
+                .compaction_strategy(Arc::new(strategy))
                 .filter_policy(FilterPolicy::disabled())
                 .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
                 .index_block_pinning_policy(PinningPolicy::disabled())
