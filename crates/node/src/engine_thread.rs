@@ -49,6 +49,7 @@ pub(crate) struct EngineThread<P> {
     pending_submissions: BTreeMap<u64, PendingSubmission>,
     next_token: u64,
     published_phase: NodePhase,
+    has_voted: bool,
     status_due_at: MonotonicTime,
     dropped_job_count: u64,
 }
@@ -90,6 +91,7 @@ impl<P: Protocol> EngineThread<P> {
             pending_submissions: BTreeMap::new(),
             next_token: 0,
             published_phase: NodePhase::default(),
+            has_voted: false,
             status_due_at: MonotonicTime(0),
             dropped_job_count: 0,
         }
@@ -198,6 +200,10 @@ impl<P: Protocol> EngineThread<P> {
         let mut status = self.protocol.get_status();
         if phase != self.published_phase {
             tracing::info!(height = %status.height, "the phase is now {phase:?}");
+        }
+        if status.last_vote_height.0 > 0 && !std::mem::replace(&mut self.has_voted, true) {
+            let seconds = self.ports.monitor.started_at.elapsed().as_secs_f64();
+            tracing::info!(height = %status.last_vote_height, "sent the first vote {seconds:.1} s after the start");
         }
         status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
         self.ports.admission.record_status(&status);

@@ -5,7 +5,9 @@
 //! that differs from its certificate are errors.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::panic::resume_unwind;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
 use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
@@ -26,6 +28,9 @@ use crate::{
 const RECENT_BLOCK_COUNT: usize = 2;
 /// The locked body and the newest others are loaded; older ones come from peers if they are needed.
 const MAX_UNDECIDED_BLOCKS: usize = 8;
+
+/// Blocks that are read ahead of the replay.
+const READ_AHEAD_BLOCK_COUNT: usize = 4;
 
 pub struct BootParameters<'a> {
     /// The data directory.
@@ -114,9 +119,7 @@ pub fn boot<A: Application>(
     };
     let checkpoint_height = committed.state.get_height();
     let mut execution = ExecutionWorker::new(committed, config.checkpoint_interval);
-    while let Some(certified) = cursor.read_next_block(&block_reader)? {
-        execution.commit_block(certified)?;
-    }
+    replay_blocks(&mut execution, &mut cursor, &block_reader)?;
     let height = cursor.next_height - 1;
     tracing::info!(%height, %checkpoint_height, "recovered the chain from the disk");
     discard_unusable_data(&checkpoints, checkpoint_height, &mut block_log, height)?;
@@ -145,6 +148,33 @@ pub fn boot<A: Application>(
         block_reader,
     };
     Ok((BootState { signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool }, workers))
+}
+
+/// Runs both at once. A restart is bound by one core otherwise. Both only read the disk, so the results do
+/// not depend on the schedule.
+fn run_concurrently<L, R: Send>(left: impl FnOnce() -> L, right: impl FnOnce() -> R + Send) -> (L, R) {
+    thread::scope(|scope| {
+        let handle = scope.spawn(right);
+        (left(), handle.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
+}
+
+/// Executes the blocks from `cursor` to the end of the log.
+fn replay_blocks<A: Application>(
+    execution: &mut ExecutionWorker<A>,
+    cursor: &mut ChainCursor,
+    blocks: &BlockReader,
+) -> Result<(), WorkerError> {
+    let (sender, receiver) = mpsc::sync_channel(READ_AHEAD_BLOCK_COUNT);
+    let (execution_result, read_result) = run_concurrently(
+        || receiver.into_iter().try_for_each(|certified| execution.commit_block(certified).map(drop)),
+        move || {
+            while cursor.read_next_block(blocks)?.is_some_and(|certified| sender.send(certified).is_ok()) {}
+            StorageResult::Ok(())
+        },
+    );
+    execution_result?;
+    Ok(read_result?)
 }
 
 fn start_from_genesis<A: Application>(
@@ -192,12 +222,19 @@ fn load_checkpoint<A: Application>(
     let verdict = certified.verify_commit(&parameters.genesis.to_committee());
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
     let mut cursor = ChainCursor::new::<A>(parameters, metadata.history_start, None);
-    while cursor.next_height <= certified.header.height && cursor.read_next_block(blocks)?.is_some() {}
+    let (state, history_result) = run_concurrently(
+        || load_state(checkpoint, certified.result.state_root),
+        || {
+            while cursor.next_height <= certified.header.height && cursor.read_next_block(blocks)?.is_some() {
+            }
+            StorageResult::Ok(())
+        },
+    );
+    history_result?;
     if cursor.parent_id != Some(certified.header.compute_id()) {
         return Ok(None);
     }
-    let state = load_state(checkpoint, certified.result.state_root)?;
-    Ok(Some((CommittedState { state, certified: Some(Arc::new(certified.clone())) }, cursor)))
+    Ok(Some((CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) }, cursor)))
 }
 
 /// Removes the skipped checkpoints, which would displace usable ones, and the blocks after a gap.

@@ -25,7 +25,7 @@ pub struct StorageConfig {
 impl Default for StorageConfig {
     fn default() -> Self {
         Self {
-            checkpoint_interval: const { NonZeroU64::new(256).unwrap() },
+            checkpoint_interval: const { NonZeroU64::new(128).unwrap() },
             checkpoint_pause: Duration::from_millis(25),
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             retained_blocks: None,

@@ -47,6 +47,8 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 /// What the threads of a node report, and the endpoints read.
 pub(crate) struct Monitor {
     pub(crate) metrics: Metrics,
+    /// Before the chain is recovered from the disk.
+    pub(crate) started_at: Instant,
     /// Absent until the chain is recovered from the disk.
     feed: OnceLock<Feed>,
     heartbeat_at: Mutex<Option<Instant>>,
@@ -92,6 +94,7 @@ impl MonitoringServer {
     pub(crate) fn start<Key>(home: &Home<Key>) -> Result<Self> {
         let monitor = Arc::new(Monitor {
             metrics: Metrics::new(home.config.engine.halt_height),
+            started_at: Instant::now(),
             feed: OnceLock::new(),
             heartbeat_at: Mutex::default(),
             is_stopping: AtomicBool::new(false),
