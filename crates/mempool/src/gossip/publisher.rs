@@ -106,17 +106,16 @@ impl Publisher {
         }
         self.head_count = if self.queue.is_empty() { self.head_count + 1 } else { 0 };
         self.deadline = HEAD_DELAYS.get(self.head_count).map(|delay| context.now + *delay);
-        let parts = self.split_queue();
+        let parts = self.split_queue(context.now);
         let (count, backups) = (parts.len(), self.list_backups(context.now));
         for (index, transactions) in parts.into_iter().enumerate() {
             let part = Part { tick_index: self.tick_index, index, count };
             let groups = context.topology.get_groups().iter();
             let relays: Vec<_> = groups.filter_map(|group| self.choose_relay(group, part, context)).collect();
-            // Ahead of the new batch, so that its receivers see no gap.
+            self.send_batch(transactions, &relays, own_relay, context);
             for &backup in backups.iter().skip(index).step_by(count) {
                 self.send_backup(backup, &relays, context);
             }
-            self.send_batch(transactions, relays, own_relay, context);
         }
         while let Some(sent) = self.history.pop_front_if(|sent| {
             self.history_bytes > MAX_HISTORY_BYTES || context.now - sent.sent_at > MAX_HISTORY_AGE
@@ -126,9 +125,13 @@ impl Publisher {
     }
 
     /// Empties `queue` into runs of about equal size.
-    fn split_queue(&mut self) -> Vec<Vec<Transaction>> {
+    fn split_queue(&mut self, now: MonotonicTime) -> Vec<Vec<Transaction>> {
         let queue_bytes = std::mem::take(&mut self.queue_bytes);
-        let part_count = queue_bytes.div_ceil(TARGET_BATCH_BYTES).clamp(1, TARGET_BATCHES_PER_TICK);
+        // A batch and a backup share one congestion window.
+        let has_backups = self.backup_end_times.values().any(|end_time| now < *end_time);
+        let part_count = queue_bytes
+            .div_ceil(TARGET_BATCH_BYTES >> u8::from(has_backups))
+            .clamp(1, TARGET_BATCHES_PER_TICK);
         let target_bytes = queue_bytes.div_ceil(part_count).min(MAX_BATCH_BYTES - 2 * MAX_TRANSACTION_BYTES);
         let (mut parts, mut part, mut part_bytes) = (Vec::new(), Vec::new(), 0);
         for transaction in self.queue.drain(..) {
@@ -150,7 +153,7 @@ impl Publisher {
         };
         let start = self.history.partition_point(|sent| sent.sent_at < last.sent_at);
         (start..self.history.len())
-            .filter(|index| self.history[*index].batch.get_size() <= 2 * TARGET_BATCH_BYTES)
+            .filter(|index| self.history[*index].batch.get_size() <= TARGET_BATCH_BYTES)
             .collect()
     }
 
@@ -171,7 +174,7 @@ impl Publisher {
     fn send_batch(
         &mut self,
         transactions: Vec<Transaction>,
-        relays: Vec<ValidatorIndex>,
+        relays: &[ValidatorIndex],
         own_relay: &mut Relay,
         context: &mut Context,
     ) {
@@ -186,7 +189,7 @@ impl Publisher {
         }
         let assign_turn =
             |relay: ValidatorIndex| (relay, self.relay_records[relay.to_usize()].assign_turn(context.now));
-        let relays = relays.into_iter().map(assign_turn).collect();
+        let relays = relays.iter().copied().map(assign_turn).collect();
         context.statistics.published_batch_count += 1;
         self.history_bytes += batch.get_size();
         self.history.push_back(SentBatch { batch, sent_at: context.now, relays, requesters: Vec::new() });

@@ -270,13 +270,16 @@ fn backups_replace_pulls_once_a_group_has_missed_a_batch() {
 #[test]
 fn late_batches_are_not_pulled_again_and_again() {
     let mut network = Network::new(100);
-    network.run_load(&[0], 5000, 300);
-    // Every other relay is late by more than the pull delay.
-    (0..100).step_by(2).for_each(|relay| network.add_delay_inside_group(relay, Duration::from_millis(150)));
-    network.run_load(&[0], 5000, 3000);
+    network.run_load(&[0], 2000, 300);
+    // Late by more than the pull delay, and too many for backups and suspensions to replace them.
+    (0..100)
+        .filter(|relay| relay % 6 != 0)
+        .for_each(|relay| network.add_delay_inside_group(relay, Duration::from_millis(150)));
+    network.run_load(&[0], 2000, 3000);
     network.run_until_idle();
     assert_eq!(network.count_missing(), 0);
-    let (origin_bytes, published_bytes) = (network.link_bytes[0].iter().sum::<usize>(), 16_500 * 250);
+    let (origin_bytes, published_bytes) = (network.link_bytes[0].iter().sum::<usize>(), 6600 * 250);
+    // The origin sends 11 copies, and 37 if receivers keep pulling.
     assert!(origin_bytes < 20 * published_bytes, "{} copies", origin_bytes / published_bytes);
 }
 
