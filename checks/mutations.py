@@ -29,6 +29,7 @@ def forge_block(history: History, height: int, ids: list[str]) -> Call:
     fragments_hash = hash_value("fragments", b"\1\0\0\0" + hash_bytes(bytes.fromhex("".join(ids))))
     fields = height, 0, 0, commit.parent_id, commit.time, len(ids), 0, fragments_hash, bytes(32)
     header, result = struct.pack(HEADER_LAYOUT, *fields), commit.state_root + commit.receipts_root
+    result += commit.events_root
     block_id, signer_count = hash_value("header", header), len(history.committee.public_keys)
     vote = struct.pack("<QIBB", height, 0, 1, 1) + block_id + hash_value("result", result)
     signatures = b"".join(sign_vote(history, vote, signer) for signer in range(signer_count))

@@ -69,6 +69,14 @@ pub enum QueryCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
+    /// Show the keys that can trade for an account
+    #[command(after_help = "Example:\n  jonquil query keys 0")]
+    Keys {
+        /// Address, or index of a test account
+        account: AccountName,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
     /// Show the status and the receipt of a transaction
     #[command(after_help = "Example:\n  jonquil query transaction \"$TRANSACTION_ID\" --json")]
     Transaction {
@@ -100,6 +108,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     | History { session, .. }
     | Book { session, .. }
     | Orders { session, .. }
+    | Keys { session, .. }
     | Transaction { session, .. }
     | Block { session, .. }) = &command;
     let session = &Session::new(session)?;
@@ -108,6 +117,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
         History { account, cursor, limit, .. } => show_history(session, account, cursor, limit).await,
         Book { market, depth, .. } => show_book(session, market, depth).await,
         Orders { account, after, limit, .. } => show_orders(session, account, after, limit).await,
+        Keys { account, .. } => show_keys(session, account).await,
         Transaction { id, .. } => show_transaction(session, id).await,
         Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,
     };
@@ -151,6 +161,12 @@ async fn show_orders(session: &Session, name: AccountName, after: Option<OrderId
         text += &format!("next page: --after {}", last.order_id);
     }
     print_verified(session, &answer, text)
+}
+
+async fn show_keys(session: &Session, name: AccountName) -> Result<()> {
+    let answer = session.client.get_trade_keys(session.resolve_address(name)?).await?;
+    let rows = answer.value.keys.iter().map(|trade_key| build_row![trade_key.key, trade_key.grant_id]);
+    print_verified(session, &answer, format_table(["trade key", "grant ID"], rows))
 }
 
 /// Retries while the nodes answer `NodeBehind`, for at most `LOOKUP_RETRY_TIMEOUT`.

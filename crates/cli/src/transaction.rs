@@ -1,21 +1,30 @@
 //! The `tx` commands. The exit code is 0 only for a verified confirmation with a successful receipt.
 
-use std::path::PathBuf;
+mod receipt;
+
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
 use jonquil_client::{Confirmation, Outcome, TransactionSigner};
-use jonquil_exchange::{AssetId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce};
+use jonquil_exchange::{
+    AssetId, BatchMode, Delegation, GrantId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce,
+};
 use jonquil_node::read_key_file;
-use jonquil_types::Transaction;
+use jonquil_types::{Address, Transaction, strip_byte_order_mark};
 use serde_json::json;
 
-use crate::output::{build_row, format_table};
+use self::receipt::format_receipt;
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const TRANSFER_EXAMPLE: &str =
     "Example:\n  jonquil tx transfer --genesis net/genesis.json --account 0 --to 1 --amount 100";
+const BATCH_EXAMPLE: &str = r#"Example:
+  echo '[{"op": "cancel_all", "market": 3},
+    {"op": "place", "market": 3, "orderId": "1", "side": "buy", "price": "99", "quantity": "7", "timeInForce": "post_only"},
+    {"op": "replace", "market": 4, "orderId": "2", "newOrderId": "3", "price": "101", "quantity": "7", "postOnly": true},
+    {"op": "cancel", "market": 4, "orderId": "5"}]' | jonquil tx batch - --account 0"#;
 
 #[derive(Debug, Subcommand)]
 pub enum TransactionCommand {
@@ -76,6 +85,37 @@ pub enum TransactionCommand {
         #[command(flatten)]
         options: SigningOptions,
     },
+    /// Cancel the open orders of the account, in one market or in all
+    #[command(after_help = "Example:\n  jonquil tx cancel-all --account 0 --market 3")]
+    CancelAll {
+        /// [default: all markets]
+        #[arg(long)]
+        market: Option<MarketId>,
+        /// Keep the orders with a lower ID
+        #[arg(long, value_name = "ID", default_value_t = 0)]
+        from_order_id: OrderId,
+        #[command(flatten)]
+        options: SigningOptions,
+    },
+    /// Place, replace and cancel up to 100 orders in one transaction, with a result for each
+    #[command(after_help = BATCH_EXAMPLE)]
+    Batch {
+        /// JSON list of place, replace, cancel and cancel_all operations; - is standard input
+        #[arg(value_name = "FILE")]
+        items: PathBuf,
+        /// per_item, where the other items stand if one fails, or all_or_nothing
+        #[arg(long, default_value = "per_item")]
+        mode: BatchMode,
+        #[command(flatten)]
+        options: SigningOptions,
+    },
+    /// Let another key place, replace and cancel orders for the account
+    #[command(after_help = "Example:\n  jonquil tx grant-key --account 0 --trade-key \"$BOT_ADDRESS\"\n  \
+        jonquil tx cancel-all --key bot.key --trade-for 0")]
+    GrantKey(TradeKeyArguments),
+    /// Revoke a trade key; its orders stay open
+    #[command(after_help = "Example:\n  jonquil tx revoke-key --account 0 --trade-key \"$BOT_ADDRESS\"")]
+    RevokeKey(TradeKeyArguments),
     /// Submit a signed transaction. It executes at most once, however often it is submitted
     #[command(after_help = "Example:\n  \
         jonquil tx submit \"$(jonquil tx transfer --account 0 --to 1 --amount 100 --sign-only)\"")]
@@ -109,6 +149,15 @@ pub struct OrderLimit {
 }
 
 #[derive(Debug, Args)]
+pub struct TradeKeyArguments {
+    /// Address of the key, or index of a test account
+    #[arg(long, value_name = "ACCOUNT")]
+    trade_key: AccountName,
+    #[command(flatten)]
+    options: SigningOptions,
+}
+
+#[derive(Debug, Args)]
 #[command(next_help_heading = "Signing")]
 pub struct SigningOptions {
     /// Key file of the sender
@@ -117,6 +166,12 @@ pub struct SigningOptions {
     /// Index of the sender on a test network
     #[arg(long, value_name = "INDEX", conflicts_with = "key")]
     account: Option<u64>,
+    /// Sign as a trade key of this account
+    #[arg(long, value_name = "ACCOUNT")]
+    trade_for: Option<AccountName>,
+    /// Grant ID of the trade key [default: read from the chain]
+    #[arg(long, value_name = "ID", requires = "trade_for")]
+    grant_id: Option<GrantId>,
     /// Text of up to 4096 bytes
     #[arg(long)]
     memo: Option<String>,
@@ -153,12 +208,44 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
         TransactionCommand::Cancel { order: OrderName { market, order_id }, options } => {
             run_operation(options, |_| Ok(Operation::Cancel { market, order_id })).await
         }
+        TransactionCommand::CancelAll { market, from_order_id, options } => {
+            run_operation(options, |_| Ok(Operation::CancelAll { market, from_order_id })).await
+        }
+        TransactionCommand::Batch { items, mode, options } => {
+            let items = read_items(&items)
+                .with_context(|| format!("cannot read the batch in {}", items.display()))?;
+            run_operation(options, |_| Ok(Operation::Batch { mode, items })).await
+        }
+        TransactionCommand::GrantKey(TradeKeyArguments { trade_key, options }) => {
+            run_operation(options, |session| {
+                Ok(Operation::GrantKey { key: session.resolve_address(trade_key)? })
+            })
+            .await
+        }
+        TransactionCommand::RevokeKey(TradeKeyArguments { trade_key, options }) => {
+            run_operation(options, |session| {
+                Ok(Operation::RevokeKey { key: session.resolve_address(trade_key)? })
+            })
+            .await
+        }
         TransactionCommand::Submit { transaction, session } => {
             let bytes =
                 BASE64_STANDARD.decode(transaction.trim()).context("the transaction is not base64")?;
             submit_transaction(&Session::new(&session)?, Transaction::from_bytes(&bytes)?).await
         }
     }
+}
+
+fn read_items(path: &Path) -> Result<Vec<Operation>> {
+    let text =
+        if path == "-" { std::io::read_to_string(std::io::stdin())? } else { std::fs::read_to_string(path)? };
+    Ok(serde_json::from_str(strip_byte_order_mark(&text))?)
+}
+
+async fn find_delegation(session: &Session, account: Address, key: Address) -> Result<Delegation> {
+    let answer =
+        session.client.get_trade_keys(account).await.map_err(|error| session.explain_error(error.into()))?;
+    answer.value.find_delegation(key).with_context(|| format!("{key} is not a trade key of {account}"))
 }
 
 async fn run_operation(
@@ -170,7 +257,15 @@ async fn run_operation(
         Some(path) => read_key_file(&path)?,
         None => session.derive_key(options.account.context("pass --key or --account")?)?,
     };
-    let signer = TransactionSigner::new(key, session.client.get_chain_id());
+    let mut signer = TransactionSigner::new(key, session.client.get_chain_id());
+    if let Some(name) = options.trade_for {
+        let account = session.resolve_address(name)?;
+        let delegation = match options.grant_id {
+            Some(grant_id) => Delegation { account, grant_id },
+            None => find_delegation(&session, account, signer.get_address()).await?,
+        };
+        signer = signer.with_delegation(delegation);
+    }
     let transaction =
         signer.sign_operation(build_operation(&session)?, options.memo.unwrap_or_default().as_bytes())?;
     if options.sign_only {
@@ -186,8 +281,12 @@ async fn submit_transaction(session: &Session, transaction: Transaction) -> Resu
     eprintln!("Submitting {id}");
     let (status, cause) = match session.client.submit_transaction(transaction).await {
         Outcome::Confirmed(confirmation) => {
-            match print_confirmation(session, &confirmation)?.get_failure_reason() {
+            let receipt = print_confirmation(session, &confirmation)?;
+            match receipt.get_failure_reason() {
                 Some(reason) => bail!("the transaction is confirmed, but it failed: {reason}"),
+                None if receipt.is_incomplete() => {
+                    bail!("the transaction is confirmed, but a limit of the block stopped it early")
+                }
                 None => return Ok(()),
             }
         }
@@ -207,25 +306,7 @@ async fn submit_transaction(session: &Session, transaction: Transaction) -> Resu
 pub fn print_confirmation(session: &Session, confirmation: &Confirmation) -> Result<Receipt> {
     let (id, height, receipt) =
         (confirmation.transaction_id, confirmation.get_height(), confirmation.decode_receipt()?);
-    let mut text = format!("confirmed {id} at height {height}\n");
-    match &receipt {
-        Receipt::Failure { reason } => text += &format!("failure: {reason}\n"),
-        Receipt::Success { fills, self_trade_order_ids, resting_quantity } => {
-            text += "success\n";
-            if *resting_quantity > 0 {
-                text += &format!("resting quantity: {resting_quantity}\n");
-            }
-            if !self_trade_order_ids.is_empty() {
-                text += &format!("cancelled to prevent a self-trade: {self_trade_order_ids:?}\n");
-            }
-            if !fills.is_empty() {
-                let rows = fills
-                    .iter()
-                    .map(|fill| build_row![fill.price, fill.quantity, fill.maker, fill.maker_order_id]);
-                text += &format_table(["price", "quantity", "maker", "maker order"], rows);
-            }
-        }
-    }
+    let text = format!("confirmed {id} at height {height}\n{}", format_receipt(&receipt));
     let value = json!({"id": id, "status": "confirmed", "height": height, "blockId": confirmation.get_block_id(),
         "index": confirmation.index, "receipt": receipt});
     session.print_result(&value, text)?;

@@ -82,6 +82,41 @@ fn payments_orders_and_queries_are_verified() {
 }
 
 #[test]
+fn trade_key_sends_batches_until_it_is_revoked() {
+    let Cluster { workspace, .. } = &start_cluster();
+    let address = workspace.run_json("keys generate bot.key")["address"].as_str().unwrap().to_owned();
+    let (owner, bot) = (format!("--account 500 --trade-key {address}"), "--key bot.key --trade-for 500");
+    workspace.assert_failure(&format!("tx cancel-all {bot}"), "is not a trade key");
+    assert_eq!(workspace.run_json(&format!("tx grant-key {owner}"))["receipt"]["grantId"], "1");
+    assert_eq!(workspace.run_json("query keys 500")["keys"], json!([{"key": address, "grantId": "1"}]));
+    workspace.assert_failure(&format!("tx transfer {bot} --to {address} --amount 1"), "can only place");
+
+    let build_bid = |market, order_id| {
+        json!({"op": "place", "market": market, "orderId": order_id, "side": "buy", "price": "5",
+            "quantity": "2", "timeInForce": "post_only"})
+    };
+    let write_items = |items: Value| {
+        std::fs::write(workspace.get_path("items.json"), format!("\u{feff}{items}\r\n")).unwrap();
+    };
+    write_items(json!([{"op": "cancel_all", "markets": 0}]));
+    workspace.assert_failure(&format!("tx batch items.json {bot}"), "unknown field `markets`");
+    write_items(json!([build_bid(0, "1"), {"op": "cancel", "market": 0, "orderId": "9"}, build_bid(1, "2")]));
+    workspace.assert_failure(&format!("tx batch items.json --mode all_or_nothing {bot}"), "no open order");
+    assert_eq!(get_balance(workspace, "500")["held"], "0");
+    let results = workspace.run_json(&format!("tx batch items.json {bot}"))["receipt"]["results"].clone();
+    assert_eq!([&results[1]["reason"], &results[2]["restingQuantity"]], ["order_not_found", "2"]);
+    assert_eq!(workspace.run_json(&format!("tx cancel-all --market 1 {bot}"))["receipt"]["orderCount"], 1);
+
+    let withheld = workspace.run_json(&format!("tx cancel-all {bot} --sign-only"))["transaction"].clone();
+    workspace.run_json(&format!("tx revoke-key {owner}"));
+    workspace.assert_failure(&format!("tx cancel-all {bot} --grant-id 1"), "not a trade key of the account");
+    workspace.run_json(&format!("tx grant-key {owner}"));
+    workspace.assert_failure(&format!("tx submit {}", withheld.as_str().unwrap()), "with this grant_id");
+    assert_eq!(get_balance(workspace, "500")["held"], "10");
+    assert_eq!(workspace.run_json(&format!("tx cancel-all {bot}"))["receipt"]["orderCount"], 1);
+}
+
+#[test]
 fn bad_input_is_refused_and_changes_nothing() {
     let Cluster { workspace, localnet } = &start_cluster();
     let transfer = "tx transfer --account 500 --to 501 --amount 7";

@@ -7,6 +7,7 @@ use jonquil_api::{
 };
 use jonquil_exchange::{
     Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query,
+    TradeKeys, TradeKeysQuery,
 };
 use jonquil_types::{Address, BlockTimeline, Evidence, Height, TransactionId};
 use serde::Serialize;
@@ -67,15 +68,29 @@ impl Client {
         Ok(verified)
     }
 
-    /// An account that does not exist has no balances, and that is proven too.
-    pub async fn get_account(&self, address: Address) -> Result<Verified<Account>, ClientError> {
+    async fn read_account_state<Q: Query>(
+        &self,
+        method: &str,
+        address: Address,
+        query: Q,
+    ) -> Result<Verified<Q::Answer>, ClientError> {
         let build_parameters = |min_height, known_heights| GetAccountParameters {
             address,
             proof_only: true,
             min_height,
             known_heights,
         };
-        self.read_state(methods::GET_ACCOUNT, AccountQuery { address }, build_parameters).await
+        self.read_state(method, query, build_parameters).await
+    }
+
+    /// An account that does not exist has no balances, and that is proven too.
+    pub async fn get_account(&self, address: Address) -> Result<Verified<Account>, ClientError> {
+        self.read_account_state(methods::GET_ACCOUNT, address, AccountQuery { address }).await
+    }
+
+    /// Returns every key that can trade for `address`.
+    pub async fn get_trade_keys(&self, address: Address) -> Result<Verified<TradeKeys>, ClientError> {
+        self.read_account_state(methods::GET_TRADE_KEYS, address, TradeKeysQuery { address }).await
     }
 
     /// Returns the best `depth` price levels of each side.

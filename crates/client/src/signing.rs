@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_exchange::{Operation, Payload, PayloadError, check_payload};
+use jonquil_exchange::{Delegation, Operation, Payload, PayloadError, check_payload};
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
 /// The window starts this long ago, because the block time may be behind the local clock.
@@ -13,6 +13,7 @@ const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 pub struct TransactionSigner {
     key: SigningKey,
     chain_id: ChainId,
+    delegation: Option<Delegation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,18 +32,33 @@ pub fn build_default_window(now: Timestamp) -> ValidityWindow {
 
 impl TransactionSigner {
     pub fn new(key: SigningKey, chain_id: ChainId) -> Self {
-        Self { key, chain_id }
+        Self { key, chain_id, delegation: None }
+    }
+
+    /// Makes [`Self::sign_operation`] sign as a trade key. The grant ID is in the receipt of the grant and in
+    /// the answer of [`Client::get_trade_keys`](crate::Client::get_trade_keys).
+    pub fn with_delegation(self, delegation: Delegation) -> Self {
+        Self { delegation: Some(delegation), ..self }
+    }
+
+    /// Returns the account that the signed operations act for.
+    pub fn get_account(&self) -> Address {
+        self.delegation.map_or_else(|| self.get_address(), |delegation| delegation.account)
     }
 
     pub fn get_address(&self) -> Address {
         self.key.get_public_key()
     }
 
-    /// Signs a transfer, place, replace or cancel with a random nonce and the default window. Two
+    /// Signs `operation` with a random nonce and the default window. Two
     /// calls make two transactions, which both execute: to retry, submit the same one again.
     pub fn sign_operation(&self, operation: Operation, memo: &[u8]) -> Result<Transaction, SigningError> {
         let window = build_default_window(Timestamp::read_system_clock());
-        self.sign_payload(&Payload { operation, memo: memo.to_vec() }, rand::random(), window)
+        self.sign_payload(
+            &Payload { delegation: self.delegation, operation, memo: memo.to_vec() },
+            rand::random(),
+            window,
+        )
     }
 
     pub fn sign_payload(

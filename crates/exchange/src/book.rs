@@ -2,6 +2,7 @@
 
 use jonquil_types::Address;
 
+use crate::budget::Step;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
@@ -29,6 +30,14 @@ struct Taker {
     received_amount: u128,
     fills: Vec<Fill>,
     self_trade_order_ids: Vec<OrderId>,
+    /// The order still crosses the book, but the block's budget allows it no further match.
+    is_truncated: bool,
+}
+
+impl Taker {
+    fn is_matching(&self) -> bool {
+        self.remaining_quantity > 0 && !self.is_truncated
+    }
 }
 
 impl Ledger<'_, '_> {
@@ -72,15 +81,19 @@ impl Ledger<'_, '_> {
             received_amount: 0,
             fills: Vec::new(),
             self_trade_order_ids: Vec::new(),
+            is_truncated: false,
         };
         while order.time_in_force != TimeInForce::PostOnly
-            && taker.remaining_quantity > 0
+            && taker.is_matching()
             && let Some((level_id, level)) = self.find_crossing_level(order.level)
         {
             self.match_level(&mut taker, level_id, level);
         }
-        let resting_quantity =
-            if order.time_in_force == TimeInForce::Ioc { 0 } else { taker.remaining_quantity };
+        let resting_quantity = if order.time_in_force == TimeInForce::Ioc || taker.is_truncated {
+            0
+        } else {
+            taker.remaining_quantity
+        };
         if resting_quantity > 0 {
             self.insert_order(NewOrder { quantity: resting_quantity, ..order });
         }
@@ -89,8 +102,12 @@ impl Ledger<'_, '_> {
         self.change_balance(order.owner, paid_asset, Balance { free: 0, held }, debit);
         let (received_asset, _) = get_counterpart(order.level).compute_hold(0);
         self.credit_free(order.owner, received_asset, taker.received_amount);
-        let Taker { fills, self_trade_order_ids, .. } = taker;
-        Receipt::Success { fills, self_trade_order_ids, resting_quantity }
+        let Taker { fills, self_trade_order_ids, is_truncated, .. } = taker;
+        if is_truncated {
+            Receipt::Truncated { fills, self_trade_order_ids }
+        } else {
+            Receipt::Success { fills, self_trade_order_ids, resting_quantity }
+        }
     }
 
     pub fn cancel_order(&mut self, owner: Address, order_id: OrderId, order: Order) {
@@ -100,12 +117,13 @@ impl Ledger<'_, '_> {
     }
 
     fn match_level(&mut self, taker: &mut Taker, level_id: LevelId, mut level: Level) {
-        while taker.remaining_quantity > 0 && level.order_count > 0 {
+        while taker.is_matching() && level.order_count > 0 {
             // The batch grows with the orders matched so far, so at most half of the reads are unused.
             let matched_count = taker.fills.len() + taker.self_trade_order_ids.len();
             let count = matched_count.clamp(1, PREFETCH_BATCH_LENGTH).min(level.order_count as usize);
             for entry in self.read_queue(level_id, level.min_sequence, count) {
-                if taker.remaining_quantity > 0 {
+                taker.is_truncated |= taker.is_matching() && !self.budget.take_step(Step::Match);
+                if taker.is_matching() {
                     self.match_order(taker, entry, &mut level);
                 }
             }

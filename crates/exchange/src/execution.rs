@@ -8,8 +8,8 @@ use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, PARAMETERS_KEY, build_order_key};
 use crate::{
-    FailureReason, MarketId, Operation, OrderId, Parameters, QUOTE_ASSET, Receipt, TimeInForce,
-    decode_payload,
+    Delegation, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, QUOTE_ASSET, Receipt,
+    TimeInForce, decode_payload,
 };
 
 pub struct Exchange;
@@ -29,13 +29,12 @@ impl Application for Exchange {
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
             batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
-            let requests: Vec<Request> = batch
-                .iter()
-                .map(|transaction| Request::new(transaction.get_signer(), transaction.get_payload()))
-                .collect();
+            let requests: Vec<Request> = batch.iter().map(Request::new).collect();
             ledger.prefetch_requests(&requests);
             for request in &requests {
-                receipts.push_receipt(&execute_request(&mut ledger, parameters, request));
+                receipts.push_receipt(
+                    &execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from),
+                );
                 ledger.transaction_index += 1;
             }
         }
@@ -44,60 +43,60 @@ impl Application for Exchange {
     }
 }
 
-/// Charges the fee to `signer` and applies `payload`, which may be any bytes.
-pub fn execute_transaction(
-    overlay: &mut OverlayBuilder<'_>,
-    parameters: &Parameters,
-    signer: Address,
-    payload: &[u8],
-) -> Receipt {
-    execute_request(&mut Ledger::new(overlay), parameters, &Request::new(signer, payload))
-}
-
 /// A transaction with its payload decoded.
-pub(crate) struct Request {
+pub(crate) struct Request<'a> {
     pub signer: Address,
-    pub operation: Result<Operation, FailureReason>,
+    pub payload: Result<PayloadView<'a>, FailureReason>,
 }
 
-impl Request {
-    fn new(signer: Address, payload: &[u8]) -> Self {
+impl<'a> Request<'a> {
+    fn new(transaction: &'a Transaction) -> Self {
         Self {
-            signer,
-            operation: decode_payload(payload).map(|(operation, _)| operation).map_err(Into::into),
+            signer: transaction.get_signer(),
+            payload: decode_payload(transaction.get_payload()).map_err(Into::into),
         }
     }
 }
 
-fn execute_request(ledger: &mut Ledger<'_, '_>, parameters: &Parameters, request: &Request) -> Receipt {
-    let mut context = TransactionContext { ledger, parameters, signer: request.signer };
-    context.execute_operation(request.operation).unwrap_or_else(|reason| Receipt::Failure { reason })
+/// The account pays the fee of an authorized trade key. Any other signer pays its own, if it can.
+fn execute_request(
+    ledger: &mut Ledger<'_, '_>,
+    parameters: &Parameters,
+    &Request { signer, ref payload }: &Request,
+) -> Result<Receipt, FailureReason> {
+    let (owner, is_authorized) = match payload.as_ref().ok().and_then(|payload| payload.delegation) {
+        None => (signer, true),
+        Some(Delegation { account, grant_id }) if ledger.get_grant_id(account, signer) == Some(grant_id) => {
+            (account, true)
+        }
+        Some(_) => (signer, false),
+    };
+    let Parameters { fee, fee_account, .. } = *parameters;
+    let is_fee_paid = fee == 0 || ledger.transfer_amount(owner, fee_account, QUOTE_ASSET, fee).is_ok();
+    require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
+    require_condition(is_fee_paid, FailureReason::InsufficientFee)?;
+    let payload = payload.as_ref().map_err(|reason| *reason)?;
+    ledger.budget.begin_transaction();
+    TransactionContext { ledger, parameters, owner }.execute_operation(&payload.operation)
 }
 
-struct TransactionContext<'a, 'overlay, 'state> {
-    ledger: &'a mut Ledger<'overlay, 'state>,
-    parameters: &'a Parameters,
-    signer: Address,
+pub(crate) struct TransactionContext<'a, 'overlay, 'state> {
+    pub ledger: &'a mut Ledger<'overlay, 'state>,
+    pub parameters: &'a Parameters,
+    /// The account that the transaction acts for.
+    owner: Address,
 }
 
-fn require_condition(condition: bool, reason: FailureReason) -> Result<(), FailureReason> {
+pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Result<(), FailureReason> {
     if condition { Ok(()) } else { Err(reason) }
 }
 
 impl TransactionContext<'_, '_, '_> {
-    fn execute_operation(
-        &mut self,
-        operation: Result<Operation, FailureReason>,
-    ) -> Result<Receipt, FailureReason> {
-        let (owner, Parameters { fee, fee_account, .. }) = (self.signer, *self.parameters);
-        if fee > 0 {
-            let result = self.ledger.transfer_amount(owner, fee_account, QUOTE_ASSET, fee);
-            result.map_err(|_| FailureReason::InsufficientFee)?;
-        }
-        let operation = operation?;
+    pub fn execute_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
+        let owner = self.owner;
         let is_market_known = |market| market < self.parameters.market_count;
         require_condition(operation.get_market().is_none_or(is_market_known), FailureReason::UnknownMarket)?;
-        match operation {
+        match *operation {
             Operation::Transfer { to, asset, amount } => {
                 require_condition(asset < self.parameters.asset_count, FailureReason::UnknownAsset)?;
                 require_condition(amount > 0, FailureReason::ZeroAmount)?;
@@ -123,11 +122,17 @@ impl TransactionContext<'_, '_, '_> {
                 self.ledger.cancel_order(owner, order_id, order);
                 Ok(Receipt::EMPTY_SUCCESS)
             }
+            Operation::CancelAll { market, from_order_id } => {
+                Ok(self.ledger.cancel_all_orders(owner, market, from_order_id))
+            }
+            Operation::Batch { mode, ref items } => Ok(self.execute_batch(mode, items)),
+            Operation::GrantKey { key } => self.ledger.grant_key(owner, key),
+            Operation::RevokeKey { key } => self.ledger.revoke_key(owner, key),
         }
     }
 
     fn get_open_order(&self, market: MarketId, order_id: OrderId) -> Result<Order, FailureReason> {
-        let order: Option<Order> = self.ledger.get_entry(&build_order_key(self.signer, order_id));
+        let order: Option<Order> = self.ledger.get_entry(&build_order_key(self.owner, order_id));
         order.filter(|order| order.level.market == market).ok_or(FailureReason::OrderNotFound)
     }
 

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::OverlayBuilder;
 use jonquil_types::Address;
 
+use crate::budget::WorkBudget;
 use crate::schema::{Balance, build_balance_key, decode_value, encode_inline};
 use crate::{AssetId, FailureReason, MarketId, Side, Trade};
 
@@ -18,6 +19,7 @@ pub struct Ledger<'a, 'state> {
     /// The index in the block of the transaction that is executing.
     pub transaction_index: u32,
     pub trades: Vec<(MarketId, Trade)>,
+    pub budget: WorkBudget,
 }
 
 fn decode_balance(bytes: Option<&[u8]>) -> Balance {
@@ -26,7 +28,13 @@ fn decode_balance(bytes: Option<&[u8]>) -> Balance {
 
 impl<'a, 'state> Ledger<'a, 'state> {
     pub fn new(overlay: &'a mut OverlayBuilder<'state>) -> Self {
-        Self { overlay, min_price_ranks: Vec::new(), transaction_index: 0, trades: Vec::new() }
+        Self {
+            overlay,
+            min_price_ranks: Vec::new(),
+            transaction_index: 0,
+            trades: Vec::new(),
+            budget: WorkBudget::new(),
+        }
     }
 
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {

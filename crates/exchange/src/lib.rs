@@ -1,9 +1,12 @@
 //! Payments and price-time order books on the authenticated state. See `docs/exchange.md`.
 //!
-//! Every operation runs all of its checks before its first write, so a transaction applies whole or
-//! fails whole without a rollback, and a failure costs a constant number of reads.
+//! Every operation runs all of its checks before its first write, so it applies whole or fails whole,
+//! and a failure costs a constant number of reads. Only an all-or-nothing batch needs a rollback.
 
+mod batch;
 mod book;
+mod budget;
+mod cancel_all;
 mod events;
 mod execution;
 mod genesis;
@@ -13,13 +16,17 @@ mod prefetch;
 mod query;
 mod receipt;
 mod schema;
+mod trade_keys;
 
+pub use batch::MAX_BATCH_ITEMS;
+pub use budget::*;
 pub use events::*;
-pub use execution::{Exchange, execute_transaction};
+pub use execution::Exchange;
 pub use genesis::*;
 pub use payload::*;
 pub use query::*;
 pub use receipt::*;
+pub use trade_keys::*;
 
 /// Bytes that do not decode as the named kind of value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

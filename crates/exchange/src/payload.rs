@@ -1,23 +1,29 @@
-//! The payload of a transaction: one operation and a memo, in Borsh.
+//! The payload of a transaction: an optional delegation, one operation and a memo, in Borsh.
 //!
 //! A new operation is a new variant at the end of [`Operation`]; existing encodings never change.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Address, Priority};
+use jonquil_types::{Address, Priority, PublicKey};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
+use crate::batch::read_batch_list;
+
 pub const MAX_MEMO_BYTES: usize = 4096;
+/// The first byte of a payload that starts with a [`Delegation`]. No operation has this index.
+const DELEGATION_TAG: u8 = 255;
 
 pub type AssetId = u16;
 /// Market `m` trades asset `m + 1` against asset 0.
 pub type MarketId = u16;
 /// Chosen by the client; unique among the open orders of one account.
 pub type OrderId = u64;
+/// Counts the trade keys that one account has ever granted, from 1.
+pub type GrantId = u64;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -41,9 +47,18 @@ pub enum TimeInForce {
     PostOnly,
 }
 
-#[serde_as]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(tag = "op", rename_all = "snake_case", rename_all_fields = "camelCase")]
+#[serde(rename_all = "snake_case")]
+pub enum BatchMode {
+    /// An item that fails changes nothing, and the later items still execute.
+    PerItem,
+    /// An item that fails undoes the items before it, and ends the batch.
+    AllOrNothing,
+}
+
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", rename_all_fields = "camelCase", deny_unknown_fields)]
 pub enum Operation {
     Transfer {
         to: Address,
@@ -83,14 +98,53 @@ pub enum Operation {
         #[serde_as(as = "DisplayFromStr")]
         order_id: OrderId,
     },
+    /// Cancels the open orders in `market`, or in all markets, whose ID is at least `from_order_id`.
+    CancelAll {
+        #[serde(default)]
+        market: Option<MarketId>,
+        #[serde_as(as = "DisplayFromStr")]
+        #[serde(default)]
+        from_order_id: OrderId,
+    },
+    /// Executes `items` in order. Each is a place, a replace, a cancel or a cancel-all.
+    Batch {
+        mode: BatchMode,
+        #[borsh(deserialize_with = "read_batch_list::<_, _, 5>")]
+        items: Vec<Operation>,
+    },
+    /// Lets `key` trade for the account.
+    GrantKey { key: PublicKey },
+    /// The orders that `key` has placed stay open.
+    RevokeKey { key: PublicKey },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+/// States that the signer is a trade key of `account`, and acts for it.
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Delegation {
+    pub account: Address,
+    #[serde_as(as = "DisplayFromStr")]
+    pub grant_id: GrantId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
+    /// `None` if the signer acts for its own account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delegation: Option<Delegation>,
     pub operation: Operation,
     /// Not interpreted by the exchange. Hex in JSON.
     #[serde(with = "hex")]
     pub memo: Vec<u8>,
+}
+
+/// A [`Payload`] that borrows its memo.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PayloadView<'a> {
+    pub delegation: Option<Delegation>,
+    pub operation: Operation,
+    pub memo: &'a [u8],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,8 +153,12 @@ pub enum PayloadError {
     Malformed(String),
     #[error("memo of {0} bytes exceeds the limit of {MAX_MEMO_BYTES} bytes")]
     MemoTooLong(usize),
-    #[error("the recipient is a small-order key, which cannot own an account")]
+    #[error("the recipient or the trade key is a small-order key, for which anyone can sign")]
     SmallOrderRecipient,
+    #[error("item {0} of the batch is not a place, a replace, a cancel or a cancel-all")]
+    InvalidBatchItem(usize),
+    #[error("a trade key can only place, replace and cancel orders")]
+    ForbiddenForTradeKey,
 }
 
 impl Side {
@@ -113,14 +171,53 @@ impl Side {
 }
 
 impl Operation {
-    /// Returns the market whose book the operation can change.
+    /// Returns the market that the operation names. A batch names none; its items do.
     pub fn get_market(&self) -> Option<MarketId> {
         match *self {
-            Self::Transfer { .. } => None,
             Self::Place { market, .. } | Self::Replace { market, .. } | Self::Cancel { market, .. } => {
                 Some(market)
             }
+            Self::CancelAll { market, .. } => market,
+            Self::Transfer { .. } | Self::Batch { .. } | Self::GrantKey { .. } | Self::RevokeKey { .. } => {
+                None
+            }
         }
+    }
+
+    /// Returns the items of a batch, or else the operation itself.
+    pub fn get_items(&self) -> &[Operation] {
+        match self {
+            Self::Batch { items, .. } => items,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    /// Whether a batch can contain the operation, and a trade key can sign it.
+    fn is_order_operation(&self) -> bool {
+        matches!(
+            self,
+            Self::Place { .. } | Self::Replace { .. } | Self::Cancel { .. } | Self::CancelAll { .. }
+        )
+    }
+
+    fn has_high_priority(&self) -> bool {
+        matches!(
+            self,
+            Self::Cancel { .. }
+                | Self::CancelAll { .. }
+                | Self::RevokeKey { .. }
+                | Self::Place { time_in_force: TimeInForce::PostOnly, .. }
+                | Self::Replace { post_only: true, .. }
+        )
+    }
+}
+
+impl BorshSerialize for Payload {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(delegation) = self.delegation {
+            BorshSerialize::serialize(&(DELEGATION_TAG, delegation), writer)?;
+        }
+        BorshSerialize::serialize(&(&self.operation, &self.memo), writer)
     }
 }
 
@@ -131,29 +228,45 @@ impl Payload {
 
     /// Decodes `bytes`, with the checks of [`check_payload`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, PayloadError> {
-        let (operation, memo) = decode_payload(bytes)?;
-        Ok(Self { operation, memo: memo.to_vec() })
+        let PayloadView { delegation, operation, memo } = decode_payload(bytes)?;
+        Ok(Self { delegation, operation, memo: memo.to_vec() })
     }
 }
 
 impl From<Operation> for Payload {
     fn from(operation: Operation) -> Self {
-        Self { operation, memo: Vec::new() }
+        Self { delegation: None, operation, memo: Vec::new() }
     }
 }
 
-/// Decodes and checks a payload without copying its memo.
-pub fn decode_payload(mut bytes: &[u8]) -> Result<(Operation, &[u8]), PayloadError> {
-    let (operation, memo_length): (Operation, u32) = BorshDeserialize::deserialize(&mut bytes)
-        .map_err(|error| PayloadError::Malformed(error.to_string()))?;
-    if memo_length as usize != bytes.len() {
-        let reason = format!("the memo length is {memo_length}, but {} bytes follow", bytes.len());
-        return Err(PayloadError::Malformed(reason));
+fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
+    let mut delegation = None;
+    if let Some(rest) = bytes.strip_prefix(&[DELEGATION_TAG]) {
+        bytes = rest;
+        delegation = Some(BorshDeserialize::deserialize(&mut bytes)?);
     }
-    match operation {
-        _ if bytes.len() > MAX_MEMO_BYTES => Err(PayloadError::MemoTooLong(bytes.len())),
-        Operation::Transfer { to, .. } if to.is_small_order() => Err(PayloadError::SmallOrderRecipient),
-        _ => Ok((operation, bytes)),
+    let (operation, memo_length): (Operation, u32) = BorshDeserialize::deserialize(&mut bytes)?;
+    if memo_length as usize != bytes.len() {
+        return Err(io::Error::other(format!(
+            "the memo length is {memo_length}, but {} bytes follow",
+            bytes.len()
+        )));
+    }
+    Ok(PayloadView { delegation, operation, memo: bytes })
+}
+
+/// Decodes and checks a payload without copying its memo.
+pub fn decode_payload(bytes: &[u8]) -> Result<PayloadView<'_>, PayloadError> {
+    let payload = read_payload(bytes).map_err(|error| PayloadError::Malformed(error.to_string()))?;
+    let other_item_index = payload.operation.get_items().iter().position(|item| !item.is_order_operation());
+    match (&payload.operation, other_item_index) {
+        _ if payload.memo.len() > MAX_MEMO_BYTES => Err(PayloadError::MemoTooLong(payload.memo.len())),
+        (Operation::Batch { .. }, Some(index)) => Err(PayloadError::InvalidBatchItem(index)),
+        (_, Some(_)) if payload.delegation.is_some() => Err(PayloadError::ForbiddenForTradeKey),
+        (Operation::Transfer { to: key, .. } | Operation::GrantKey { key }, _) if key.is_small_order() => {
+            Err(PayloadError::SmallOrderRecipient)
+        }
+        _ => Ok(payload),
     }
 }
 
@@ -162,15 +275,12 @@ pub fn check_payload(bytes: &[u8]) -> Result<(), PayloadError> {
     decode_payload(bytes).map(drop)
 }
 
-/// Returns `High` for the operations that can never take liquidity.
+/// Returns `High` for a revocation, and for the order operations and batches that can never take liquidity.
 pub fn classify_payload(bytes: &[u8]) -> Priority {
     match decode_payload(bytes) {
-        Ok((
-            Operation::Cancel { .. }
-            | Operation::Place { time_in_force: TimeInForce::PostOnly, .. }
-            | Operation::Replace { post_only: true, .. },
-            _,
-        )) => Priority::High,
+        Ok(payload) if payload.operation.get_items().iter().all(Operation::has_high_priority) => {
+            Priority::High
+        }
         _ => Priority::Normal,
     }
 }
@@ -194,4 +304,4 @@ macro_rules! implement_text_form {
     )*};
 }
 
-implement_text_form!(Side, TimeInForce);
+implement_text_form!(Side, TimeInForce, BatchMode);

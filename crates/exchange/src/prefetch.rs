@@ -1,52 +1,86 @@
 //! Predicts the keys that transactions read, so that their cache misses overlap. A prediction affects
 //! only the speed; see `journal/exchange-layout.md`.
 
+use jonquil_types::Address;
+
 use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    LevelId, Order, QueueEntry, build_balance_key, build_order_key, concatenate_parts, decode_value,
+    InlineBytes, LevelId, Order, QueueEntry, build_balance_key, build_grant_key, build_order_key,
+    concatenate_parts, decode_value,
 };
-use crate::{Operation, QUOTE_ASSET};
+use crate::{Operation, OrderId, QUOTE_ASSET};
 
 /// Transactions, or resting orders of a sweep, that are prefetched together.
 pub const PREFETCH_BATCH_LENGTH: usize = 64;
 
+/// The owner and the ID of an order to cancel, and the price of its replacement.
+type NamedOrder = (Address, OrderId, Option<u64>);
+
+fn list_named_keys(
+    owner: Address,
+    item: &Operation,
+    keys: &mut Vec<InlineBytes>,
+    orders: &mut Vec<NamedOrder>,
+) {
+    match *item {
+        Operation::Transfer { to, asset, .. } => {
+            keys.extend([build_balance_key(owner, asset), build_balance_key(to, asset)]);
+        }
+        Operation::Place { market, order_id, side, price, .. } => keys.extend([
+            build_order_key(owner, order_id),
+            build_balance_key(owner, QUOTE_ASSET),
+            build_balance_key(owner, market.wrapping_add(1)),
+            LevelId { market, side, price }.build_level_key(),
+        ]),
+        Operation::Replace { order_id, new_order_id, price, .. } => {
+            keys.extend([build_order_key(owner, order_id), build_order_key(owner, new_order_id)]);
+            orders.push((owner, order_id, Some(price)));
+        }
+        Operation::Cancel { order_id, .. } => {
+            keys.push(build_order_key(owner, order_id));
+            orders.push((owner, order_id, None));
+        }
+        _ => {}
+    }
+}
+
+/// Returns the keys that cancelling `order` writes, except its own.
+fn list_cancel_keys(owner: Address, Order { level, sequence, .. }: Order) -> [InlineBytes; 3] {
+    [
+        build_balance_key(owner, level.compute_hold(0).0),
+        level.build_level_key(),
+        level.build_queue_key(sequence),
+    ]
+}
+
 impl Ledger<'_, '_> {
     /// The first pass loads the keys that the payloads name, and the second those that their orders name.
     pub fn prefetch_requests(&mut self, requests: &[Request]) {
-        let (mut keys, mut open_orders) = (Vec::with_capacity(4 * requests.len()), Vec::new());
-        for &Request { signer, operation } in requests {
-            let Ok(operation) = operation else { continue };
-            match operation {
-                Operation::Transfer { to, asset, .. } => {
-                    keys.extend([build_balance_key(signer, asset), build_balance_key(to, asset)]);
-                }
-                Operation::Place { market, order_id, side, price, .. } => keys.extend([
-                    build_order_key(signer, order_id),
-                    build_balance_key(signer, QUOTE_ASSET),
-                    build_balance_key(signer, market.wrapping_add(1)),
-                    LevelId { market, side, price }.build_level_key(),
-                ]),
-                Operation::Replace { order_id, new_order_id, price, .. } => {
-                    keys.extend([build_order_key(signer, order_id), build_order_key(signer, new_order_id)]);
-                    open_orders.push((signer, order_id, Some(price)));
-                }
-                Operation::Cancel { order_id, .. } => {
-                    keys.push(build_order_key(signer, order_id));
-                    open_orders.push((signer, order_id, None));
-                }
+        let (mut keys, mut orders) = (Vec::with_capacity(4 * requests.len()), Vec::new());
+        for Request { signer, payload } in requests {
+            let Ok(payload) = payload else { continue };
+            let owner = payload.delegation.map_or(*signer, |delegation| delegation.account);
+            keys.extend(payload.delegation.map(|_| build_grant_key(owner, *signer)));
+            for item in payload.operation.get_items() {
+                list_named_keys(owner, item, &mut keys, &mut orders);
             }
         }
         self.overlay.prefetch_keys(&keys);
         keys.clear();
-        for (owner, order_id, new_price) in open_orders {
-            if let Some(Order { level, sequence, .. }) = self.get_entry(&build_order_key(owner, order_id)) {
-                let balance_key = build_balance_key(owner, level.compute_hold(0).0);
-                keys.extend([balance_key, level.build_level_key(), level.build_queue_key(sequence)]);
-                keys.extend(new_price.map(|price| LevelId { price, ..level }.build_level_key()));
+        for (owner, order_id, new_price) in orders {
+            if let Some(order) = self.get_entry::<Order>(&build_order_key(owner, order_id)) {
+                keys.extend(list_cancel_keys(owner, order));
+                keys.extend(new_price.map(|price| LevelId { price, ..order.level }.build_level_key()));
             }
         }
         self.overlay.prefetch_keys(keys);
+    }
+
+    pub fn prefetch_cancels(&mut self, owner: Address, orders: &[(OrderId, Order)]) {
+        let order_keys = orders.iter().map(|&(order_id, _)| build_order_key(owner, order_id));
+        let other_keys = orders.iter().flat_map(|&(_, order)| list_cancel_keys(owner, order));
+        self.overlay.prefetch_keys(order_keys.chain(other_keys));
     }
 
     /// Returns the first `count` entries of a level that has that many, and prefetches what filling them reads.

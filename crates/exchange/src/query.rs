@@ -171,7 +171,7 @@ impl Account {
     }
 }
 
-fn decode_entries<T>(
+pub(crate) fn decode_entries<T>(
     range: &VerifiedRange,
     decode_entry: impl Fn(&[u8], &[u8]) -> Result<T, DecodeError>,
 ) -> Result<Vec<T>, DecodeError> {

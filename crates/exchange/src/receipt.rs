@@ -5,13 +5,14 @@ use jonquil_types::Address;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{DecodeError, OrderId, PayloadError, Side};
+use crate::batch::read_batch_list;
+use crate::{DecodeError, GrantId, OrderId, PayloadError, Side};
 
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "result", rename_all = "snake_case", rename_all_fields = "camelCase")]
 pub enum Receipt {
-    /// All fields are empty or zero for a transfer and a cancel.
+    /// All fields are empty or zero for a transfer, a cancel and a revocation.
     Success {
         /// In matching order.
         fills: Vec<Fill>,
@@ -24,6 +25,29 @@ pub enum Receipt {
     },
     /// The transaction changed nothing but the fee.
     Failure { reason: FailureReason },
+    /// The order reached the block's limit on matches. Its fills stand, and its remainder was dropped.
+    Truncated {
+        fills: Vec<Fill>,
+        #[serde_as(as = "Vec<DisplayFromStr>")]
+        self_trade_order_ids: Vec<OrderId>,
+    },
+    CancelledAll {
+        order_count: u32,
+        /// Set if a limit of the block stopped the operation: the `from_order_id` that continues it.
+        #[serde_as(as = "Option<DisplayFromStr>")]
+        next_order_id: Option<OrderId>,
+    },
+    /// One result for each item. Only a per-item batch has failed or incomplete ones.
+    Batch {
+        #[borsh(deserialize_with = "read_batch_list::<_, _, 4>")]
+        results: Vec<Receipt>,
+    },
+    /// An item of an all-or-nothing batch failed, and the transaction changed nothing but the fee.
+    BatchAborted { item_index: u32, reason: FailureReason },
+    KeyGranted {
+        #[serde_as(as = "DisplayFromStr")]
+        grant_id: GrantId,
+    },
 }
 
 /// One trade between the signer and a resting order, at the price of the resting order.
@@ -63,7 +87,7 @@ pub enum FailureReason {
     InsufficientFee,
     #[error("the payload is malformed or its memo is too long")]
     MalformedPayload,
-    #[error("the recipient is a small-order key, which cannot own an account")]
+    #[error("the recipient or the trade key is a small-order key, for which anyone can sign")]
     SmallOrderRecipient,
     #[error("the asset does not exist")]
     UnknownAsset,
@@ -81,10 +105,20 @@ pub enum FailureReason {
     OrderNotFound,
     #[error("the post-only order crosses the book")]
     PostOnlyCrosses,
+    #[error("the signer is not a trade key of the account with this grant_id, or a trade key cannot do this")]
+    UnauthorizedKey,
+    #[error("the key is already a trade key of the account")]
+    DuplicateKey,
+    #[error("the key is not a trade key of the account")]
+    KeyNotFound,
+    #[error("the account already has {} trade keys", crate::MAX_TRADE_KEYS)]
+    TooManyKeys,
+    #[error("the item reaches more open orders than the block has left for an all-or-nothing batch")]
+    WorkLimit,
 }
 
 impl Receipt {
-    /// The receipt of a successful transfer or cancel.
+    /// The receipt of a successful transfer, cancel or revocation.
     pub const EMPTY_SUCCESS: Self =
         Self::Success { fills: Vec::new(), self_trade_order_ids: Vec::new(), resting_quantity: 0 };
 
@@ -92,26 +126,50 @@ impl Receipt {
         borsh::from_slice(bytes).map_err(|_| DecodeError("receipt"))
     }
 
-    pub fn get_fills(&self) -> &[Fill] {
+    /// Returns the results of a batch, or else the receipt itself.
+    pub fn get_results(&self) -> &[Receipt] {
         match self {
-            Self::Success { fills, .. } => fills,
-            Self::Failure { .. } => &[],
+            Self::Batch { results } => results,
+            _ => std::slice::from_ref(self),
         }
     }
 
+    /// Returns the fills of one order. Those of a batch are in [`Self::get_results`].
+    pub fn get_fills(&self) -> &[Fill] {
+        match self {
+            Self::Success { fills, .. } | Self::Truncated { fills, .. } => fills,
+            _ => &[],
+        }
+    }
+
+    /// Returns why the transaction or the item changed nothing. A per-item batch itself does not fail.
     pub fn get_failure_reason(&self) -> Option<FailureReason> {
         match self {
-            Self::Success { .. } => None,
-            Self::Failure { reason } => Some(*reason),
+            Self::Failure { reason } | Self::BatchAborted { reason, .. } => Some(*reason),
+            _ => None,
         }
+    }
+
+    /// Whether a limit of the block stopped an order or a cancel-all before its end.
+    pub fn is_incomplete(&self) -> bool {
+        matches!(self, Self::Truncated { .. } | Self::CancelledAll { next_order_id: Some(_), .. })
+    }
+}
+
+impl From<FailureReason> for Receipt {
+    fn from(reason: FailureReason) -> Self {
+        Self::Failure { reason }
     }
 }
 
 impl From<PayloadError> for FailureReason {
     fn from(error: PayloadError) -> Self {
         match error {
-            PayloadError::Malformed(_) | PayloadError::MemoTooLong(_) => Self::MalformedPayload,
+            PayloadError::Malformed(_) | PayloadError::MemoTooLong(_) | PayloadError::InvalidBatchItem(_) => {
+                Self::MalformedPayload
+            }
             PayloadError::SmallOrderRecipient => Self::SmallOrderRecipient,
+            PayloadError::ForbiddenForTradeKey => Self::UnauthorizedKey,
         }
     }
 }

@@ -7,21 +7,25 @@
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
 //! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`] |
+//! | `5 ‖ address ‖ trade key` | [`GrantId`] |
+//! | `6 ‖ address` | [`GrantCounters`] |
 //!
 //! The price rank ascends from the best price on both sides.
 
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::MAX_KEY_BYTES;
-use jonquil_types::Address;
+use jonquil_types::{Address, PublicKey};
 
-use crate::{AssetId, DecodeError, MarketId, OrderId, Side, TimeInForce};
+use crate::{AssetId, DecodeError, GrantId, MarketId, OrderId, Side, TimeInForce};
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
 pub const BALANCE_TAG: u8 = 1;
 const ORDER_TAG: u8 = 2;
 pub const LEVEL_TAG: u8 = 3;
 const QUEUE_TAG: u8 = 4;
+const GRANT_TAG: u8 = 5;
+const GRANT_COUNTERS_TAG: u8 = 6;
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -68,6 +72,13 @@ pub struct QueueEntry {
     pub order_id: OrderId,
 }
 
+/// Never deleted, so that an account does not reuse a grant ID.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct GrantCounters {
+    pub key_count: u32,
+    pub last_grant_id: GrantId,
+}
+
 pub fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
     let mut bytes = InlineBytes::new();
     for part in parts {
@@ -86,7 +97,7 @@ pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError>
     borsh::from_slice(bytes).map_err(|_| DecodeError("state value"))
 }
 
-/// Returns the last `LENGTH` bytes of `key`: the asset, the order ID or the price rank.
+/// Returns the last `LENGTH` bytes of `key`: the asset, the order ID or the trade key.
 pub fn get_key_suffix<const LENGTH: usize>(key: &[u8]) -> Result<[u8; LENGTH], DecodeError> {
     key.last_chunk().copied().ok_or(DecodeError("state key"))
 }
@@ -105,6 +116,18 @@ pub fn build_order_prefix(owner: Address) -> InlineBytes {
 
 pub fn build_order_key(owner: Address, order_id: OrderId) -> InlineBytes {
     concatenate_parts(&[&[ORDER_TAG], &owner.0, &order_id.to_be_bytes()])
+}
+
+pub fn build_grant_prefix(account: Address) -> InlineBytes {
+    concatenate_parts(&[&[GRANT_TAG], &account.0])
+}
+
+pub fn build_grant_key(account: Address, key: PublicKey) -> InlineBytes {
+    concatenate_parts(&[&[GRANT_TAG], &account.0, &key.0])
+}
+
+pub fn build_grant_counters_key(account: Address) -> InlineBytes {
+    concatenate_parts(&[&[GRANT_COUNTERS_TAG], &account.0])
 }
 
 pub fn build_level_prefix(market: MarketId, side: Side) -> InlineBytes {

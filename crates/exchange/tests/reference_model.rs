@@ -19,6 +19,8 @@ struct Model {
     /// Free plus held.
     totals: BTreeMap<(Address, AssetId), i128>,
     orders: Vec<(Address, OpenOrder)>,
+    /// By account: every key that it has granted, oldest first, or `None` once it is revoked.
+    grants: BTreeMap<Address, Vec<Option<Address>>>,
     transaction_index: u32,
     /// Those of the current block.
     trades: Vec<(MarketId, Trade)>,
@@ -44,16 +46,72 @@ impl Model {
         *self.totals.entry((to, asset)).or_default() += amount;
     }
 
-    fn execute_transaction(&mut self, signer: Address, fee: u64, operation: Operation) -> Receipt {
-        if self.get_balance(signer, 0).0 < fee.into() {
-            return Receipt::Failure { reason: InsufficientFee };
+    fn list_keys(&self, account: Address) -> Vec<TradeKey> {
+        let grants = (1..).zip(self.grants.get(&account).into_iter().flatten());
+        let mut keys: Vec<_> =
+            grants.filter_map(|(grant_id, key)| Some(TradeKey { key: (*key)?, grant_id })).collect();
+        keys.sort_by_key(|trade_key| trade_key.key);
+        keys
+    }
+
+    fn execute_transaction(&mut self, signer: Address, fee: u64, payload: Payload) -> Receipt {
+        use Operation::{GrantKey, RevokeKey, Transfer};
+        let is_forbidden = payload.delegation.is_some()
+            && matches!(payload.operation, Transfer { .. } | GrantKey { .. } | RevokeKey { .. });
+        let owner = payload.delegation.map_or(Some(signer), |Delegation { account, grant_id }| {
+            self.list_keys(account).contains(&TradeKey { key: signer, grant_id }).then_some(account)
+        });
+        let payer = owner.filter(|_| !is_forbidden).unwrap_or(signer);
+        let can_pay = self.get_balance(payer, 0).0 >= fee.into();
+        if can_pay {
+            self.move_amount(payer, get_address(0), 0, fee.into());
         }
-        self.move_amount(signer, get_address(0), 0, fee.into());
+        match owner {
+            None if !is_forbidden => UnauthorizedKey.into(),
+            _ if !can_pay => InsufficientFee.into(),
+            _ if is_forbidden => UnauthorizedKey.into(),
+            _ => self.execute_atomically(payer, payload.operation),
+        }
+    }
+
+    fn execute_atomically(&mut self, owner: Address, operation: Operation) -> Receipt {
         let checkpoint = self.clone();
-        self.execute_operation(signer, operation).unwrap_or_else(|reason| {
+        let receipt = self.execute_operation(owner, operation).unwrap_or_else(Receipt::from);
+        if receipt.get_failure_reason().is_some() {
             *self = checkpoint;
-            Receipt::Failure { reason }
-        })
+        }
+        receipt
+    }
+
+    fn execute_batch(&mut self, owner: Address, mode: BatchMode, items: Vec<Operation>) -> Receipt {
+        let results: Vec<_> = items.into_iter().map(|item| self.execute_atomically(owner, item)).collect();
+        let failure =
+            (0..).zip(&results).find_map(|(index, result)| Some((index, result.get_failure_reason()?)));
+        match failure.filter(|_| mode == BatchMode::AllOrNothing) {
+            Some((item_index, reason)) => Receipt::BatchAborted { item_index, reason },
+            None => Receipt::Batch { results },
+        }
+    }
+
+    fn change_grant(
+        &mut self,
+        owner: Address,
+        key: Address,
+        is_grant: bool,
+    ) -> Result<Receipt, FailureReason> {
+        let grants = self.grants.entry(owner).or_default();
+        match (grants.iter().position(|granted| *granted == Some(key)), is_grant) {
+            (Some(_), true) => Err(DuplicateKey),
+            (None, false) => Err(KeyNotFound),
+            (None, true) => {
+                grants.push(Some(key));
+                Ok(Receipt::KeyGranted { grant_id: grants.len() as u64 })
+            }
+            (Some(index), false) => {
+                grants[index] = None;
+                Ok(Receipt::EMPTY_SUCCESS)
+            }
+        }
     }
 
     fn execute_operation(&mut self, signer: Address, operation: Operation) -> Result<Receipt, FailureReason> {
@@ -86,6 +144,17 @@ impl Model {
             Operation::Cancel { market, order_id } => {
                 self.remove_order(signer, market, order_id).map(|_| Receipt::EMPTY_SUCCESS)
             }
+            Operation::CancelAll { market, from_order_id } => {
+                let cancelled = self.orders.extract_if(.., |(owner, order)| {
+                    *owner == signer
+                        && order.order_id >= from_order_id
+                        && market.unwrap_or(order.market) == order.market
+                });
+                Ok(Receipt::CancelledAll { order_count: cancelled.count() as u32, next_order_id: None })
+            }
+            Operation::Batch { mode, items } => Ok(self.execute_batch(signer, mode, items)),
+            Operation::GrantKey { key } => self.change_grant(signer, key, true),
+            Operation::RevokeKey { key } => self.change_grant(signer, key, false),
         }
     }
 
@@ -215,6 +284,7 @@ impl Model {
                 let AssetBalance { free, held, .. } = account.get_balance(asset);
                 assert_eq!((free as i128, held as i128), self.get_balance(address, asset));
             }
+            assert_eq!(chain.run_query(TradeKeysQuery { address }).keys, self.list_keys(address));
             let mut expected: Vec<_> =
                 self.orders.iter().filter(|item| item.0 == address).map(|item| item.1).collect();
             expected.sort_by_key(|order| order.order_id);
@@ -236,7 +306,7 @@ fn generate_amount(typical: std::ops::Range<u64>) -> impl Strategy<Value = u64> 
     prop_oneof![6 => typical, 1 => extremes]
 }
 
-fn generate_operation() -> impl Strategy<Value = Operation> {
+fn generate_order_operation() -> impl Strategy<Value = Operation> {
     let market = prop::sample::select(vec![0, 0, 0, 0, 0, 0, 0, 1, 1, 2, MarketId::MAX]);
     let order_id = prop_oneof![9 => 0..8u64, 1 => Just(u64::MAX)];
     let side = prop::sample::select(vec![Side::Buy, Side::Sell]);
@@ -248,16 +318,45 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]);
     let order = (market, order_id.clone(), generate_amount(8..13), generate_amount(1..12));
     prop_oneof![
-        1 => (0..=ACCOUNT_COUNT, 0..4u16, generate_amount(1..300))
-            .prop_map(|(to, asset, amount)| Operation::Transfer { to: get_address(to), asset, amount }),
-        5 => (order.clone(), side, time_in_force).prop_map(|((market, order_id, price, quantity), side, time_in_force)| {
+        1 => (prop::option::of(0..3u16), 0..4u64)
+            .prop_map(|(market, from_order_id)| Operation::CancelAll { market, from_order_id }),
+        20 => (order.clone(), side, time_in_force).prop_map(|((market, order_id, price, quantity), side, time_in_force)| {
             Operation::Place { market, order_id, side, price, quantity, time_in_force }
         }),
-        3 => (order.clone(), order_id, any::<bool>()).prop_map(|((market, order_id, price, quantity), new_order_id, post_only)| {
+        10 => (order.clone(), order_id, any::<bool>()).prop_map(|((market, order_id, price, quantity), new_order_id, post_only)| {
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only }
         }),
-        1 => order.prop_map(|(market, order_id, ..)| Operation::Cancel { market, order_id }),
+        3 => order.prop_map(|(market, order_id, ..)| Operation::Cancel { market, order_id }),
     ]
+}
+
+fn generate_payload() -> impl Strategy<Value = Payload> {
+    let mode = prop::sample::select(vec![BatchMode::PerItem, BatchMode::AllOrNothing]);
+    let operation = prop_oneof![
+        12 => generate_order_operation(),
+        4 => (mode, prop::collection::vec(generate_order_operation(), 1..5))
+            .prop_map(|(mode, items)| Operation::Batch { mode, items }),
+        2 => (0..=ACCOUNT_COUNT, 0..4u16, generate_amount(1..300))
+            .prop_map(|(to, asset, amount)| Operation::Transfer { to: get_address(to), asset, amount }),
+        2 => (0..3u64).prop_map(|key| Operation::GrantKey { key: get_address(key) }),
+        1 => (0..3u64).prop_map(|key| Operation::RevokeKey { key: get_address(key) }),
+    ];
+    let delegation = (0..3u64, 1..4u64)
+        .prop_map(|(account, grant_id)| Delegation { account: get_address(account), grant_id });
+    (prop::option::weighted(0.2, delegation), operation)
+        .prop_map(|(delegation, operation)| Payload { delegation, ..operation.into() })
+}
+
+fn describe_case(receipt: &Receipt, is_delegated: bool) -> String {
+    match receipt {
+        Receipt::Failure { reason } => format!("{reason:?}"),
+        _ if is_delegated => "trade key".to_owned(),
+        Receipt::Success { fills, self_trade_order_ids, .. } => {
+            format!("sweep {}, self-trade {}", fills.len() > 3, !self_trade_order_ids.is_empty())
+        }
+        Receipt::BatchAborted { item_index, .. } => format!("rollback {}", *item_index > 0),
+        other => format!("{:?}", std::mem::discriminant(other)),
+    }
 }
 
 #[test]
@@ -267,7 +366,7 @@ fn receipts_and_state_match_the_reference_model() {
         3 * ACCOUNT_COUNT as usize,
     );
     let blocks =
-        prop::collection::vec(prop::collection::vec((0..=ACCOUNT_COUNT, generate_operation()), 0..40), 1..12);
+        prop::collection::vec(prop::collection::vec((0..=ACCOUNT_COUNT, generate_payload()), 0..50), 1..12);
     let config =
         Config { cases: 500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
@@ -281,17 +380,12 @@ fn receipts_and_state_match_the_reference_model() {
         for operations in blocks {
             (model.transaction_index, model.trades) = (0, Vec::new());
             let parent = model.clone();
-            for (receipt, (account, operation)) in
+            for (receipt, (account, payload)) in
                 chain.commit_operations(operations.clone()).iter().zip(operations)
             {
-                assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, operation));
+                covered_cases.borrow_mut().insert(describe_case(receipt, payload.delegation.is_some()));
+                assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
                 model.transaction_index += 1;
-                covered_cases.borrow_mut().insert(match receipt {
-                    Receipt::Failure { reason } => Err(*reason),
-                    Receipt::Success { fills, self_trade_order_ids, .. } => {
-                        Ok((fills.len() > 3, !self_trade_order_ids.is_empty()))
-                    }
-                });
             }
             model.assert_equal_state(&chain);
             (0..3).for_each(|market| {
@@ -302,6 +396,7 @@ fn receipts_and_state_match_the_reference_model() {
         Ok(())
     });
     result.unwrap();
-    // The nine failure reasons of well-formed payloads; successes with and without a sweep and a self-trade.
-    assert_eq!(covered_cases.borrow().len(), 9 + 4, "{covered_cases:?}");
+    // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
+    // rollback; the three other kinds of receipt; and a trade key.
+    assert_eq!(covered_cases.borrow().len(), 12 + 4 + 2 + 3 + 1, "{covered_cases:?}");
 }

@@ -10,7 +10,8 @@ use jonquil_api::{
     NodeStatus, RpcError, StateResult, TransactionResult, TransactionStatus,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Query,
+    Account, AccountQuery, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Query, TradeKeys,
+    TradeKeysQuery,
 };
 use jonquil_types::{BlockTimeline, Evidence, Height, Timestamp};
 use tokio::time::Instant;
@@ -83,6 +84,14 @@ impl Service {
     ) -> Result<StateResult<Account>, RpcError> {
         let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
         self.answer_query(AccountQuery { address }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_trade_keys(
+        self: Arc<Self>,
+        parameters: GetAccountParameters,
+    ) -> Result<StateResult<TradeKeys>, RpcError> {
+        let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(TradeKeysQuery { address }, min_height, &known_heights, proof_only).await
     }
 
     pub async fn get_order_book(

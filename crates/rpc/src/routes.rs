@@ -117,6 +117,7 @@ pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
     });
     add_method(table, methods::GET_ORDER_BOOK, |service, parameters, _| service.get_order_book(parameters));
     add_method(table, methods::GET_OPEN_ORDERS, |service, parameters, _| service.get_open_orders(parameters));
+    add_method(table, methods::GET_TRADE_KEYS, |service, parameters, _| service.get_trade_keys(parameters));
     add_method(table, methods::GET_BLOCK, |service, parameters, _| service.get_block(parameters));
     add_method(
         table,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
 
-use crate::entry_cache::{Entry, EntryCache, EntryIndex, Status};
+use crate::entry_cache::{Entry, EntryCache, EntryIndex, Span, Status};
 use crate::record::{OrderedKey, SENTINEL, Slot, is_within_limits};
 use crate::state::State;
 
@@ -18,6 +18,8 @@ pub struct OverlayBuilder<'a> {
     pub(crate) insertions: BTreeMap<OrderedKey, EntryIndex>,
     /// Maps each slot whose key was ever deleted to a later slot. Iteration skips all slots in between.
     skip_links: HashMap<Slot, Cell<Slot>>,
+    /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
+    undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
 }
 
 /// The net effect of a block on one key. `None` means absent; the two values may be equal.
@@ -34,7 +36,13 @@ impl<'a> OverlayBuilder<'a> {
 
     pub(crate) fn with_capacity(state: &'a State, key_count: usize) -> Self {
         let cache = EntryCache::with_capacity(state, key_count);
-        Self { state, cache, insertions: BTreeMap::new(), skip_links: HashMap::with_capacity(key_count / 4) }
+        Self {
+            state,
+            cache,
+            insertions: BTreeMap::new(),
+            skip_links: HashMap::with_capacity(key_count / 4),
+            undo_log: None,
+        }
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
@@ -91,14 +99,48 @@ impl<'a> OverlayBuilder<'a> {
         }
     }
 
+    /// Starts to record writes, so that they can be undone. It replaces any earlier savepoint.
+    pub fn begin_savepoint(&mut self) {
+        self.undo_log = Some(Vec::new());
+    }
+
+    /// Keeps the writes since the savepoint.
+    pub fn release_savepoint(&mut self) {
+        self.undo_log = None;
+    }
+
+    /// Undoes the writes since the savepoint, and releases it. Only the net effect of a block decides its
+    /// root, so writing the old values back leaves no trace.
+    pub fn roll_back_to_savepoint(&mut self) {
+        let (mut key, mut value) = (Vec::new(), Vec::new());
+        for (index, old_value) in self.undo_log.take().into_iter().flatten().rev() {
+            self.cache.get_key(self.cache.get_entry(index)).clone_into(&mut key);
+            match old_value {
+                Some(span) => {
+                    self.cache.get_bytes(span).clone_into(&mut value);
+                    self.write_entry(&key, index, &value);
+                }
+                None => self.delete_entry(&key, index),
+            }
+        }
+    }
+
+    fn save_value(&mut self, index: EntryIndex) {
+        if let Some(undo_log) = &mut self.undo_log {
+            undo_log.push((index, self.cache.detach_value(index)));
+        }
+    }
+
     fn write_entry(&mut self, key: &[u8], index: EntryIndex, value: &[u8]) {
         assert!(is_within_limits(key, value), "a {}-byte value is outside the size limits", value.len());
+        self.save_value(index);
         if !self.cache.replace_value(index, Some(value)) {
             self.insertions.insert(OrderedKey::new(key), index);
         }
     }
 
     fn delete_entry(&mut self, key: &[u8], index: EntryIndex) {
+        self.save_value(index);
         if !self.cache.replace_value(index, None) {
             return;
         }

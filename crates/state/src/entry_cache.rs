@@ -204,6 +204,12 @@ impl<'a> EntryCache<'a> {
         }
     }
 
+    /// Returns the present value of an entry, which the `replace_value` that must follow will not overwrite.
+    pub fn detach_value(&mut self, index: EntryIndex) -> Option<Span> {
+        let entry = &mut self.entries[index as usize];
+        (entry.status != Status::Absent).then(|| std::mem::take(&mut entry.value))
+    }
+
     /// Sets the value of an entry, or marks it absent. Returns whether it was present.
     pub fn replace_value(&mut self, index: EntryIndex, value: Option<&[u8]>) -> bool {
         let entry = &mut self.entries[index as usize];

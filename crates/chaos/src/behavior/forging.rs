@@ -150,7 +150,7 @@ impl LyingEngine {
         memo_bytes: usize,
     ) -> Transaction {
         let operation = Operation::Transfer { to: self.key.get_public_key(), asset: 0, amount: 1 };
-        let payload = Payload { operation, memo: vec![0; memo_bytes] }.to_bytes();
+        let payload = Payload { delegation: None, operation, memo: vec![0; memo_bytes] }.to_bytes();
         let window = ValidityWindow { valid_from, expires_at: valid_from + VALIDITY_WINDOW };
         Transaction::sign_payload(&self.key, self.committee.chain_id, nonce, window, &payload)
             .expect("memo_bytes is within the size limit")

@@ -96,7 +96,7 @@ pub struct Filler {
 /// Signs a transfer with a random nonce. Its account needs no balance: the transfer then fails in its block.
 pub fn sign_transfer(key: &SigningKey, chain_id: ChainId, window: ValidityWindow) -> Transaction {
     let operation = Operation::Transfer { to: key.get_public_key(), asset: 0, amount: 1 };
-    let payload = Payload { operation, memo: vec![0; MEMO_BYTES] }.to_bytes();
+    let payload = Payload { delegation: None, operation, memo: vec![0; MEMO_BYTES] }.to_bytes();
     Transaction::sign_payload(key, chain_id, rand::random(), window, &payload)
         .expect("the payload and the window are within the limits")
 }

@@ -44,10 +44,10 @@ impl Chain {
         Self { state, block_id: BlockId::default(), last_output: None }
     }
 
-    pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, Operation)>) -> Block {
+    pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, impl Into<Payload>)>) -> Block {
         let transactions = operations
             .into_iter()
-            .map(|(account, operation)| build_transaction(account, &Payload::from(operation).to_bytes()));
+            .map(|(account, operation)| build_transaction(account, &operation.into().to_bytes()));
         self.build_raw_block(transactions.collect())
     }
 
@@ -69,7 +69,7 @@ impl Chain {
 
     pub fn commit_operations(
         &mut self,
-        operations: impl IntoIterator<Item = (u64, Operation)>,
+        operations: impl IntoIterator<Item = (u64, impl Into<Payload>)>,
     ) -> Vec<Receipt> {
         self.commit_block(&self.build_block(operations))
     }

@@ -1,0 +1,77 @@
+//! Batches: their limit, the decoding of their item lists, and their execution.
+
+use std::io;
+
+use borsh::BorshDeserialize;
+use borsh::de::EnumExt;
+
+use crate::execution::TransactionContext;
+use crate::{BatchMode, FailureReason, Operation, Receipt, Side};
+
+/// This many replacements fit in one transaction with the longest memo.
+pub const MAX_BATCH_ITEMS: usize = 100;
+
+/// Reads the items or the results of a batch. It refuses the variant `BATCH_TAG`, the batch itself, before it
+/// reads that variant's fields, so that no input makes the decoder recurse.
+pub(crate) fn read_batch_list<T: EnumExt, R: io::Read, const BATCH_TAG: u8>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    let item_count = u32::deserialize_reader(reader)? as usize;
+    if !(1..=MAX_BATCH_ITEMS).contains(&item_count) {
+        return Err(io::Error::other(format!(
+            "a batch has 1 to {MAX_BATCH_ITEMS} items, found {item_count}"
+        )));
+    }
+    let mut items = Vec::with_capacity(item_count);
+    for index in 0..item_count {
+        let tag = u8::deserialize_reader(reader)?;
+        if tag == BATCH_TAG {
+            return Err(io::Error::other(format!("item {index} of the batch is itself a batch")));
+        }
+        items.push(T::deserialize_variant(reader, tag)?);
+    }
+    Ok(items)
+}
+
+impl TransactionContext<'_, '_, '_> {
+    pub fn execute_batch(&mut self, mode: BatchMode, items: &[Operation]) -> Receipt {
+        self.ledger.budget.begin_batch(items.len(), mode == BatchMode::AllOrNothing);
+        match mode {
+            BatchMode::PerItem => {
+                let results =
+                    items.iter().map(|item| self.execute_operation(item).unwrap_or_else(Receipt::from));
+                Receipt::Batch { results: results.collect() }
+            }
+            BatchMode::AllOrNothing => self.execute_all_or_nothing(items),
+        }
+    }
+
+    fn execute_all_or_nothing(&mut self, items: &[Operation]) -> Receipt {
+        let (start_budget, trade_count) = (self.ledger.budget, self.ledger.trades.len());
+        self.ledger.overlay.begin_savepoint();
+        let execute_item = |(item_index, item)| match self.execute_operation(item) {
+            Ok(receipt) if receipt.is_incomplete() => Err((item_index, FailureReason::WorkLimit)),
+            result => result.map_err(|reason| (item_index, reason)),
+        };
+        let outcome: Result<Vec<Receipt>, _> = (0..).zip(items).map(execute_item).collect();
+        self.ledger.budget.end_reversible_batch(start_budget, outcome.is_err());
+        match outcome {
+            Ok(results) => {
+                self.ledger.overlay.release_savepoint();
+                Receipt::Batch { results }
+            }
+            Err((item_index, reason)) => {
+                self.ledger.overlay.roll_back_to_savepoint();
+                self.ledger.trades.truncate(trade_count);
+                // A restored order may have a better price than the bound that was found without it.
+                let markets = items.iter().filter_map(Operation::get_market);
+                for market in markets.filter(|market| *market < self.parameters.market_count) {
+                    for side in [Side::Buy, Side::Sell] {
+                        *self.ledger.get_min_price_rank_mut(market, side) = 0;
+                    }
+                }
+                Receipt::BatchAborted { item_index, reason }
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The limits on the work of a block, on batches and on trade keys.
+
+mod support;
+
+use jonquil_exchange::*;
+use jonquil_types::{Priority, PublicKey};
+use support::{Chain, build_order, get_address};
+
+const ALLOWANCE: u32 = TRANSACTION_STEP_ALLOWANCE;
+const CANCEL: Operation = Operation::Cancel { market: 0, order_id: u64::MAX };
+
+/// Account 1 has `order_count` asks of quantity 1 at price 10 in market 0.
+fn build_book(order_count: u32) -> Chain {
+    let mut chain = Chain::new(0, [(1, 1, u64::MAX), (1, 0, 1000), (2, 0, u64::MAX)]);
+    let orders: Vec<_> = (0..order_count).map(|id| build_order(id.into(), Side::Sell, 10, 1)).collect();
+    let batches = orders.chunks(MAX_BATCH_ITEMS).map(|items| (1, build_batch(BatchMode::PerItem, items)));
+    chain.commit_operations(batches);
+    chain
+}
+
+fn build_batch(mode: BatchMode, items: &[Operation]) -> Operation {
+    Operation::Batch { mode, items: items.to_vec() }
+}
+
+fn build_bid(quantity: u32) -> Operation {
+    build_order(0, Side::Buy, 10, quantity.into())
+}
+
+#[test]
+fn takers_beyond_the_match_limit_are_truncated_and_leave_the_book_uncrossed() {
+    let mut chain = build_book(MAX_BLOCK_MATCHES + 200);
+    let quantities = [50_000, 50_000, ALLOWANCE, ALLOWANCE + 1];
+    let receipts = chain.commit_operations(quantities.map(|quantity| (2, build_bid(quantity))));
+    let outcomes = receipts.iter().map(|receipt| (receipt.get_fills().len() as u32, receipt.is_incomplete()));
+    let remainder = MAX_BLOCK_MATCHES + 2 * ALLOWANCE - 50_000;
+    assert_eq!(
+        Vec::from_iter(outcomes),
+        [(50_000, false), (remainder, true), (ALLOWANCE, false), (ALLOWANCE, true)]
+    );
+    let book = chain.run_query(OrderBookQuery { market: 0, depth: 1 });
+    assert_eq!((book.bids.len(), book.asks[0].order_count), (0, 200 - 4 * ALLOWANCE));
+    assert_eq!(chain.run_query(AccountQuery { address: get_address(2) }).get_balance(0).held, 0);
+    assert_eq!(chain.commit_operations([(2, build_bid(100))])[0].get_fills().len(), 100);
+}
+
+#[test]
+fn aborted_batches_change_no_root_and_do_not_limit_other_takers() {
+    let mut chain = build_book(2 * MAX_BLOCK_REVERSIBLE_STEPS);
+    let root = chain.state.get_root();
+    let aborted = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000), CANCEL]));
+    let expected = [(1, FailureReason::OrderNotFound), (0, FailureReason::WorkLimit)]
+        .map(|(item_index, reason)| Receipt::BatchAborted { item_index, reason });
+    assert_eq!(chain.commit_operations([aborted.clone(), aborted.clone()]), expected);
+    assert_eq!((chain.state.get_root(), chain.verify_events(0)), (root, MarketEvents::default()));
+    let successful = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000)]));
+    let receipts = chain.commit_operations([
+        successful.clone(),
+        successful,
+        aborted.clone(),
+        aborted,
+        (2, build_bid(6000)),
+    ]);
+    let fill_counts = receipts.iter().map(|receipt| receipt.get_results()[0].get_fills().len());
+    assert_eq!(Vec::from_iter(fill_counts), [5000, 5000, 0, 0, 6000]);
+}
+
+#[test]
+fn cancel_all_stops_at_the_limits_and_continues_from_its_receipt() {
+    let mut chain = build_book(MAX_BLOCK_CANCELS + 100);
+    let cancel_all = |market, from_order_id| (1, Operation::CancelAll { market, from_order_id });
+    let scan_count = MAX_BLOCK_SKIPS / MAX_BLOCK_CANCELS;
+    let mut operations = vec![cancel_all(Some(1), 0); scan_count as usize];
+    operations.push(cancel_all(None, 0));
+    let receipts = chain.commit_operations(operations);
+    let [first_scan, .., last_scan, cancellation] = &receipts[..] else { unreachable!() };
+    assert_eq!(*first_scan, Receipt::CancelledAll { order_count: 0, next_order_id: None });
+    assert!(last_scan.is_incomplete());
+    let order_count = MAX_BLOCK_CANCELS + ALLOWANCE;
+    assert_eq!(*cancellation, Receipt::CancelledAll { order_count, next_order_id: Some(order_count.into()) });
+    assert_eq!(
+        chain.commit_operations([cancel_all(Some(0), order_count.into())]),
+        [Receipt::CancelledAll { order_count: 100 - ALLOWANCE, next_order_id: None }]
+    );
+    assert_eq!(chain.run_query(AccountQuery { address: get_address(1) }).get_balance(1).held, 0);
+}
+
+#[test]
+fn account_has_a_bounded_number_of_trade_keys() {
+    let mut chain = Chain::new(0, []);
+    let grant = |key| (1, Operation::GrantKey { key: get_address(key) });
+    let last_key = u64::from(MAX_TRADE_KEYS);
+    let revocation = (1, Operation::RevokeKey { key: get_address(0) });
+    let receipts = chain.commit_operations((0..=last_key).map(grant).chain([revocation, grant(last_key)]));
+    let expected = [
+        FailureReason::TooManyKeys.into(),
+        Receipt::EMPTY_SUCCESS,
+        Receipt::KeyGranted { grant_id: last_key + 1 },
+    ];
+    assert_eq!(receipts[last_key as usize..], expected);
+    assert_eq!(chain.run_query(TradeKeysQuery { address: get_address(1) }).keys.len() as u64, last_key);
+}
+
+#[test]
+fn invalid_batches_and_keys_are_refused_at_admission() {
+    let get_error = |operation| check_payload(&Payload::from(operation).to_bytes()).unwrap_err().to_string();
+    let get_batch_error = |items: &[_]| get_error(build_batch(BatchMode::PerItem, items));
+    assert!(get_batch_error(&[]).contains("found 0"));
+    assert!(get_batch_error(&vec![CANCEL; MAX_BATCH_ITEMS + 1]).contains("found 101"));
+    assert!(get_batch_error(&[CANCEL, build_batch(BatchMode::PerItem, &[CANCEL])]).contains("item 1"));
+    assert!(
+        get_batch_error(&[Operation::Transfer { to: get_address(1), asset: 0, amount: 1 }])
+            .contains("item 0")
+    );
+    assert!(get_error(Operation::GrantKey { key: PublicKey([0; 32]) }).contains("small-order"));
+    assert!(Receipt::from_bytes(&[4, 1, 0, 0, 0].repeat(1_000_000)).is_err());
+}
+
+#[test]
+fn batch_has_high_priority_only_if_all_of_its_items_have() {
+    let get_priority = |operation: Operation| {
+        let delegation = Some(Delegation { account: get_address(1), grant_id: 1 });
+        classify_payload(&Payload { delegation, ..operation.into() }.to_bytes())
+    };
+    let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
+    assert_eq!(get_priority(build_batch(BatchMode::PerItem, &[cancel_all, CANCEL])), Priority::High);
+    assert_eq!(get_priority(build_batch(BatchMode::PerItem, &[CANCEL, build_bid(1)])), Priority::Normal);
+    let revocation = Payload::from(Operation::RevokeKey { key: get_address(2) });
+    assert_eq!(classify_payload(&revocation.to_bytes()), Priority::High);
+}
+
+#[test]
+fn batch_and_delegation_encodings_are_pinned() {
+    let items = [Operation::CancelAll { market: Some(3), from_order_id: 2 }];
+    let delegation = Some(Delegation { account: PublicKey([0xaa; 32]), grant_id: 7 });
+    let payload = Payload { delegation, ..build_batch(BatchMode::AllOrNothing, &items).into() };
+    let expected = format!(
+        "ff {} 0700000000000000 05 01 01000000 04 01 0300 0200000000000000 00000000",
+        "aa".repeat(32)
+    );
+    assert_eq!(hex::encode(payload.to_bytes()), expected.replace(' ', ""));
+    assert_eq!(Payload::from_bytes(&payload.to_bytes()).as_ref(), Ok(&payload));
+    assert_eq!(serde_json::from_value::<Payload>(serde_json::json!(payload)).unwrap(), payload);
+}
