@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use jonquil_exchange::{Operation, Payload, Receipt, decode_payload};
+use jonquil_exchange::{FailureReason, Operation, Payload, PayloadView, Receipt, decode_payload};
 use jonquil_types::{Address, Height, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
@@ -57,22 +57,34 @@ impl DecodedTransaction {
     }
 }
 
+/// Returns the recipient of a transfer, or the account that a trade key claims to act for.
+fn get_second_account(payload: &PayloadView<'_>) -> Option<Address> {
+    match payload.operation {
+        Operation::Transfer { to, .. } => Some(to),
+        _ => payload.delegation.map(|delegation| delegation.account),
+    }
+}
+
 /// Returns the accounts that `transaction` names, the signer first. It reads no receipt.
 pub fn iter_named_accounts(transaction: &Transaction) -> impl Iterator<Item = Address> + use<> {
-    let recipient = match decode_payload(transaction.get_payload()) {
-        Ok((Operation::Transfer { to, .. }, _)) => Some(to),
-        _ => None,
-    };
-    std::iter::once(transaction.get_signer()).chain(recipient)
+    let payload = decode_payload(transaction.get_payload()).ok();
+    std::iter::once(transaction.get_signer()).chain(payload.as_ref().and_then(get_second_account))
 }
 
 /// Whether `transaction` belongs to the history of `address`. A failed transfer is left out of its
-/// recipient's, where it could pass for a payment.
+/// recipient's, where it could pass for a payment, and an unauthorized key's out of the account's that it names.
 pub fn involves_account(transaction: &Transaction, receipt_bytes: &[u8], address: Address) -> bool {
-    let is_success =
-        || Receipt::from_bytes(receipt_bytes).is_ok_and(|item| item.get_failure_reason().is_none());
+    let involves_second_account = |payload: PayloadView<'_>| {
+        get_second_account(&payload) == Some(address)
+            && Receipt::from_bytes(receipt_bytes).is_ok_and(|receipt| {
+                let reason = receipt.get_failure_reason();
+                reason.is_none_or(|reason| {
+                    payload.delegation.is_some() && reason != FailureReason::UnauthorizedKey
+                })
+            })
+    };
     transaction.get_signer() == address
-        || iter_named_accounts(transaction).any(|named| named == address) && is_success()
+        || decode_payload(transaction.get_payload()).is_ok_and(involves_second_account)
 }
 
 impl fmt::Display for HistoryCursor {
