@@ -143,7 +143,9 @@ pub enum ExecutionJob {
     FinishRestore,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub enum SubmissionError {
     #[error("no quorum is reachable, or no block has committed recently")]
     ChainStalled,

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use jonquil_engine::EngineConfig;
+use jonquil_follower::{FeedConfig, FollowerConfig};
 use jonquil_network::TransportConfig;
 use jonquil_rpc::RpcLimits;
 use jonquil_types::{PublicKey, TransactionVerifier, check_peer_address, strip_byte_order_mark};
@@ -25,6 +26,9 @@ pub struct NodeConfig {
     /// The state at height 0. A relative path starts at the home directory.
     pub genesis_state_file: PathBuf,
     pub transaction_verifier: TransactionVerifier,
+    /// Makes the node a follower, which needs no key and ignores `network`.
+    pub follower: Option<FollowerConfig>,
+    pub feed: FeedConfig,
     pub network: NetworkSection,
     pub rpc: RpcSection,
     pub monitoring: MonitoringSection,
@@ -79,6 +83,8 @@ impl Default for NodeConfig {
         Self {
             genesis_state_file: "genesis.state".into(),
             transaction_verifier: TransactionVerifier::default(),
+            follower: None,
+            feed: FeedConfig::default(),
             network: NetworkSection::default(),
             rpc: RpcSection::default(),
             monitoring: MonitoringSection::default(),
@@ -136,6 +142,9 @@ impl NodeConfig {
         for (public_key, address) in &config.network.peers {
             check_peer_address(address)
                 .map_err(|error| anyhow::anyhow!("network.peers.{public_key}: {error}"))?;
+        }
+        if let Some(follower) = &config.follower {
+            follower.check_values(&config.storage)?;
         }
         Ok(config)
     }

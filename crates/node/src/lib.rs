@@ -13,6 +13,7 @@ mod backend;
 mod config;
 mod cpu_quota;
 mod engine_thread;
+mod follower;
 mod home;
 mod inbound;
 mod inbox;
@@ -26,7 +27,9 @@ mod threads;
 mod workers;
 
 pub use config::*;
+pub use follower::FollowerHome;
 pub use home::*;
+pub use jonquil_follower::{FeedConfig, FollowerConfig};
 pub use key_file::*;
 pub use node::Node;
 pub use process::*;

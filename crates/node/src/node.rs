@@ -20,6 +20,7 @@ use crate::admission::AdmissionVerifier;
 use crate::backend::NodeBackend;
 use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
+use crate::follower::FeedService;
 use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
 use crate::monitoring::MonitoringServer;
@@ -29,19 +30,21 @@ use crate::{Home, Protocol};
 
 const INDEX_DIRECTORY_NAME: &str = "index";
 
-/// A running validator. Dropping it stops it and unlocks its data directory. Its methods block, so
+/// A running validator or follower. Dropping it stops it and unlocks its data directory. Its methods block, so
 /// call them outside a Tokio runtime.
 pub struct Node {
-    inbox: Arc<Inbox>,
-    admission: Arc<AdmissionVerifier>,
-    threads: ThreadSet,
-    rpc_address: SocketAddr,
-    rpc_server: Option<RpcServer>,
-    runtime: Runtime,
-    monitoring: MonitoringServer,
-    _network: Network,
+    /// Makes the threads end.
+    pub(crate) close_queues: Box<dyn Fn() + Send + Sync>,
+    pub(crate) threads: ThreadSet,
+    pub(crate) rpc_address: SocketAddr,
+    pub(crate) rpc_server: Option<RpcServer>,
+    pub(crate) runtime: Runtime,
+    pub(crate) monitoring: MonitoringServer,
+    /// `None` for a follower.
+    pub(crate) _network: Option<Network>,
+    pub(crate) _follower_feed: FeedService,
     /// Holds the lock of the data directory until all else has stopped.
-    _disk: Arc<FileSystemDisk>,
+    pub(crate) _disk: Arc<FileSystemDisk>,
 }
 
 impl Node {
@@ -71,36 +74,45 @@ impl Node {
         let cpu_quota = CpuQuota::new(&home.genesis, own_index, Instant::now());
         let network = start_network(network_config, &cpu_quota, &verifier, &inbox)?;
         let status = Arc::new(RwLock::default());
-        let counter_sources = (network.get_counters(), admission.clone());
+        let tip = boot_state.recent_blocks.last();
+        let follower_feed = FeedService::new(home, tip, &workers.serving, ThreadPriority::Background)?;
+        let publisher = follower_feed.publisher.clone();
+        let counter_sources = (network.get_counters(), admission.clone(), follower_feed.server.clone());
         let backend = Arc::new(NodeBackend {
             admission: admission.clone(),
             status: status.clone(),
             add_counters: Box::new(move |counters| {
                 counter_sources.0.add_counters(counters);
                 counter_sources.1.add_counters(counters);
+                counter_sources.2.add_counters(counters);
             }),
             committed_state: workers.committed_state.clone(),
             block_reader: workers.block_reader.clone(),
             evidence: workers.evidence.clone(),
         });
+        follower_feed.start_listening(backend.clone())?;
         let region = &home.genesis.validators.as_slice()[own_index.to_usize()].region;
         let (runtime, rpc_server) = start_rpc_server(home, Some(own_index), region, backend)?;
         let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());
         monitor.attach_feed(feed.clone());
         let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
+        let queues = (inbox.clone(), admission.clone());
         // From here an error drops `node`, which stops the threads that have started.
         let mut node = Self {
-            inbox: inbox.clone(),
-            admission: admission.clone(),
+            close_queues: Box::new(move || {
+                queues.0.close_inbox();
+                queues.1.close_queues();
+            }),
             threads: ThreadSet::new(),
             rpc_address,
             rpc_server: Some(rpc_server),
             runtime,
             monitoring,
-            _network: network,
+            _network: Some(network),
+            _follower_feed: follower_feed,
             _disk: disk,
         };
-        node.spawn_verification_threads(verification_thread_count)?;
+        node.spawn_verification_threads(&admission, verification_thread_count)?;
         let (clock, config) = (Clock::new(), home.config.engine.clone());
         let engine = Engine::new(
             config,
@@ -118,6 +130,7 @@ impl Node {
             frame_sender: serving_sender,
             feed: feed.clone(),
             monitor: monitor.clone(),
+            publisher,
             response_filter: protocol.create_response_filter(),
         };
         let workers = spawn_workers(&mut node.threads, workers, context)?;
@@ -128,8 +141,12 @@ impl Node {
         Ok(node)
     }
 
-    fn spawn_verification_threads(&mut self, thread_count: usize) -> Result<()> {
-        for admission in std::iter::repeat_n(self.admission.clone(), thread_count) {
+    fn spawn_verification_threads(
+        &mut self,
+        admission: &Arc<AdmissionVerifier>,
+        thread_count: usize,
+    ) -> Result<()> {
+        for admission in std::iter::repeat_n(admission.clone(), thread_count) {
             self.threads.spawn_thread("verify-mempool", ThreadPriority::Background, move || {
                 admission.verify_until_closed();
                 Ok(())
@@ -155,8 +172,7 @@ impl Node {
 
     /// The engine stops first. That closes the workers' queues, and they finish the queued writes.
     fn stop_threads(&mut self) -> Result<()> {
-        self.inbox.close_inbox();
-        self.admission.close_queues();
+        (self.close_queues)();
         if let Some(rpc_server) = self.rpc_server.take() {
             self.runtime.block_on(rpc_server.stop());
         }

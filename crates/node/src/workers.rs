@@ -11,6 +11,7 @@ use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased};
 use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest, SyncResponse, TransactionSource, Verifier};
 use jonquil_exchange::Exchange;
+use jonquil_follower::Publisher;
 use jonquil_network::FrameSender;
 use jonquil_rpc::Feed;
 use jonquil_storage::EvidenceStore;
@@ -61,6 +62,7 @@ pub(crate) struct WorkerContext {
     pub(crate) frame_sender: FrameSender,
     pub(crate) feed: Feed,
     pub(crate) monitor: Arc<Monitor>,
+    pub(crate) publisher: Publisher,
     pub(crate) response_filter: ResponseFilter,
 }
 
@@ -70,6 +72,7 @@ pub(crate) struct ExecutionStage {
     pub(crate) checkpoints: Sender<CheckpointJob>,
     pub(crate) feed: Feed,
     pub(crate) monitor: Arc<Monitor>,
+    pub(crate) publisher: Publisher,
 }
 
 type StorageQueues = (Sender<(u64, BlockRecord)>, Sender<CheckpointJob>);
@@ -102,6 +105,7 @@ pub(crate) fn spawn_workers(
         frame_sender,
         feed,
         monitor,
+        publisher,
         mut response_filter,
     } = context;
 
@@ -113,7 +117,7 @@ pub(crate) fn spawn_workers(
         spawn_storage(threads, workers.block_log, workers.checkpoint, move |event| inbox.push_event(event))?;
 
     let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
-    let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor };
+    let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
     threads.spawn_thread("execution", Normal, move || {
         jobs.iter().try_for_each(|job| stage.perform_job(job, |event| inbox.push_event(event)))
     })?;
@@ -176,6 +180,7 @@ impl ExecutionStage {
         job: ExecutionJob,
         mut handle_event: impl FnMut(Event),
     ) -> Result<()> {
+        self.publisher.publish_job(&job);
         for outcome in self.worker.handle_job(job)? {
             match outcome {
                 ExecutionOutcome::Event(event) => handle_event(event),

@@ -54,7 +54,7 @@ pub trait Backend: Send + Sync + 'static {
 }
 
 /// The answer to [`Backend::submit_transactions`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Admission {
     /// The committed height of the engine when it decided.
     pub height: Height,
@@ -62,7 +62,9 @@ pub struct Admission {
     pub results: Vec<Result<(), Refusal>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub enum Refusal {
     #[error("the signature is invalid for this signer and chain")]
     InvalidSignature,

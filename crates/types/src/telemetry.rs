@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{Height, Round, Timestamp, ValidatorIndex};
@@ -9,7 +10,9 @@ use crate::{Height, Round, Timestamp, ValidatorIndex};
 /// Monotonic counters since the start of the process, by name.
 pub type Counters = BTreeMap<String, u64>;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum NodePhase {
     /// The start-up handshake is incomplete. The node neither signs nor serves.

@@ -86,7 +86,9 @@ pub enum Inserted {
     AlreadyPending,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub enum AdmissionError {
     #[error("expires_at is not after the time of the last committed block")]
     Expired,

@@ -13,7 +13,13 @@ use prometheus_client::metrics::info::Info;
 use super::Monitor;
 
 /// The entries of `EngineStatus::counters` that can decrease.
-const GAUGE_NAMES: [&str; 3] = ["admission_rate_limit", "rpc_connections", "rpc_subscriptions"];
+const GAUGE_NAMES: [&str; 5] = [
+    "admission_rate_limit",
+    "feed_connections",
+    "upstream_connections",
+    "rpc_connections",
+    "rpc_subscriptions",
+];
 
 pub(super) struct StatusCollector(pub(super) Arc<Monitor>);
 

@@ -1,0 +1,8 @@
+//! The upstream end of the feed, on validators and followers alike.
+
+mod publisher;
+mod server;
+
+pub use publisher::Publisher;
+pub(crate) use publisher::Subject;
+pub use server::FeedServer;

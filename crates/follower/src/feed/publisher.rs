@@ -1,0 +1,100 @@
+//! Hands blocks from the execution thread to the feed. It never waits, encodes nothing on the caller's
+//! thread, and costs the same with any number of followers.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use jonquil_engine::ExecutionJob;
+use jonquil_types::{Block, BlockId, CertifiedBlock, Height, encode_value};
+use parking_lot::Mutex;
+use tokio::sync::broadcast;
+
+use crate::wire::Reply;
+
+/// A receiver that is further behind skips the oldest, and its follower requests the missing blocks.
+const MAX_QUEUED_PUBLICATIONS: usize = 16;
+/// Served from memory, because the block log receives a block after its certificate is published.
+const RECENT_BLOCK_COUNT: usize = 4;
+/// Further bodies of one height are not published.
+const MAX_BODIES_PER_HEIGHT: usize = 3;
+
+#[derive(Clone)]
+pub struct Publisher {
+    sender: broadcast::Sender<Arc<Publication>>,
+    recent: Arc<Mutex<RecentBlocks>>,
+}
+
+#[derive(Default)]
+struct RecentBlocks {
+    committed: VecDeque<CertifiedBlock>,
+    /// The bodies published since the last commit.
+    body_ids: Vec<BlockId>,
+}
+
+pub(crate) enum Subject {
+    Body(Arc<Block>),
+    Commit(CertifiedBlock),
+}
+
+pub(crate) struct Publication {
+    pub subject: Subject,
+    frame: OnceLock<Bytes>,
+}
+
+impl Publication {
+    /// Encodes the frame once for all followers.
+    pub fn get_frame(&self) -> Bytes {
+        let encode_frame = || {
+            let reply = match &self.subject {
+                Subject::Body(block) => Reply::Body(block.clone()),
+                Subject::Commit(certified) => Reply::Commit(certified.certificate.clone()),
+            };
+            encode_value(&reply).into()
+        };
+        self.frame.get_or_init(encode_frame).clone()
+    }
+}
+
+impl Publisher {
+    /// `tip` is the newest committed block, if any.
+    pub fn new(tip: Option<CertifiedBlock>) -> Self {
+        let recent = RecentBlocks { committed: tip.into_iter().collect(), body_ids: Vec::new() };
+        Self { sender: broadcast::Sender::new(MAX_QUEUED_PUBLICATIONS), recent: Arc::new(recent.into()) }
+    }
+
+    /// Call it before `job` is performed, so that followers work in parallel with this node.
+    pub fn publish_job(&self, job: &ExecutionJob) {
+        let mut recent = self.recent.lock();
+        let subject = match job {
+            ExecutionJob::Execute(block)
+                if recent.body_ids.len() < MAX_BODIES_PER_HEIGHT
+                    && !recent.body_ids.contains(&block.get_id()) =>
+            {
+                recent.body_ids.push(block.get_id());
+                Subject::Body(block.clone())
+            }
+            ExecutionJob::Commit(certified) => {
+                recent.body_ids.clear();
+                if recent.committed.len() == RECENT_BLOCK_COUNT {
+                    recent.committed.pop_front();
+                }
+                recent.committed.push_back(certified.clone());
+                Subject::Commit(certified.clone())
+            }
+            _ => return,
+        };
+        // Fails only if there is no receiver.
+        let _ = self.sender.send(Arc::new(Publication { subject, frame: OnceLock::new() }));
+    }
+
+    /// Returns the newest committed block, and a receiver of everything after it.
+    pub(crate) fn create_receiver(&self) -> (Option<CertifiedBlock>, broadcast::Receiver<Arc<Publication>>) {
+        let recent = self.recent.lock();
+        (recent.committed.back().cloned(), self.sender.subscribe())
+    }
+
+    pub(crate) fn find_block(&self, height: Height) -> Option<CertifiedBlock> {
+        self.recent.lock().committed.iter().find(|certified| certified.block.get_height() == height).cloned()
+    }
+}

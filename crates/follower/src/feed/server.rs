@@ -1,0 +1,257 @@
+//! Serves followers. Each connection has bounded queues, and one that is full stops only its own socket.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse};
+use jonquil_rpc::{Admission, Backend, Refusal};
+use jonquil_types::{ChainId, Counters, Height, NodePhase, TokenBucket, Transaction, encode_value};
+use jonquil_workers::ServingWorker;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, interval, sleep};
+
+use super::{Publisher, Subject};
+use crate::FeedConfig;
+use crate::wire::{
+    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request, open_connection,
+};
+
+/// Unanswered requests of each kind on one connection. The socket is then not read.
+const MAX_QUEUED_REQUESTS: usize = 256;
+/// Transactions in one request. More close the connection.
+const MAX_BATCH_TRANSACTIONS: usize = 2048;
+/// Charged to the sync limit on top of each response, so that the limit also bounds the disk reads.
+const RESPONSE_OVERHEAD_BYTES: usize = 8 << 10;
+/// Sync responses are sent without a pause until they are this far ahead of the limit.
+const SYNC_BURST: Duration = Duration::from_millis(50);
+/// Requests that are read from one connection per second, after a burst of one second's worth.
+const MAX_REQUESTS_PER_SECOND: u32 = 10_000;
+/// Transaction bytes that are read from one connection per second, after the same burst.
+const MAX_SUBMITTED_BYTES_PER_SECOND: u64 = 64_000_000;
+const REQUEST_BURST: Duration = Duration::from_secs(1);
+/// `accept` fails while the process is out of file descriptors.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct FeedServer {
+    config: FeedConfig,
+    chain_id: ChainId,
+    publisher: Publisher,
+    /// The lock is fair, and a connection has one request at it, so followers take turns.
+    sync_budget: Mutex<TokenBucket<Instant>>,
+    worker: parking_lot::Mutex<ServingWorker>,
+    connection_permits: Arc<Semaphore>,
+    refused_connection_count: AtomicU64,
+    sent_bytes: AtomicU64,
+}
+
+/// A batch that the backend is deciding.
+struct PendingAdmission {
+    /// Whether each transaction passed the overload throttle.
+    screening: Vec<bool>,
+    receiver: oneshot::Receiver<Admission>,
+}
+
+impl FeedServer {
+    pub fn new(config: FeedConfig, chain_id: ChainId, publisher: Publisher, worker: ServingWorker) -> Self {
+        Self {
+            connection_permits: Arc::new(Semaphore::new(config.max_connections.get().into())),
+            config,
+            chain_id,
+            publisher,
+            sync_budget: Mutex::new(TokenBucket::new(Instant::now())),
+            worker: worker.into(),
+            refused_connection_count: 0.into(),
+            sent_bytes: 0.into(),
+        }
+    }
+
+    /// Listens on the configured address, if there is one, until the current Tokio runtime ends.
+    pub async fn start_listening(self: &Arc<Self>, backend: Arc<dyn Backend>) -> Result<()> {
+        let Some(address) = self.config.listen_address else { return Ok(()) };
+        let listener = TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("cannot listen for followers on {address}"))?;
+        tokio::spawn(self.clone().accept_connections(listener, backend));
+        Ok(())
+    }
+
+    pub fn add_counters(&self, counters: &mut Counters) {
+        let count =
+            usize::from(self.config.max_connections.get()) - self.connection_permits.available_permits();
+        counters.insert("feed_connections".into(), count as u64);
+        counters.insert("feed_refused_connections".into(), self.refused_connection_count.load(Relaxed));
+        counters.insert("feed_sent_bytes".into(), self.sent_bytes.load(Relaxed));
+    }
+
+    fn is_allowed(&self, peer: SocketAddr) -> bool {
+        let allowed = &self.config.allowed_addresses;
+        allowed.is_empty() || allowed.iter().any(|ip| ip.to_canonical() == peer.ip().to_canonical())
+    }
+
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener, backend: Arc<dyn Backend>) {
+        loop {
+            let Ok((stream, peer)) = listener.accept().await else {
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            };
+            let permit = self.connection_permits.clone().try_acquire_owned();
+            let Some(permit) = permit.ok().filter(|_| self.is_allowed(peer)) else {
+                self.refused_connection_count.fetch_add(1, Relaxed);
+                continue;
+            };
+            let (server, backend) = (self.clone(), backend.clone());
+            tokio::spawn(async move {
+                if let Err(error) = server.serve_connection(stream, &*backend).await {
+                    tracing::debug!(%peer, "closed the connection of a follower: {error:#}");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, backend: &dyn Backend) -> Result<()> {
+        let (reader, writer) = open_connection(stream, self.chain_id, MAX_REQUEST_BYTES).await?;
+        let (sync_sender, sync_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (admission_sender, admissions) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (frame_sender, frames) = mpsc::channel(1);
+        let pushes_bodies = AtomicBool::new(false);
+        tokio::select! {
+            result = read_requests(reader, backend, &pushes_bodies, sync_sender, admission_sender) => result,
+            result = self.answer_sync_requests(sync_requests, frame_sender.clone()) => result,
+            result = answer_submissions(admissions, frame_sender) => result,
+            result = self.write_replies(writer, backend, &pushes_bodies, frames) => result,
+        }
+    }
+
+    async fn answer_sync_requests(
+        self: &Arc<Self>,
+        mut requests: mpsc::Receiver<SyncRequest>,
+        frames: mpsc::Sender<Bytes>,
+    ) -> Result<()> {
+        while let Some(request) = requests.recv().await {
+            // Reserved first, so that a follower that does not read never holds the budget.
+            let slot = frames.reserve().await?;
+            let mut budget = self.sync_budget.lock().await;
+            if let Some(pause) = budget.get_debt(Instant::now()).checked_sub(SYNC_BURST) {
+                sleep(pause).await;
+            }
+            let server = self.clone();
+            let frame = tokio::task::spawn_blocking(move || server.encode_response(request)).await?;
+            let rate = self.config.sync_bytes_per_second.get();
+            budget.add_bytes(frame.len() + RESPONSE_OVERHEAD_BYTES, rate, Instant::now());
+            slot.send(frame);
+        }
+        Ok(())
+    }
+
+    fn encode_response(&self, request: SyncRequest) -> Bytes {
+        let recent_block = match request {
+            SyncRequest::Block(height) => self.publisher.find_block(height),
+            _ => None,
+        };
+        let response =
+            recent_block.map_or_else(|| self.worker.lock().handle_request(request), SyncResponse::Block);
+        encode_value(&Reply::Sync(response)).into()
+    }
+
+    async fn write_replies(
+        &self,
+        mut writer: FrameWriter,
+        backend: &dyn Backend,
+        pushes_bodies: &AtomicBool,
+        mut frames: mpsc::Receiver<Bytes>,
+    ) -> Result<()> {
+        let (tip, mut publications) = self.publisher.create_receiver();
+        if let Some(tip) = tip {
+            writer.write_message(&Reply::Commit(tip.certificate)).await?;
+        }
+        let mut heartbeats = interval(HEARTBEAT_INTERVAL);
+        heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            let frame = tokio::select! {
+                publication = publications.recv() => match publication {
+                    Ok(item) if matches!(item.subject, Subject::Commit(_)) || pushes_bodies.load(Relaxed) => {
+                        item.get_frame()
+                    }
+                    _ => continue,
+                },
+                Some(frame) = frames.recv() => frame,
+                _ = heartbeats.tick() => encode_value(&Reply::Heartbeat(backend.get_phase())).into(),
+            };
+            self.sent_bytes.fetch_add(frame.len() as u64, Relaxed);
+            writer.write_frame(frame).await?;
+        }
+    }
+}
+
+async fn read_requests(
+    mut reader: FrameReader,
+    backend: &dyn Backend,
+    pushes_bodies: &AtomicBool,
+    sync_requests: mpsc::Sender<SyncRequest>,
+    admissions: mpsc::Sender<PendingAdmission>,
+) -> Result<()> {
+    let mut budget = TokenBucket::new(Instant::now());
+    loop {
+        match reader.read_message().await? {
+            Request::Heartbeat => {}
+            Request::PushBodies(is_enabled) => pushes_bodies.store(is_enabled, Relaxed),
+            Request::Sync(request) => sync_requests.send(request).await?,
+            Request::Submit(transactions) => {
+                let byte_count = transactions.iter().map(Transaction::get_size).sum();
+                budget.add_bytes(byte_count, MAX_SUBMITTED_BYTES_PER_SECOND, Instant::now());
+                admissions.reserve().await?.send(submit_batch(backend, transactions)?);
+            }
+        }
+        budget.add_cost(Duration::from_secs(1) / MAX_REQUESTS_PER_SECOND, Instant::now());
+        if let Some(pause) = budget.get_debt(Instant::now()).checked_sub(REQUEST_BURST) {
+            sleep(pause).await;
+        }
+    }
+}
+
+/// Applies the checks of the RPC server. An honest follower sends no malformed payload.
+fn submit_batch(backend: &dyn Backend, mut transactions: Vec<Transaction>) -> Result<PendingAdmission> {
+    let count = transactions.len();
+    ensure!(
+        count <= MAX_BATCH_TRANSACTIONS,
+        "{count} transactions exceed the limit of {MAX_BATCH_TRANSACTIONS}"
+    );
+    transactions.iter().try_for_each(|item| jonquil_exchange::check_payload(item.get_payload()))?;
+    let (reply, receiver) = oneshot::channel();
+    let error = match backend.get_phase() {
+        NodePhase::Active => {
+            let screening = backend.screen_transactions(&transactions);
+            let mut verdicts = screening.iter();
+            transactions.retain(|_| verdicts.next() == Some(&true));
+            backend.submit_transactions(transactions, reply);
+            return Ok(PendingAdmission { screening, receiver });
+        }
+        NodePhase::Stalled => SubmissionError::ChainStalled,
+        NodePhase::Recovering | NodePhase::Syncing => SubmissionError::NodeBehind,
+    };
+    let _ = reply.send(Admission { height: Height(0), results: vec![Err(error.into()); count] });
+    Ok(PendingAdmission { screening: vec![true; count], receiver })
+}
+
+async fn answer_submissions(
+    mut admissions: mpsc::Receiver<PendingAdmission>,
+    frames: mpsc::Sender<Bytes>,
+) -> Result<()> {
+    while let Some(PendingAdmission { screening, receiver }) = admissions.recv().await {
+        // The backend drops the sender when its queue is full.
+        let Admission { height, results } =
+            receiver.await.unwrap_or(Admission { height: Height(0), results: Vec::new() });
+        let mut results = results.into_iter();
+        let get_result = |is_admitted: bool| is_admitted.then(|| results.next()).flatten();
+        let results =
+            screening.into_iter().map(get_result).map(|result| result.unwrap_or(Err(Refusal::Overloaded)));
+        let reply = Reply::Admission(Admission { height, results: results.collect() });
+        frames.send(encode_value(&reply).into()).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Sends one batch to the upstreams in turn. A refusal proves nothing, so the next upstream is asked too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::SubmissionError;
+use jonquil_mempool::AdmissionError;
+use jonquil_rpc::{Admission, Refusal};
+use jonquil_types::{Height, TokenBucket, Transaction};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::Upstreams;
+
+/// Below half of the client's request timeout, so that the answer of a second upstream is still in time.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(700);
+/// Retrying all that an overloaded network refuses would multiply the overload, so each retried
+/// transaction costs this much of a budget.
+const OVERLOAD_RETRY_COST: Duration = Duration::from_millis(5);
+const OVERLOAD_RETRY_BURST: Duration = Duration::from_secs(1);
+
+pub(super) struct Dispatcher {
+    pub upstreams: Arc<Upstreams>,
+    overload_budget: Mutex<TokenBucket<Instant>>,
+}
+
+pub(super) struct Delivery {
+    /// The highest height at which an upstream claims to have refused a transaction.
+    pub claimed_height: Height,
+    /// For each transaction, the upstream that has or may have accepted it, or else the refusal.
+    pub results: Vec<Result<usize, Refusal>>,
+}
+
+/// One send of the transactions at `indexes` in the batch.
+struct Attempt {
+    upstream: usize,
+    indexes: Vec<usize>,
+    receiver: oneshot::Receiver<Admission>,
+}
+
+fn is_overload(refusal: &Refusal) -> bool {
+    matches!(
+        refusal,
+        Refusal::Overloaded
+            | Refusal::Engine(SubmissionError::Refused(
+                AdmissionError::MempoolFull | AdmissionError::AccountLimit
+            ))
+    )
+}
+
+/// Whether `refusal` is about the upstream, and so says less than any other.
+fn is_unavailability(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Engine(SubmissionError::NodeBehind | SubmissionError::ChainStalled))
+}
+
+impl Dispatcher {
+    pub fn new(upstreams: Arc<Upstreams>) -> Self {
+        Self { upstreams, overload_budget: Mutex::new(TokenBucket::new(Instant::now())) }
+    }
+
+    /// Queues the first attempt at once, so that batches reach an upstream in the order of the calls.
+    pub fn deliver_transactions(
+        self: Arc<Self>,
+        transactions: Vec<Transaction>,
+        avoided_upstream: Option<usize>,
+    ) -> impl Future<Output = Delivery> + use<> {
+        let mut order = self.upstreams.list_preferred();
+        order.sort_by_key(|upstream| Some(*upstream) == avoided_upstream);
+        let mut order = order.into_iter();
+        let results = vec![Err(SubmissionError::NodeBehind.into()); transactions.len()];
+        let mut delivery = Delivery { claimed_height: Height(0), results };
+        let mut next_attempt =
+            self.start_attempt(&mut order, &transactions, (0..transactions.len()).collect());
+        async move {
+            let mut refusing_upstream = None;
+            while let Some(attempt) = next_attempt {
+                let (upstream, sent_count) = (attempt.upstream, attempt.indexes.len());
+                let (open_indexes, accepted_count) = self.record_attempt(attempt, &mut delivery).await;
+                // Without this, an upstream that refuses everything would stay the first choice.
+                if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
+                    self.upstreams.suspend_upstream(previous, "it refused a batch that another accepted");
+                }
+                refusing_upstream = (accepted_count == 0).then_some(upstream);
+                next_attempt = self.start_attempt(&mut order, &transactions, open_indexes);
+            }
+            delivery
+        }
+    }
+
+    fn start_attempt(
+        &self,
+        order: &mut impl Iterator<Item = usize>,
+        transactions: &[Transaction],
+        indexes: Vec<usize>,
+    ) -> Option<Attempt> {
+        if indexes.is_empty() {
+            return None;
+        }
+        let select_transactions = || indexes.iter().map(|index| transactions[*index].clone()).collect();
+        let (upstream, receiver) = order.find_map(|upstream| {
+            Some((upstream, self.upstreams.send_transactions(upstream, select_transactions())?))
+        })?;
+        Some(Attempt { upstream, indexes, receiver })
+    }
+
+    /// Returns the indexes to send to the next upstream, and the number of accepted transactions.
+    async fn record_attempt(&self, attempt: Attempt, delivery: &mut Delivery) -> (Vec<usize>, usize) {
+        let Attempt { upstream, indexes, receiver } = attempt;
+        let Ok(Ok(admission)) = timeout(ADMISSION_TIMEOUT, receiver).await else {
+            self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
+            // They may commit, so a client must not hear that they were refused.
+            indexes.iter().for_each(|index| delivery.results[*index] = Ok(upstream));
+            return (indexes, 0);
+        };
+        let (mut open_indexes, mut accepted_count) = (Vec::new(), 0);
+        for (index, verdict) in indexes.into_iter().zip(admission.results) {
+            let result = &mut delivery.results[index];
+            let Err(refusal) = verdict else {
+                (*result, accepted_count) = (Ok(upstream), accepted_count + 1);
+                continue;
+            };
+            if !is_overload(&refusal) || self.take_retry_token() {
+                open_indexes.push(index);
+            }
+            // This node has verified the signature.
+            let is_plausible = refusal != Refusal::InvalidSignature;
+            if is_plausible && result.as_ref().is_err_and(is_unavailability) {
+                delivery.claimed_height = delivery.claimed_height.max(admission.height);
+                *result = Err(refusal);
+            }
+        }
+        (open_indexes, accepted_count)
+    }
+
+    fn take_retry_token(&self) -> bool {
+        let (mut budget, now) = (self.overload_budget.lock(), Instant::now());
+        let is_available = budget.get_debt(now) < OVERLOAD_RETRY_BURST;
+        if is_available {
+            budget.add_cost(OVERLOAD_RETRY_COST, now);
+        }
+        is_available
+    }
+}

@@ -1,0 +1,163 @@
+//! The forwarded transactions that no block includes yet, and when each is resent. Free of I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use jonquil_types::{Block, Height, Timestamp, Transaction, TransactionId};
+
+use super::get_charged_size;
+
+/// Further transactions are refused.
+const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
+/// A transaction is resent once both this time and `RESEND_BLOCK_COUNT` blocks have passed. Both double
+/// with each resend.
+const RESEND_TIMEOUT: Duration = Duration::from_millis(800);
+const RESEND_BLOCK_COUNT: u64 = 4;
+/// The transaction is then forgotten. Its client can still resend it.
+const MAX_RESEND_COUNT: u32 = 5;
+/// An upstream is dropping if at one block it has more than this many overdue transactions per committed one.
+const MAX_OVERDUE_RATIO: f64 = 0.1;
+
+pub(super) enum Tracking {
+    Started,
+    /// It is not sent again, which also ends a cycle of followers. It is now kept even if it is refused.
+    InDelivery,
+    Full,
+}
+
+struct Entry {
+    transaction: Transaction,
+    /// The upstream that accepted it last.
+    upstream: Option<usize>,
+    is_in_delivery: bool,
+    /// Whether a client was told that it is pending.
+    is_acknowledged: bool,
+    resend_count: u32,
+    /// Its key in `schedule`.
+    deadline: Option<Deadline>,
+    min_resend_height: Height,
+}
+
+/// The number keeps the order of submission.
+type Deadline = (Timestamp, u64);
+
+/// The transactions to resend that one upstream had accepted.
+#[derive(Clone, Default)]
+pub(super) struct Overdue {
+    pub transactions: Vec<Transaction>,
+    pub is_dropping: bool,
+}
+
+pub(super) struct UnconfirmedSet {
+    entries: HashMap<TransactionId, Entry>,
+    schedule: BTreeMap<Deadline, TransactionId>,
+    next_number: u64,
+    byte_count: usize,
+    upstream_count: usize,
+}
+
+impl UnconfirmedSet {
+    pub fn new(upstream_count: usize) -> Self {
+        Self {
+            entries: HashMap::default(),
+            schedule: BTreeMap::new(),
+            next_number: 0,
+            byte_count: 0,
+            upstream_count,
+        }
+    }
+
+    pub fn begin_delivery(&mut self, transaction: &Transaction) -> Tracking {
+        if let Some(entry) = self.entries.get_mut(&transaction.get_id()) {
+            entry.is_acknowledged |= entry.is_in_delivery;
+            let was_in_delivery = std::mem::replace(&mut entry.is_in_delivery, true);
+            return if was_in_delivery { Tracking::InDelivery } else { Tracking::Started };
+        }
+        if self.byte_count >= MAX_UNCONFIRMED_BYTES {
+            return Tracking::Full;
+        }
+        self.byte_count += get_charged_size(transaction);
+        let entry = Entry {
+            transaction: transaction.clone(),
+            upstream: None,
+            is_in_delivery: true,
+            is_acknowledged: false,
+            resend_count: 0,
+            deadline: None,
+            min_resend_height: Height(0),
+        };
+        self.entries.insert(transaction.get_id(), entry);
+        Tracking::Started
+    }
+
+    /// `upstream` is `None` if all refused. A client's own resend does not postpone the next resend.
+    pub fn end_delivery(
+        &mut self,
+        transaction: &Transaction,
+        upstream: Option<usize>,
+        height: Height,
+        now: Timestamp,
+    ) {
+        let id = transaction.get_id();
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        (entry.is_in_delivery, entry.upstream) = (false, upstream.or(entry.upstream));
+        entry.is_acknowledged |= upstream.is_some();
+        if !entry.is_acknowledged || entry.resend_count == MAX_RESEND_COUNT {
+            self.remove_entry(id);
+        } else if entry.deadline.is_none() {
+            let factor = 1 << entry.resend_count;
+            let deadline =
+                (now.max(transaction.get_window().valid_from) + RESEND_TIMEOUT * factor, self.next_number);
+            self.next_number += 1;
+            entry.min_resend_height = height + RESEND_BLOCK_COUNT * u64::from(factor);
+            entry.deadline = Some(deadline);
+            self.schedule.insert(deadline, id);
+        }
+    }
+
+    fn remove_entry(&mut self, id: TransactionId) -> Option<Entry> {
+        let entry = self.entries.remove(&id)?;
+        self.byte_count -= get_charged_size(&entry.transaction);
+        entry.deadline.inspect(|deadline| _ = self.schedule.remove(deadline));
+        Some(entry)
+    }
+
+    /// Forgets the transactions of the committed `block`, and begins the delivery of the overdue ones,
+    /// which it returns by upstream.
+    pub fn record_block(&mut self, block: &Block, now: Timestamp) -> Vec<Overdue> {
+        let mut committed_counts = vec![0usize; self.upstream_count];
+        for transaction in block.get_transactions() {
+            if let Some(upstream) = self.remove_entry(transaction.get_id()).and_then(|entry| entry.upstream) {
+                committed_counts[upstream] += 1;
+            }
+        }
+        let is_due = |_: &Deadline, id: &mut TransactionId| {
+            self.entries
+                .get(id)
+                .is_none_or(|entry| !entry.is_in_delivery && entry.min_resend_height <= block.get_height())
+        };
+        let due_ids: Vec<_> = self.schedule.extract_if(..(now, u64::MAX), is_due).map(|(_, id)| id).collect();
+        let mut overdue = vec![Overdue::default(); self.upstream_count];
+        let mut first_resend_counts = vec![0usize; self.upstream_count];
+        for id in due_ids {
+            let Some(entry) = self.entries.get_mut(&id) else { continue };
+            if entry.transaction.get_window().expires_at <= block.get_header().time {
+                self.remove_entry(id);
+                continue;
+            }
+            (entry.deadline, entry.is_in_delivery) = (None, true);
+            entry.resend_count += 1;
+            overdue[entry.upstream.unwrap_or(0)].transactions.push(entry.transaction.clone());
+            // A transaction that a second upstream cannot get committed either says nothing about it.
+            if let Some(upstream) = entry.upstream.filter(|_| entry.resend_count == 1) {
+                first_resend_counts[upstream] += 1;
+            }
+        }
+        for (upstream, overdue) in overdue.iter_mut().enumerate() {
+            overdue.is_dropping =
+                first_resend_counts[upstream] as f64 > committed_counts[upstream] as f64 * MAX_OVERDUE_RATIO;
+        }
+        overdue
+    }
+}

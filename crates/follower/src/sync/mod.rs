@@ -1,0 +1,354 @@
+//! Advances a follower's chain. A pushed body is executed into an overlay while the validators vote, and a
+//! verified certificate commits it. Whatever was not pushed is requested.
+
+mod phase;
+mod restore;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use jonquil_engine::{Event, ExecutionJob, HaltReason};
+use jonquil_storage::BlockReader;
+use jonquil_types::{
+    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Counters, EngineStatus,
+    ExecutionOutput, Height, Timestamp,
+};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use self::phase::PhaseTracker;
+use crate::upstream::{FetchError, MAX_ACTIVE_LAG, Push, Upstreams};
+
+/// Blocks that are requested or buffered at once.
+const BLOCK_WINDOW: u64 = 16;
+/// Pushed bodies that are kept. The oldest is dropped.
+const MAX_BODIES: usize = 8;
+/// A pushed body proves nothing, so only this many of one height are executed without a certificate.
+const MAX_SPECULATIONS_PER_HEIGHT: usize = 2;
+/// A height whose body was not pushed in time, or not alone, adds this to the score; any other subtracts 1.
+const MISS_PENALTY: u32 = 4;
+/// At this score another upstream pushes the bodies.
+const MAX_MISS_SCORE: u32 = 10;
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// Time for block sync between two attempts to restore a snapshot.
+const RESTORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const PRUNING_WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The parts of the node that the synchronizer drives. The functions may block.
+pub struct SyncPorts {
+    /// Performs a job, and returns the event that answers it.
+    pub perform_job: Box<dyn FnMut(ExecutionJob) -> Result<Option<Event>> + Send>,
+    pub write_record: Box<dyn FnMut(BlockRecord) -> Result<()> + Send>,
+    pub record_timeline: Box<dyn FnMut(BlockTimeline) + Send>,
+    /// Called several times a second.
+    pub publish_status: Box<dyn FnMut(EngineStatus) + Send>,
+    pub block_reader: BlockReader,
+    /// Runs the requests, so that downloading and verification overlap execution.
+    pub runtime: Handle,
+}
+
+pub struct SyncParameters {
+    /// The newest committed block, if any.
+    pub tip: Option<Arc<Block>>,
+    pub genesis_block_id: BlockId,
+    pub block_interval: Duration,
+    /// A follower that is more blocks behind restores a snapshot. `None` never does.
+    pub snapshot_threshold: Option<u64>,
+    /// No block above it is executed.
+    pub halt_height: Option<Height>,
+}
+
+struct Body {
+    block: Arc<Block>,
+    received_at: Timestamp,
+    execution: Option<(Arc<ExecutionOutput>, Timestamp)>,
+}
+
+pub struct Synchronizer {
+    ports: SyncPorts,
+    upstreams: Arc<Upstreams>,
+    pushes: mpsc::Receiver<(usize, Push)>,
+    snapshot_threshold: Option<u64>,
+    halt_height: Height,
+    height: Height,
+    tip_id: BlockId,
+    /// Pushed, in the order of arrival.
+    bodies: VecDeque<Body>,
+    speculation_count: usize,
+    /// Verified blocks inside the window.
+    decided_blocks: BTreeMap<Height, CertifiedBlock>,
+    /// Verified certificates inside the window whose body has not arrived.
+    certificates: BTreeMap<Height, Certificate>,
+    fetches: JoinSet<(Height, Result<CertifiedBlock, FetchError>)>,
+    fetched_heights: BTreeMap<Height, AbortHandle>,
+    is_next_block_pruned: bool,
+    /// When a restore may be attempted, or an archive may warn of deleted blocks.
+    next_restore_at: Instant,
+    miss_score: u32,
+    phase: PhaseTracker,
+    counters: Counters,
+}
+
+impl Synchronizer {
+    pub fn new(
+        parameters: SyncParameters,
+        ports: SyncPorts,
+        upstreams: Arc<Upstreams>,
+        pushes: mpsc::Receiver<(usize, Push)>,
+    ) -> Self {
+        let counter_names = ["pushed_blocks", "synced_blocks", "discarded_overlays", "restored_snapshots"];
+        Self {
+            ports,
+            upstreams,
+            pushes,
+            snapshot_threshold: parameters.snapshot_threshold,
+            halt_height: parameters.halt_height.unwrap_or(Height(u64::MAX)),
+            height: parameters.tip.as_ref().map_or(Height(0), |tip| tip.get_height()),
+            tip_id: parameters.tip.map_or(parameters.genesis_block_id, |tip| tip.get_id()),
+            bodies: VecDeque::new(),
+            speculation_count: 0,
+            decided_blocks: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            fetches: JoinSet::new(),
+            fetched_heights: BTreeMap::new(),
+            is_next_block_pruned: false,
+            next_restore_at: Instant::now(),
+            miss_score: 0,
+            phase: PhaseTracker::new(parameters.block_interval),
+            counters: counter_names.map(|name| (name.to_owned(), 0)).into(),
+        }
+    }
+
+    /// Executes blocks on the polling thread. Returns only with a fatal error.
+    pub async fn follow_chain(mut self) -> Result<()> {
+        loop {
+            while let Ok((_, push)) = self.pushes.try_recv() {
+                self.handle_push(push);
+            }
+            while let Some(result) = self.fetches.try_join_next() {
+                result.into_iter().for_each(|(height, result)| self.handle_fetch(height, result));
+            }
+            self.publish_status();
+            if self.needs_snapshot() {
+                self.restore_snapshot().await?;
+                self.next_restore_at = Instant::now() + RESTORE_RETRY_DELAY;
+            }
+            self.request_missing_blocks();
+            if self.commit_next_block()? || self.execute_next_body()? {
+                self.publish_status();
+                // Lets the caller cancel this future during a long catch-up.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            self.select_body_source();
+            tokio::select! {
+                Some((_, push)) = self.pushes.recv() => self.handle_push(push),
+                Some(Ok((height, result))) = self.fetches.join_next() => self.handle_fetch(height, result),
+                () = sleep(TICK_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// Returns the highest proven height that this node may execute.
+    fn get_target_height(&self) -> Height {
+        self.upstreams.get_highest_height().min(self.halt_height)
+    }
+
+    fn is_in_window(&self, height: Height) -> bool {
+        self.height < height && height <= self.halt_height.min(self.height + BLOCK_WINDOW)
+    }
+
+    fn handle_push(&mut self, push: Push) {
+        let height = match push {
+            Push::Body(block) if self.is_in_window(block.get_height()) => {
+                let height = block.get_height();
+                if self.bodies.len() == MAX_BODIES {
+                    self.bodies.pop_front();
+                }
+                self.bodies.push_back(Body {
+                    block,
+                    received_at: Timestamp::read_system_clock(),
+                    execution: None,
+                });
+                height
+            }
+            Push::Commit(certificate) if self.is_in_window(certificate.vote.height) => {
+                *self.certificates.entry(certificate.vote.height).insert_entry(certificate).key()
+            }
+            _ => return,
+        };
+        let Some(certificate) = self.certificates.get(&height) else { return };
+        if let Some(body) =
+            self.bodies.iter().find(|body| certificate.commits_header(body.block.get_header()))
+        {
+            let certified = CertifiedBlock { block: body.block.clone(), certificate: certificate.clone() };
+            self.decided_blocks.insert(height, certified);
+        }
+    }
+
+    fn handle_fetch(&mut self, height: Height, result: Result<CertifiedBlock, FetchError>) {
+        self.fetched_heights.remove(&height);
+        match result {
+            Ok(certified) if self.is_in_window(height) => {
+                _ = self.decided_blocks.entry(height).or_insert(certified)
+            }
+            Err(FetchError::Pruned) if height == self.height + 1 => self.is_next_block_pruned = true,
+            _ => {}
+        }
+    }
+
+    fn request_missing_blocks(&mut self) {
+        let mut last_height = self.get_target_height().min(self.height + BLOCK_WINDOW);
+        // The push of a certificate follows its entry in the upstream's state, and its body may be here.
+        if !self.certificates.contains_key(&last_height)
+            && self.bodies.iter().any(|body| body.block.get_height() == last_height)
+        {
+            last_height = last_height - 1;
+        }
+        for height in (self.height.0 + 1..=last_height.0).map(Height) {
+            if self.decided_blocks.contains_key(&height) || self.fetched_heights.contains_key(&height) {
+                continue;
+            }
+            let upstreams = self.upstreams.clone();
+            let fetch = async move {
+                let result = upstreams.fetch_block(height).await;
+                if result.is_err() {
+                    sleep(FETCH_RETRY_DELAY).await;
+                }
+                (height, result)
+            };
+            self.fetched_heights.insert(height, self.fetches.spawn_on(fetch, &self.ports.runtime));
+        }
+    }
+
+    fn needs_snapshot(&mut self) -> bool {
+        if Instant::now() < self.next_restore_at {
+            return false;
+        }
+        let is_pruned = std::mem::take(&mut self.is_next_block_pruned);
+        if is_pruned && self.snapshot_threshold.is_none() {
+            tracing::warn!(
+                "no upstream has block {}; an archive needs an archive as an upstream",
+                self.height + 1
+            );
+            self.next_restore_at = Instant::now() + PRUNING_WARNING_INTERVAL;
+        }
+        self.snapshot_threshold
+            .is_some_and(|threshold| is_pruned || self.get_target_height() > self.height + threshold)
+    }
+
+    fn execute_block(&mut self, block: Arc<Block>) -> Result<(Arc<ExecutionOutput>, Timestamp)> {
+        match (self.ports.perform_job)(ExecutionJob::Execute(block))? {
+            Some(Event::Executed { output, .. }) => Ok((output, Timestamp::read_system_clock())),
+            event => bail!("expected the result of an execution, found {event:?}"),
+        }
+    }
+
+    /// Returns whether there was a pushed child of the tip to execute.
+    fn execute_next_body(&mut self) -> Result<bool> {
+        let is_ready = |body: &Body| {
+            let header = body.block.get_header();
+            body.execution.is_none() && (header.height, header.parent_id) == (self.height + 1, self.tip_id)
+        };
+        let index = self.bodies.iter().position(is_ready);
+        let Some(index) = index.filter(|_| self.speculation_count < MAX_SPECULATIONS_PER_HEIGHT) else {
+            return Ok(false);
+        };
+        self.speculation_count += 1;
+        self.bodies[index].execution = Some(self.execute_block(self.bodies[index].block.clone())?);
+        Ok(true)
+    }
+
+    /// Returns whether the next block was here. Fails if its result differs from the certified one.
+    fn commit_next_block(&mut self) -> Result<bool> {
+        let height = self.height + 1;
+        let Some(certified) = self.decided_blocks.remove(&height) else { return Ok(false) };
+        let (block, certificate) = (certified.block.clone(), &certified.certificate);
+        ensure!(block.get_header().parent_id == self.tip_id, HaltReason::ConflictingChain { height });
+        let body = self.bodies.iter().find(|body| body.block.get_id() == block.get_id());
+        let (pushed_at, speculation) =
+            (body.map(|body| body.received_at), body.and_then(|body| body.execution.clone()));
+        let discarded_count = self.speculation_count - usize::from(speculation.is_some());
+        let (output, executed_at) = speculation.map_or_else(|| self.execute_block(block.clone()), Ok)?;
+        let decision = certificate.get_decision().context("a verified commit certificate has a decision")?;
+        let local = output.result.compute_hash();
+        ensure!(
+            local == decision.result_hash,
+            HaltReason::ResultMismatch { height, local, certified: decision.result_hash }
+        );
+        (self.ports.perform_job)(ExecutionJob::Commit(certified.clone()))?;
+        let header = block.get_header();
+        (self.ports.record_timeline)(BlockTimeline {
+            height,
+            round: certificate.vote.round,
+            proposer: header.proposer,
+            transaction_count: header.transaction_count,
+            body_bytes: header.body_bytes,
+            proposed_at: header.time,
+            reconstructed_at: pushed_at,
+            executed_at: Some(executed_at),
+            committed_at: Timestamp::read_system_clock(),
+            ..BlockTimeline::default()
+        });
+        (self.ports.write_record)(BlockRecord::Commit { certified, output: Some(output) })?;
+        self.add_count(if pushed_at.is_some() { "pushed_blocks" } else { "synced_blocks" }, 1);
+        self.add_count("discarded_overlays", discarded_count as u64);
+        self.record_push_result(pushed_at.is_some() && discarded_count == 0);
+        self.phase.record_commit(header.time);
+        self.move_tip(height, block.get_id());
+        Ok(true)
+    }
+
+    fn move_tip(&mut self, height: Height, block_id: BlockId) {
+        (self.height, self.tip_id) = (height, block_id);
+        (self.speculation_count, self.is_next_block_pruned) = (0, false);
+        self.bodies.retain(|body| body.block.get_height() > height);
+        self.certificates.retain(|other, _| *other > height);
+        self.decided_blocks.retain(|other, _| *other > height);
+        self.fetched_heights.extract_if(..=height, |_, _| true).for_each(|(_, fetch)| fetch.abort());
+    }
+
+    fn record_push_result(&mut self, is_hit: bool) {
+        let is_catching_up = self.upstreams.get_highest_height() > self.height + MAX_ACTIVE_LAG;
+        self.miss_score = if is_hit || is_catching_up {
+            self.miss_score.saturating_sub(1)
+        } else {
+            self.miss_score + MISS_PENALTY
+        };
+    }
+
+    /// Replaces a source that is disconnected or often misses with the next one in order of preference.
+    fn select_body_source(&mut self) {
+        let current = self.upstreams.get_body_source();
+        if current.is_some() && self.miss_score < MAX_MISS_SCORE {
+            return;
+        }
+        let ranking = self.upstreams.list_preferred();
+        let next_position =
+            ranking.iter().position(|index| Some(*index) == current).map_or(0, |position| position + 1);
+        if let Some(source) = ranking.get(next_position).or(ranking.first()) {
+            self.upstreams.set_body_source(*source);
+        }
+        self.miss_score = 0;
+    }
+
+    fn add_count(&mut self, name: &str, count: u64) {
+        *self.counters.entry(name.to_owned()).or_default() += count;
+    }
+
+    fn publish_status(&mut self) {
+        let phase = self.phase.update_phase(self.height, self.get_target_height(), &self.upstreams);
+        let status = EngineStatus {
+            phase,
+            height: self.height,
+            counters: self.counters.clone(),
+            ..Default::default()
+        };
+        (self.ports.publish_status)(status);
+    }
+}

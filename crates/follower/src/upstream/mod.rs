@@ -1,0 +1,195 @@
+//! The connections of a follower to its upstreams, and the choice between them.
+
+mod fetching;
+mod session;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Error;
+use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
+use jonquil_rpc::Admission;
+use jonquil_types::{Block, Certificate, ChainId, Counters, Height, NodePhase, Transaction};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+pub(crate) use self::fetching::FetchError;
+
+/// Pushes that wait for the synchronizer. The sessions then drop further ones.
+const MAX_QUEUED_PUSHES: usize = 16;
+/// How long an upstream that failed is used only as the last resort.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
+/// An upstream that is more blocks behind the best one is used only as the last resort.
+pub(crate) const MAX_ACTIVE_LAG: u64 = 4;
+
+pub struct Upstreams {
+    /// In order of preference.
+    members: Vec<Upstream>,
+    chain_id: ChainId,
+    verifier: Arc<Verifier>,
+    pushes: mpsc::Sender<(usize, Push)>,
+    invalid_message_count: AtomicU64,
+    suspension_count: AtomicU64,
+}
+
+struct Upstream {
+    address: String,
+    state: Mutex<UpstreamState>,
+}
+
+#[derive(Default)]
+struct UpstreamState {
+    /// `None` while there is no connection.
+    commands: Option<mpsc::Sender<Command>>,
+    /// As claimed.
+    phase: NodePhase,
+    /// Of the highest certificate that it has sent in this session and that was verified.
+    height: Height,
+    pushes_bodies: bool,
+    suspended_until: Option<Instant>,
+    /// The last response time of a block request.
+    latency: Duration,
+    open_request_count: u32,
+}
+
+/// What an upstream sends unasked.
+#[derive(Debug)]
+pub enum Push {
+    /// Not verified.
+    Body(Arc<Block>),
+    /// Verified.
+    Commit(Certificate),
+}
+
+enum Command {
+    PushBodies(bool),
+    Sync(SyncRequest, oneshot::Sender<SyncResponse>),
+    Submit(Vec<Transaction>, oneshot::Sender<Admission>),
+    /// Ends the session, because the upstream sent something that no honest node sends.
+    Reject(Error),
+}
+
+impl UpstreamState {
+    fn get_suspension(&self) -> Option<Instant> {
+        self.suspended_until.filter(|time| *time > Instant::now())
+    }
+
+    /// Returns false if there is no connection or its queue is full.
+    fn send_command(&self, command: Command) -> bool {
+        self.commands.as_ref().is_some_and(|commands| commands.try_send(command).is_ok())
+    }
+}
+
+impl Upstreams {
+    /// Keeps a connection to each of `addresses` until `runtime` ends. Also returns the
+    /// pushes, each with the index of its sender.
+    pub fn start_sessions(
+        addresses: &[String],
+        chain_id: ChainId,
+        verifier: Arc<Verifier>,
+        runtime: &tokio::runtime::Handle,
+    ) -> (Arc<Self>, mpsc::Receiver<(usize, Push)>) {
+        let (pushes, receiver) = mpsc::channel(MAX_QUEUED_PUSHES);
+        let build_member = |address: &String| Upstream { address: address.clone(), state: Mutex::default() };
+        let upstreams = Arc::new(Self {
+            members: addresses.iter().map(build_member).collect(),
+            chain_id,
+            verifier,
+            pushes,
+            invalid_message_count: 0.into(),
+            suspension_count: 0.into(),
+        });
+        (0..addresses.len()).for_each(|index| drop(runtime.spawn(upstreams.clone().maintain_session(index))));
+        (upstreams, receiver)
+    }
+
+    pub fn add_counters(&self, counters: &mut Counters) {
+        counters.insert("upstream_connections".into(), self.rank_upstreams(|_| ()).len() as u64);
+        counters.insert("upstream_invalid_messages".into(), self.invalid_message_count.load(Relaxed));
+        counters.insert("upstream_suspensions".into(), self.suspension_count.load(Relaxed));
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// Returns the connected upstreams in ascending order of `get_key`, and then of preference.
+    fn rank_upstreams<K: Ord>(&self, get_key: impl Fn(&UpstreamState) -> K) -> Vec<usize> {
+        let rank_member = |(index, member): (usize, &Upstream)| {
+            let state = member.state.lock();
+            state.commands.is_some().then(|| (get_key(&state), index))
+        };
+        let mut ranks: Vec<_> = self.members.iter().enumerate().filter_map(rank_member).collect();
+        ranks.sort_unstable();
+        ranks.into_iter().map(|(_, index)| index).collect()
+    }
+
+    /// Returns the connected upstreams, first those that are active, up to date and not suspended.
+    pub(crate) fn list_preferred(&self) -> Vec<usize> {
+        let min_height = self.get_highest_height() - MAX_ACTIVE_LAG;
+        self.rank_upstreams(|state| {
+            (state.phase != NodePhase::Active || state.height < min_height, state.get_suspension())
+        })
+    }
+
+    /// Returns the highest verified height among the connected upstreams.
+    pub(crate) fn get_highest_height(&self) -> Height {
+        self.members.iter().map(|member| member.state.lock().height).max().unwrap_or_default()
+    }
+
+    /// Counts the upstreams that have proven a height, and claim that it is the newest one.
+    pub(crate) fn count_synchronized(&self) -> usize {
+        let is_synchronized = |member: &&Upstream| {
+            let state = member.state.lock();
+            state.height > Height(0) && matches!(state.phase, NodePhase::Active | NodePhase::Stalled)
+        };
+        self.members.iter().filter(is_synchronized).count()
+    }
+
+    pub(crate) fn suspend_upstream(&self, index: usize, reason: &str) {
+        let Upstream { address, state } = &self.members[index];
+        let mut state = state.lock();
+        if state.get_suspension().is_none() {
+            tracing::warn!(upstream = address, "avoiding an upstream for {SUSPENSION_DURATION:?}: {reason}");
+            self.suspension_count.fetch_add(1, Relaxed);
+        }
+        state.suspended_until = Some(Instant::now() + SUSPENSION_DURATION);
+    }
+
+    /// Disconnects an upstream that sent something that no honest node sends.
+    pub(crate) fn reject_upstream(&self, index: usize, error: Error) {
+        self.suspend_upstream(index, &format!("{error:#}"));
+        self.members[index].state.lock().send_command(Command::Reject(error));
+    }
+
+    /// Returns the upstream that pushes bodies.
+    pub(crate) fn get_body_source(&self) -> Option<usize> {
+        self.members.iter().position(|member| member.state.lock().pushes_bodies)
+    }
+
+    /// Makes `source` the only upstream that pushes bodies.
+    pub(crate) fn set_body_source(&self, source: usize) {
+        for (index, member) in self.members.iter().enumerate() {
+            let (mut state, is_source) = (member.state.lock(), index == source);
+            if state.pushes_bodies != is_source && state.send_command(Command::PushBodies(is_source)) {
+                state.pushes_bodies = is_source;
+            }
+        }
+    }
+
+    /// Queues `transactions` behind earlier ones. Returns `None` if they were not sent.
+    pub(crate) fn send_transactions(
+        &self,
+        index: usize,
+        transactions: Vec<Transaction>,
+    ) -> Option<oneshot::Receiver<Admission>> {
+        let (sender, receiver) = oneshot::channel();
+        self.members[index]
+            .state
+            .lock()
+            .send_command(Command::Submit(transactions, sender))
+            .then_some(receiver)
+    }
+}

@@ -1,0 +1,181 @@
+//! One connection to one upstream: reconnection, the matching of replies, and the verification of pushes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use jonquil_engine::{Message, SyncResponse};
+use jonquil_rpc::Admission;
+use jonquil_types::limits::MAX_MESSAGE_BYTES;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::{Command, MAX_QUEUED_PUSHES, Push, UpstreamState, Upstreams};
+use crate::wire::{FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, open_connection};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// Bounds the verification work that a lying upstream can cause.
+const RECONNECT_DELAY_AFTER_REJECTION: Duration = Duration::from_secs(5);
+/// Further commands fail at once, and go to another upstream.
+const MAX_QUEUED_COMMANDS: usize = 1024;
+/// An upstream that leaves more requests unanswered is disconnected.
+const MAX_OPEN_REQUESTS: usize = 4096;
+/// Far above what an honest upstream pushes without a higher certificate.
+const MAX_PUSHES_WITHOUT_PROGRESS: usize = 32;
+
+/// Marks the error of a session whose upstream sent something that no honest node sends.
+#[derive(Debug)]
+struct Rejection;
+
+/// Who waits for the replies, in the order of the requests.
+#[derive(Default)]
+struct OpenRequests {
+    sync: VecDeque<oneshot::Sender<SyncResponse>>,
+    /// With the number of transactions.
+    submissions: VecDeque<(usize, oneshot::Sender<Admission>)>,
+}
+
+impl std::fmt::Display for Rejection {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("invalid message")
+    }
+}
+
+impl Upstreams {
+    pub(super) async fn maintain_session(self: Arc<Self>, index: usize) {
+        let member = &self.members[index];
+        let mut last_message = String::new();
+        loop {
+            let Err(error) = self.run_session(index).await else { return };
+            let was_connected = {
+                let mut state = member.state.lock();
+                let UpstreamState { suspended_until, open_request_count, .. } = *state;
+                let disconnected =
+                    UpstreamState { suspended_until, open_request_count, ..Default::default() };
+                std::mem::replace(&mut *state, disconnected).commands.is_some()
+            };
+            let message = format!("{error:#}");
+            if was_connected || message != last_message {
+                tracing::warn!(upstream = member.address, "no connection to an upstream: {message}");
+            }
+            let is_rejected = error.is::<Rejection>();
+            if is_rejected {
+                self.invalid_message_count.fetch_add(1, Relaxed);
+                self.suspend_upstream(index, &message);
+            }
+            last_message = message;
+            sleep(if is_rejected { RECONNECT_DELAY_AFTER_REJECTION } else { RECONNECT_DELAY }).await;
+        }
+    }
+
+    /// Returns `Ok` once the synchronizer has stopped.
+    async fn run_session(&self, index: usize) -> Result<()> {
+        let member = &self.members[index];
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.address)).await??;
+        let (reader, writer) = open_connection(stream, self.chain_id, MAX_MESSAGE_BYTES).await?;
+        let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
+        let (push_sender, pushes) = mpsc::channel(MAX_QUEUED_PUSHES);
+        member.state.lock().commands = Some(command_sender);
+        tracing::info!(upstream = member.address, "connected to an upstream");
+        let open_requests = Mutex::default();
+        tokio::select! {
+            result = write_requests(writer, commands, &open_requests) => result,
+            result = self.read_replies(index, reader, &open_requests, push_sender) => result,
+            result = self.verify_pushes(index, pushes) => result.context(Rejection),
+        }
+    }
+
+    /// Never waits for a consumer, because the verification of a push may wait for a later reply.
+    async fn read_replies(
+        &self,
+        index: usize,
+        mut reader: FrameReader,
+        open_requests: &Mutex<OpenRequests>,
+        pushes: mpsc::Sender<Push>,
+    ) -> Result<()> {
+        let build_error = |reason: &'static str| anyhow!(reason).context(Rejection);
+        loop {
+            match reader.read_message().await? {
+                Reply::Heartbeat(phase) => self.members[index].state.lock().phase = phase,
+                Reply::Body(block) => _ = pushes.try_send(Push::Body(block)),
+                Reply::Commit(certificate) => _ = pushes.try_send(Push::Commit(certificate)),
+                Reply::Sync(response) => {
+                    let waiter = open_requests.lock().sync.pop_front();
+                    let _ = waiter.ok_or_else(|| build_error("a response to no request"))?.send(response);
+                }
+                Reply::Admission(admission) => match open_requests.lock().submissions.pop_front() {
+                    Some((count, waiter)) if count == admission.results.len() => _ = waiter.send(admission),
+                    _ => return Err(build_error("admission results that match no batch")),
+                },
+            }
+            // One buffer can hold many frames, and the other parts of the session share this task.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn verify_pushes(&self, index: usize, mut pushes: mpsc::Receiver<Push>) -> Result<()> {
+        let state = &self.members[index].state;
+        let mut idle_push_count = 0;
+        while let Some(push) = pushes.recv().await {
+            idle_push_count += 1;
+            ensure!(
+                idle_push_count <= MAX_PUSHES_WITHOUT_PROGRESS,
+                "{idle_push_count} pushes without a commit"
+            );
+            match &push {
+                Push::Commit(certificate) if certificate.vote.height > state.lock().height => {
+                    let height = certificate.vote.height;
+                    let message = Message::Certificate(certificate.clone());
+                    if certificate.get_decision().is_none() || !self.verify_message(index, &message).await {
+                        bail!("the certificate of height {height} is not a valid commit");
+                    }
+                    (state.lock().height, idle_push_count) = (height, 0);
+                }
+                Push::Body(_) if state.lock().pushes_bodies => {}
+                _ => continue,
+            }
+            // The synchronizer learns the heights of dropped pushes from the state.
+            let _ = self.pushes.try_send((index, push));
+        }
+        Ok(())
+    }
+}
+
+async fn write_requests(
+    mut writer: FrameWriter,
+    mut commands: mpsc::Receiver<Command>,
+    open_requests: &Mutex<OpenRequests>,
+) -> Result<()> {
+    loop {
+        let request = match timeout(HEARTBEAT_INTERVAL, commands.recv()).await {
+            Ok(Some(command)) => open_requests.lock().register_command(command)?,
+            Ok(None) => return Ok(()),
+            Err(_) => Request::Heartbeat,
+        };
+        writer.write_message(&request).await?;
+    }
+}
+
+impl OpenRequests {
+    fn register_command(&mut self, command: Command) -> Result<Request, Error> {
+        let open_count = self.sync.len() + self.submissions.len();
+        ensure!(open_count < MAX_OPEN_REQUESTS, "{open_count} requests are unanswered");
+        Ok(match command {
+            Command::PushBodies(is_enabled) => Request::PushBodies(is_enabled),
+            Command::Sync(request, waiter) => {
+                self.sync.push_back(waiter);
+                Request::Sync(request)
+            }
+            Command::Submit(transactions, waiter) => {
+                self.submissions.push_back((transactions.len(), waiter));
+                Request::Submit(transactions)
+            }
+            Command::Reject(error) => return Err(error.context(Rejection)),
+        })
+    }
+}
