@@ -232,8 +232,8 @@ fn html_keeps_text_as_text_and_marks_unconfirmed_seconds() {
     for forbidden in ["<script", "href", "url(", "://", "NaN"] {
         assert!(!page.contains(forbidden), "{forbidden}");
     }
-    // Second 3 in the overall chart and in the chart by region.
-    assert_eq!(page.matches("class=\"column infinite\"").count(), 2);
+    // Second 3 in two client charts, and seconds 5 to 9, which have no commit, in two commit charts.
+    assert_eq!(page.matches("class=\"column infinite\"").count(), 2 + 2 * 5);
     assert!(page.contains("commit at 150.0 ms"));
 }
 

@@ -10,7 +10,7 @@ const MAX_POINT_COUNT: usize = 600;
 const MAX_TICK_INTERVAL_COUNT: f64 = 5.0;
 const COLOR_COUNT: usize = 6;
 
-/// One value per second: `None` has no sample, and infinity is a request that was never confirmed.
+/// One value per second: `None` has no sample, and infinity marks the second with a band.
 pub struct Series {
     pub label: String,
     pub values: Vec<Option<f64>>,
@@ -41,11 +41,11 @@ impl Axis {
     }
 
     /// `edge` is the CSS property that positions a label: `left` or `bottom`.
-    pub fn render_labels(&self, edge: &str) -> Markup {
+    pub fn render_labels(&self, edge: &str, suffix: &str) -> Markup {
         html! {
             div class={ "ticks " (edge) } {
                 @for tick in self.iter_ticks() {
-                    span style={ (edge) ":" (self.convert_to_percent(tick)) "%" } { (format_number(tick)) }
+                    span style={ (edge) ":" (self.convert_to_percent(tick)) "%" } { (format_number(tick)) (suffix) }
                 }
             }
         }
@@ -111,7 +111,8 @@ impl ChartLayout {
         }
     }
 
-    pub fn render_chart(&self, title: &str, unit: &str, series: &[Series]) -> Markup {
+    /// `band_label` says what an infinite value means.
+    pub fn render_chart(&self, title: &str, unit: &str, band_label: &str, series: &[Series]) -> Markup {
         let lines: Vec<_> =
             series.iter().map(|it| (it.label.as_str(), self.reduce_values(&it.values))).collect();
         let values = || lines.iter().flat_map(|(_, points)| points.iter().flatten().copied());
@@ -123,10 +124,10 @@ impl ChartLayout {
                 div.legend {
                     (render_legend(lines.iter().map(|(label, _)| *label)))
                     @if self.warm_up_s > 0 { span { i.warm-up {} "warm-up" } }
-                    @if values().any(f64::is_infinite) { span { i.infinite {} "1% or more not confirmed" } }
+                    @if values().any(f64::is_infinite) { span { i.infinite {} (band_label) } }
                 }
                 div.plot {
-                    (value_axis.render_labels("bottom"))
+                    (value_axis.render_labels("bottom", ""))
                     svg viewBox="0 0 100 100" preserveAspectRatio="none" role="img" aria-label=(title) {
                         rect.warm-up width=(self.axis.convert_to_percent(self.warm_up_s as f64)) height="100" {}
                         @for tick in value_axis.iter_ticks() {
@@ -137,8 +138,8 @@ impl ChartLayout {
                         }
                         @for index in 0..point_count { (self.render_column(index, &lines, unit)) }
                     }
-                    span.unit { "s" }
-                    (self.axis.render_labels("left"))
+                    span {}
+                    (self.axis.render_labels("left", " s"))
                 }
             }
         }

@@ -10,6 +10,8 @@ use self::chart::{ChartLayout, Series};
 use super::{Counts, Percentiles, Report, compute_ratio};
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
+const UNCONFIRMED_LABEL: &str = "1% or more not confirmed";
+const NO_COMMIT_LABEL: &str = "no commit";
 
 fn format_number(value: f64) -> String {
     if value.is_finite() { HumanCount(value.round() as u64).to_string() } else { "∞".into() }
@@ -37,7 +39,10 @@ fn build_latency_series(seconds: impl Iterator<Item = Percentiles>) -> [Series; 
 impl Report {
     pub fn render_html(&self) -> String {
         let layout = ChartLayout::new(self.per_second.len(), self.warm_up_s);
-        let title = format!("Jonquil load report: {} validators, {:.0} s", self.validators, self.duration_s);
+        let title = format!(
+            "Jonquil load report: {}\u{a0}validators, {:.0}\u{a0}s",
+            self.validators, self.duration_s
+        );
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -100,17 +105,18 @@ impl Report {
             label: label.into(),
             values: self.per_second.iter().map(|second| Some(get_count(&second.counts) as f64)).collect(),
         };
-        let outcomes = [
+        let mut outcomes = vec![
             count_outcomes("confirmed", |counts| counts.confirmed),
             count_outcomes("refused", |counts| counts.refused),
             count_outcomes("expired or unresolved", |counts| counts.expired + counts.count_unresolved()),
         ];
+        outcomes.retain(|series| series.values.iter().any(|count| *count > Some(0.0)));
         let reads = build_latency_series(self.per_second.iter().map(|second| second.read_latency_ms));
         html! {
-            (layout.render_chart("Submit to confirmation", "ms", &latencies))
-            (layout.render_chart("Submit to confirmation, p99 by region", "ms", &regions))
-            (layout.render_chart("Outcomes", "tx/s", &outcomes))
-            @if self.total.counts.offered_reads > 0 { (layout.render_chart("Verified reads", "ms", &reads)) }
+            (layout.render_chart("Submit to confirmation", "ms", UNCONFIRMED_LABEL, &latencies))
+            (layout.render_chart("Submit to confirmation, p99 by region", "ms", UNCONFIRMED_LABEL, &regions))
+            (layout.render_chart("Outcomes", "tx/s", "", &outcomes))
+            @if self.total.counts.offered_reads > 0 { (layout.render_chart("Verified reads", "ms", "1% or more not answered", &reads)) }
         }
     }
 
@@ -136,20 +142,22 @@ impl Report {
     fn render_node_sections(&self, layout: &ChartLayout) -> Markup {
         let seconds = &self.nodes.commits_per_second;
         let gaps: Vec<_> = seconds.iter().map(|second| second.commit_gap_ms).collect();
-        let gaps = [build_series("p50", &gaps, |it| it.p50), build_series("max", &gaps, |it| it.max)];
-        let latencies = build_latency_series(seconds.iter().map(|second| second.propose_to_commit_ms));
+        let mut gaps = [build_series("p50", &gaps, |it| it.p50), build_series("max", &gaps, |it| it.max)];
+        let mut latencies = build_latency_series(seconds.iter().map(|second| second.propose_to_commit_ms));
+        for value in gaps.iter_mut().chain(&mut latencies).flat_map(|series| &mut series.values) {
+            value.get_or_insert(f64::INFINITY);
+        }
         html! {
             h2 { "Commits" }
             @if self.nodes.observed_nodes == 0 {
                 p.note { "This report polled no node. Merge it with the report of the first part." }
             } @else {
-                p.note { "By the second of the commit, as the nodes report it. A second with no commit has no point." }
+                p.note { "By the second of the commit, as the nodes report it." }
                 section {
-                    (layout.render_chart("Commit gap", "ms", &gaps))
-                    (layout.render_chart("Propose to commit", "ms", &latencies))
+                    (layout.render_chart("Commit gap", "ms", NO_COMMIT_LABEL, &gaps))
+                    (layout.render_chart("Propose to commit", "ms", NO_COMMIT_LABEL, &latencies))
                 }
                 h2 { "Block timeline" }
-                p.note { "A segment ends when its stage has finished." }
                 (timeline::render_timeline(&self.nodes))
             }
         }

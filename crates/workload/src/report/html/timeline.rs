@@ -1,10 +1,10 @@
-//! The block timeline: one bar per block, with one segment per stage.
+//! The block timeline: when each stage of a block finished, in milliseconds since its proposal.
 
 use maud::{Markup, html};
 
 use super::chart::{Axis, get_color_class, render_legend};
 use super::format_number;
-use crate::report::{NodeFigures, Percentiles};
+use crate::report::{BlockFigures, NodeFigures, StageFigures};
 
 /// The label of each drawn stage, and its name in the report.
 const DRAWN_STAGES: [(&str, &str); 6] = [
@@ -16,75 +16,81 @@ const DRAWN_STAGES: [(&str, &str); 6] = [
     ("commit", "committed"),
 ];
 
-struct Bar {
-    label: String,
-    note: String,
-    /// The index in [`DRAWN_STAGES`] and the time since the proposal, in order of time.
-    stage_ends: Vec<(usize, f64)>,
+fn format_width(axis: &Axis, length_ms: f64) -> String {
+    format!("width:{}%", axis.convert_to_percent(length_ms))
 }
 
-impl Bar {
-    fn new(label: String, note: String, find_time_ms: impl Fn(&str) -> Option<f64>) -> Self {
-        let stages = DRAWN_STAGES.iter().enumerate();
-        let mut stage_ends: Vec<_> =
-            stages.filter_map(|(index, (_, name))| Some((index, find_time_ms(name)?))).collect();
-        // Execution runs beside the prevote, so either can end first.
-        stage_ends.sort_by(|left, right| left.1.total_cmp(&right.1));
-        Self { label, note, stage_ends }
-    }
-
-    fn get_end(&self) -> f64 {
-        self.stage_ends.last().map_or(0.0, |(_, time)| *time)
-    }
-
-    fn render_segments(&self, axis: &Axis) -> Markup {
-        let starts = std::iter::once(0.0).chain(self.stage_ends.iter().map(|(_, time)| *time));
-        html! {
-            @for (start, (index, end)) in starts.zip(&self.stage_ends) {
-                i class=(get_color_class(*index)) style={ "width:" (axis.convert_to_percent(end - start)) "%" }
-                    title=(format!("{} at {end:.1} ms", DRAWN_STAGES[*index].0)) {}
+/// One row per stage. Percentiles of different stages come from different samples, so they are not stacked.
+fn render_stages(stages: &[StageFigures]) -> Markup {
+    let build_row = |(index, (label, name)): (usize, (&'static str, &str))| {
+        let times = stages.iter().find(|stage| stage.stage == name)?.since_proposal_ms;
+        Some((get_color_class(index), label, times.p50?, times.p99?))
+    };
+    let rows: Vec<_> = DRAWN_STAGES.into_iter().enumerate().filter_map(build_row).collect();
+    let axis = Axis::new(rows.iter().map(|(.., p99)| *p99).fold(0.0, f64::max));
+    html! {
+        figure {
+            figcaption { "End of each stage, p50 / p99 (ms since the proposal)" }
+            p.note { "Over all nodes and blocks. A proposer has no announce stage." }
+            div.bars {
+                @for (color, label, p50, p99) in rows {
+                    span { (label) }
+                    div class={ "bar " (color) } {
+                        i style=(format_width(&axis, p50)) {}
+                        i.tail style=(format_width(&axis, p99 - p50)) {}
+                    }
+                    span.note { (format_number(p50)) " / " (format_number(p99)) }
+                }
+                span {}
+                (axis.render_labels("left", ""))
             }
         }
     }
 }
 
-fn render_bars(title: &str, bars: &[Bar]) -> Markup {
-    let axis = Axis::new(bars.iter().map(Bar::get_end).fold(0.0, f64::max));
+fn render_segments(block: &BlockFigures, axis: &Axis) -> Markup {
+    let find_end =
+        |(index, (_, name)): (usize, (&str, &str))| Some((index, *block.since_proposal_ms.get(name)?));
+    let mut ends: Vec<_> = DRAWN_STAGES.into_iter().enumerate().filter_map(find_end).collect();
+    // Execution runs beside the prevote, so either can end first.
+    ends.sort_by(|left, right| left.1.total_cmp(&right.1));
+    let starts = std::iter::once(0.0).chain(ends.iter().map(|(_, end)| *end));
+    html! {
+        @for (start, (index, end)) in starts.zip(&ends) {
+            i class=(get_color_class(*index)) style=(format_width(axis, end - start))
+                title=(format!("{} at {end:.1} ms", DRAWN_STAGES[*index].0)) {}
+        }
+    }
+}
+
+fn render_blocks(blocks: &[BlockFigures]) -> Markup {
+    let times = blocks.iter().flat_map(|block| block.since_proposal_ms.values().copied());
+    let axis = Axis::new(times.fold(0.0, f64::max));
     html! {
         figure {
-            figcaption { (title) " (ms since the proposal)" }
+            figcaption { "Blocks around the longest gap (ms since the proposal)" }
+            p.note { "Each on the node with the median commit time. A segment ends when its stage has finished." }
             div.legend { (render_legend(DRAWN_STAGES.iter().map(|(label, _)| *label))) }
             div.bars {
-                @for bar in bars {
-                    span { (bar.label) }
-                    div.bar { (bar.render_segments(&axis)) }
-                    span.note { (bar.note) }
+                @for block in blocks {
+                    span title={ "proposer " (block.proposer) } { "#" (block.height) }
+                    div.bar { (render_segments(block, &axis)) }
+                    span.note {
+                        @if let Some(gap) = block.commit_gap_ms { "gap " (format_number(gap)) " ms" }
+                        @if block.round.0 > 0 { " round\u{a0}" (block.round) }
+                    }
                 }
                 span {}
-                (axis.render_labels("left"))
+                (axis.render_labels("left", ""))
             }
         }
     }
 }
 
 pub fn render_timeline(nodes: &NodeFigures) -> Markup {
-    let build_summary_bar = |label: &str, select: fn(&Percentiles) -> Option<f64>| {
-        let total = select(&nodes.propose_to_commit_ms).map(|time| format!("{} ms", format_number(time)));
-        Bar::new(label.into(), total.unwrap_or_default(), |name| {
-            select(&nodes.stages.iter().find(|stage| stage.stage == name)?.since_proposal_ms)
-        })
-    };
-    let summary_bars = [build_summary_bar("p50", |it| it.p50), build_summary_bar("p99", |it| it.p99)];
-    let block_bars: Vec<Bar> = (nodes.blocks_around_longest_gap.iter())
-        .map(|block| {
-            let gap = block.commit_gap_ms.map(|gap| format!("gap {} ms", format_number(gap)));
-            let round = (block.round.0 > 0).then(|| format!("round {}", block.round));
-            let note = gap.into_iter().chain(round).collect::<Vec<_>>().join(", ");
-            Bar::new(format!("#{}", block.height), note, |name| block.since_proposal_ms.get(name).copied())
-        })
-        .collect();
+    let blocks = &nodes.blocks_around_longest_gap;
     html! {
-        (render_bars("Each stage over all nodes and blocks", &summary_bars))
-        @if !block_bars.is_empty() { (render_bars("Blocks around the longest gap, on the median node", &block_bars)) }
+        (render_stages(&nodes.stages))
+        @if !blocks.is_empty() { (render_blocks(blocks)) }
     }
 }
