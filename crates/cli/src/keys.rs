@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use jonquil_node::{read_key_file, write_key_file};
+use jonquil_node::{KeyFile, mark_test_key_file, read_private_key_file, write_key_file};
 use jonquil_types::SigningKey;
 use jonquil_types::testing::derive_account_key;
 use serde_json::json;
 
-use crate::output::print_output;
+use crate::init::RecordArguments;
+use crate::output::{print_output, warn_about_test_keys};
 
 pub const GENERATE_EXAMPLE: &str = "Example:\n  jonquil keys generate alice.key";
 
@@ -21,6 +22,15 @@ pub enum KeysCommand {
     /// Print the address of a key file
     #[command(after_help = "Example:\n  jonquil keys show alice.key")]
     Show(KeyFileArguments),
+    /// Sign and print a validator's public record, as JSON; for example after its address has changed
+    #[command(after_help = "Example:\n  \
+        jonquil keys record validator.key --name alpha --region europe --peer-address 192.0.2.7:26600")]
+    Record {
+        /// Key file of the validator
+        file: PathBuf,
+        #[command(flatten)]
+        record: RecordArguments,
+    },
     /// Write the key of an account of a test network. Anyone can derive it from the seed
     #[command(after_help = "Example:\n  jonquil keys export --account 7 account-7.key")]
     Export {
@@ -45,16 +55,28 @@ pub struct KeyFileArguments {
 }
 
 pub fn run_keys(command: KeysCommand) -> Result<()> {
-    let (arguments, new_key) = match command {
-        KeysCommand::Generate(arguments) => (arguments, Some(SigningKey::generate_random())),
-        KeysCommand::Export { account, seed, arguments } => {
-            (arguments, Some(derive_account_key(seed, account)))
+    match command {
+        KeysCommand::Generate(arguments) => {
+            write_key_file(&arguments.file, &SigningKey::generate_random())?;
+            print_address(&arguments)
         }
-        KeysCommand::Show(arguments) => (arguments, None),
-    };
-    if let Some(key) = new_key {
-        write_key_file(&arguments.file, &key)?;
+        KeysCommand::Export { account, seed, arguments } => {
+            write_key_file(&arguments.file, &derive_account_key(seed, account))?;
+            mark_test_key_file(&arguments.file)?;
+            print_address(&arguments)
+        }
+        KeysCommand::Show(arguments) => print_address(&arguments),
+        KeysCommand::Record { file, record } => {
+            print_output(true, &record.sign_record(&read_private_key_file(&file)?)?, "")
+        }
     }
-    let address = read_key_file(&arguments.file)?.get_public_key();
-    print_output(arguments.json, &json!({"address": address}), address)
+}
+
+fn print_address(arguments: &KeyFileArguments) -> Result<()> {
+    let KeyFile { key, is_test_only } = KeyFile::read_file(&arguments.file)?;
+    if is_test_only {
+        warn_about_test_keys();
+    }
+    let address = key.get_public_key();
+    print_output(arguments.json, &json!({"address": address, "testOnly": is_test_only}), address)
 }

@@ -1,19 +1,22 @@
 //! The commands of the `jonquil` binary, and the launcher of local clusters. See `docs/cli.md`.
 
+mod allocations;
+mod genesis;
 mod height_store;
+mod init;
 mod keys;
 mod launcher;
 mod localnet;
+mod node;
 mod output;
 mod process;
 mod query;
+mod recover;
 mod session;
 mod status;
 mod testnet;
 mod transaction;
 mod watch;
-
-use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -35,13 +38,18 @@ pub enum Command {
     #[command(after_help = "Example:\n  \
         jonquil testnet --hosts alpha,beta,gamma,delta --output-dir net --rpc-listen 0.0.0.0 --only 2")]
     Testnet(testnet::TestnetArguments),
-    /// Run one validator until SIGTERM or SIGINT
+    /// Create a home with a new key, and the public record that operators exchange
+    #[command(after_help = init::INIT_EXAMPLE)]
+    Init(init::InitArguments),
+    /// Assemble a genesis from public records, and install it in a home
+    #[command(subcommand, after_help = genesis::ASSEMBLE_EXAMPLE)]
+    Genesis(genesis::GenesisCommand),
+    /// Run one validator or follower until SIGTERM or SIGINT
     #[command(after_help = "Example:\n  jonquil node --home net/validator-0")]
-    Node {
-        /// Directory with config.toml, genesis.json and the validator key
-        #[arg(long, value_name = "DIR")]
-        home: PathBuf,
-    },
+    Node(node::NodeArguments),
+    /// Repair the blocks or the vote log of a stopped node
+    #[command(subcommand, after_help = recover::BLOCKS_EXAMPLE)]
+    Recover(recover::RecoverCommand),
     /// Sign and submit a transaction, and wait for its verified confirmation
     #[command(subcommand, after_help = transaction::TRANSFER_EXAMPLE)]
     Tx(transaction::TransactionCommand),
@@ -74,10 +82,13 @@ impl Command {
         match self {
             Self::Localnet(options) => run_async(localnet::run_localnet(options)),
             Self::Testnet(arguments) => testnet::run_testnet(arguments),
-            Self::Node { home } => {
-                jonquil_node::initialize_logging();
-                jonquil_node::run_node(jonquil_node::load_home(&home)?)
+            Self::Init(arguments) => init::run_init(arguments),
+            Self::Genesis(command) => genesis::run_genesis(command),
+            Self::Node(arguments) => {
+                node::run_node_command(&arguments);
+                Ok(())
             }
+            Self::Recover(command) => recover::run_recover(command),
             Self::Tx(command) => run_async(transaction::run_transaction(command)),
             Self::Watch(command) => run_async(watch::run_watch(command)),
             Self::Query(command) => run_async(query::run_query(command)),

@@ -11,6 +11,10 @@ pub fn print_output(is_json: bool, value: &impl Serialize, text: impl Display) -
     writeln!(std::io::stdout(), "{}", text.trim_end()).context("cannot write to standard output")
 }
 
+pub fn warn_about_test_keys() {
+    eprintln!("warning: for a test network only; anyone can derive these keys from the public seed");
+}
+
 /// Formats `rows` under `header` in left-aligned columns, with a line feed after each row.
 pub fn format_table<const COLUMN_COUNT: usize>(
     header: [&str; COLUMN_COUNT],

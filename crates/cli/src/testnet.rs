@@ -7,17 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use jonquil_node::{DEFAULT_PEER_PORT, GENESIS_FILE_NAME, NodeConfig, create_home, write_genesis};
+use jonquil_node::{
+    DEFAULT_PEER_PORT, GENESIS_FILE_NAME, KEY_FILE_NAME, NodeConfig, create_home, mark_test_key_file,
+    write_genesis,
+};
 use jonquil_types::limits::MAX_VALIDATOR_COUNT;
 use jonquil_types::testing::{REGION_NAMES, build_genesis, derive_validator_key};
 use jonquil_types::{Genesis, Hash, ValidatorIndex};
 use jonquil_workload::Allocations;
 use serde_json::json;
 
-use crate::output::{build_row, format_table, print_output};
+use crate::output::{build_row, format_table, print_output, warn_about_test_keys};
 
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(170);
-const STATE_FILE_NAME: &str = "genesis.state";
+pub const STATE_FILE_NAME: &str = "genesis.state";
 
 #[derive(Debug, Args)]
 pub struct TestnetArguments {
@@ -131,12 +134,12 @@ pub fn get_home_directory(directory: &Path, index: usize) -> PathBuf {
 }
 
 /// Returns whether `directory` already has `genesis`. Another genesis is an error.
-fn has_genesis(directory: &Path, genesis: &Genesis) -> Result<bool> {
+pub fn has_genesis(directory: &Path, genesis: &Genesis) -> Result<bool> {
     let path = directory.join(GENESIS_FILE_NAME);
     let is_present = path.exists();
     ensure!(
         !is_present || Genesis::read_file(&path)? == *genesis,
-        "{} belongs to a network with other options; choose another directory",
+        "{} belongs to another chain, or to a network with other options; choose another directory",
         path.display()
     );
     Ok(is_present)
@@ -168,6 +171,7 @@ pub fn write_network(
         let mut config = NodeConfig { genesis_state_file: STATE_FILE_NAME.into(), ..NodeConfig::default() };
         layout.update_config(&mut config, genesis, index);
         create_home(&home, &config, &derive_validator_key(seed, ValidatorIndex(index as u16)))?;
+        mark_test_key_file(&home.join(KEY_FILE_NAME))?;
         // A hard link shares the disk blocks, and the home stays complete when it is copied elsewhere.
         let link_path = home.join(STATE_FILE_NAME);
         fs::hard_link(&state_path, &link_path)
@@ -202,6 +206,7 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
     };
     write_network(&output_dir, &mut genesis, &layout, &allocations, seed, &indexes)?;
 
+    warn_about_test_keys();
     let (chain_id, genesis_path) = (genesis.compute_chain_id(), output_dir.join(GENESIS_FILE_NAME));
     let endpoints: Vec<_> = (0..count).map(|index| layout.get_endpoint(index)).collect();
     let homes: Vec<_> = indexes.iter().map(|&index| get_home_directory(&output_dir, index)).collect();

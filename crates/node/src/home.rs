@@ -33,17 +33,22 @@ impl<Key> Home<Key> {
     }
 }
 
-/// Writes the key file, an empty vote log and `config.toml`. Fails if `directory` already has a key.
+/// [`create_identity`] and [`write_config`].
+pub fn create_home(directory: &Path, config: &NodeConfig, new_key: &SigningKey) -> Result<()> {
+    create_identity(directory, new_key)?;
+    write_config(directory, config)
+}
+
+/// Writes the key file and an empty vote log. Fails if `directory` already has a key.
 ///
 /// `new_key` must never have signed on the chain: an empty vote log states exactly that. To import a
 /// key that has signed, copy its file instead; the node then starts as after a lost disk.
-pub fn create_home(directory: &Path, config: &NodeConfig, new_key: &SigningKey) -> Result<()> {
+pub fn create_identity(directory: &Path, new_key: &SigningKey) -> Result<()> {
     let data_directory = directory.join(DATA_DIRECTORY_NAME);
     fs::create_dir_all(&data_directory)
         .with_context(|| format!("cannot create the directory {}", data_directory.display()))?;
     write_key_file(&directory.join(KEY_FILE_NAME), new_key)?;
-    VoteLog::create_for_new_key(&FileSystemDisk::new(data_directory))?;
-    write_config(directory, config)
+    Ok(VoteLog::create_for_new_key(&FileSystemDisk::new(data_directory))?)
 }
 
 /// Writes or replaces `config.toml` in `directory`.
@@ -53,7 +58,7 @@ pub fn write_config(directory: &Path, config: &NodeConfig) -> Result<()> {
 
 /// Writes or replaces `genesis.json` in `directory`.
 pub fn write_genesis(directory: &Path, genesis: &Genesis) -> Result<()> {
-    write_text_file(&directory.join(GENESIS_FILE_NAME), &(serde_json::to_string_pretty(genesis)? + "\n"))
+    write_json_file(&directory.join(GENESIS_FILE_NAME), genesis)
 }
 
 /// [`create_home`] and [`write_genesis`]. The caller writes the file that `genesis_state_file` names.
@@ -83,6 +88,10 @@ pub fn load_home(directory: &Path) -> Result<Home> {
     })
 }
 
-fn write_text_file(path: &Path, text: &str) -> Result<()> {
+pub fn write_json_file(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    write_text_file(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+pub fn write_text_file(path: &Path, text: &str) -> Result<()> {
     fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,29 +1,69 @@
-//! Secret key files: 64 hexadecimal digits, readable by the owner only.
+//! Secret key files: 64 hexadecimal digits, accessible to the owner only. `#` starts a comment line.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{File, OpenOptions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use jonquil_types::{SigningKey, strip_byte_order_mark};
+
+const TEST_KEY_MARKER: &str = "# INSECURE TEST KEY: anyone can derive it from a public seed.";
+const MAX_FILE_BYTES: u64 = 4096;
+const GROUP_AND_OTHER_BITS: u32 = 0o077;
+
+pub struct KeyFile {
+    pub key: SigningKey,
+    /// The file states that the key is derived from a public seed.
+    pub is_test_only: bool,
+}
+
+impl KeyFile {
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let read_key = || {
+            let (file, mut text) = (File::open(path)?, String::new());
+            let mode = file.metadata()?.permissions().mode() & 0o777;
+            ensure!(
+                mode & GROUP_AND_OTHER_BITS == 0,
+                "its mode {mode:04o} gives other users access; run chmod 600 on it"
+            );
+            file.take(MAX_FILE_BYTES).read_to_string(&mut text)?;
+            let lines = strip_byte_order_mark(&text).lines().map(str::trim);
+            let (digits, mut secret) =
+                (lines.filter(|line| !line.starts_with('#')).collect::<String>(), [0; 32]);
+            // The decoder's own error would quote a character of the secret.
+            hex::decode_to_slice(digits, &mut secret)
+                .map_err(|_| anyhow!("expected 64 hexadecimal digits"))?;
+            Ok(Self { key: SigningKey::from_bytes(secret), is_test_only: text.contains(TEST_KEY_MARKER) })
+        };
+        read_key().with_context(|| format!("key file {}", path.display()))
+    }
+}
 
 /// Creates `path` with mode 0600. An existing file is an error, because a key cannot be recovered.
 pub fn write_key_file(path: &Path, key: &SigningKey) -> Result<()> {
     let write_file = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", hex::encode(key.to_bytes()))?;
-        file.sync_all()
+        file.sync_all()?;
+        File::open(Path::new(".").join(path).with_file_name("."))?.sync_all()
     };
     write_file().with_context(|| format!("cannot create the key file {}", path.display()))
 }
 
+/// States in the file that its key is derived from a public seed.
+pub fn mark_test_key_file(path: &Path) -> Result<()> {
+    let append_marker = || writeln!(OpenOptions::new().append(true).open(path)?, "{TEST_KEY_MARKER}");
+    append_marker().with_context(|| format!("cannot write the key file {}", path.display()))
+}
+
 pub fn read_key_file(path: &Path) -> Result<SigningKey> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read the key file {}", path.display()))?;
-    let mut secret = [0; 32];
-    // The decoder's own error would quote a character of the secret.
-    hex::decode_to_slice(strip_byte_order_mark(&text).trim(), &mut secret)
-        .map_err(|_| anyhow!("key file {}: expected 64 hexadecimal digits", path.display()))?;
-    Ok(SigningKey::from_bytes(secret))
+    Ok(KeyFile::read_file(path)?.key)
+}
+
+/// [`read_key_file`] that refuses a test key.
+pub fn read_private_key_file(path: &Path) -> Result<SigningKey> {
+    let KeyFile { key, is_test_only } = KeyFile::read_file(path)?;
+    ensure!(!is_test_only, "key file {}: it holds a test key, which anyone can derive", path.display());
+    Ok(key)
 }

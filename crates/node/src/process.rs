@@ -3,7 +3,10 @@
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
-use jonquil_engine::Engine;
+use jonquil_engine::{Engine, HaltReason};
+use jonquil_state::ApplyError;
+use jonquil_types::testing::parse_network_seed;
+use jonquil_workers::WorkerError;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -12,6 +15,8 @@ use crate::{Home, Node, Protocol};
 
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
+/// `deploy/jonquil.service` does not restart a node after this code.
+const STATE_MISMATCH_EXIT_CODE: i32 = 3;
 /// The storage engine of the transaction index logs each of its steps at `info`.
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
 
@@ -25,16 +30,33 @@ pub fn run_node(home: Home) -> Result<()> {
 pub fn run_wrapped_node<P: Protocol>(home: Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<()> {
     exit_on_panic();
     raise_file_limit();
+    if parse_network_seed(&home.genesis.chain_name).is_some() {
+        tracing::warn!("this is a test network: anyone can derive its keys from the public seed");
+    }
     Node::start(&home, wrap_engine)?.run_until(wait_for_signal())
 }
 
-/// Sends `tracing` output to standard error, filtered by `RUST_LOG` (default `info`). Does nothing
-/// if the process already has a subscriber.
-pub fn initialize_logging() {
+/// Logs the error that stopped a node, and returns the exit code for it.
+pub fn report_failure(error: &anyhow::Error) -> i32 {
+    tracing::error!("{error:#}");
+    let is_mismatch = error.is::<HaltReason>()
+        || matches!(error.downcast_ref(), Some(WorkerError::Apply(ApplyError::ResultMismatch { .. })));
+    if is_mismatch { STATE_MISMATCH_EXIT_CODE } else { 1 }
+}
+
+/// Sends `tracing` output to standard error, as text or as JSON Lines, filtered by `RUST_LOG` (default
+/// `info`). Does nothing if the process already has a subscriber.
+pub fn initialize_logging(is_json: bool) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    // No filter may hide why the process ends.
+    let filter = filter.add_directive(format!("{}=info", module_path!()).parse().expect("a valid directive"));
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     // With internal errors on, the subscriber panics once standard error is closed or its disk is full.
-    let _ = builder.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).try_init();
+    let builder = builder.log_internal_errors(false);
+    let _ = match is_json {
+        true => builder.json().flatten_event(true).try_init(),
+        false => builder.with_ansi(io::stderr().is_terminal()).try_init(),
+    };
 }
 
 async fn wait_for_signal() -> Result<()> {
@@ -49,9 +71,9 @@ async fn wait_for_signal() -> Result<()> {
 
 /// Covers the threads and tasks that libraries start, and that would otherwise end unnoticed.
 fn exit_on_panic() {
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
+    std::panic::set_hook(Box::new(|information| {
+        let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
+        tracing::error!(thread = thread.name(), %backtrace, "{information}");
         std::process::exit(PANIC_EXIT_CODE);
     }));
 }

@@ -41,7 +41,7 @@ pub struct NodeArguments {
 /// Runs until SIGTERM or SIGINT. Call it outside a Tokio runtime.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let NodeArguments { home, behavior, accomplices, seed, fault, share, peers, wait_for_signal } = arguments;
-    initialize_logging();
+    initialize_logging(false);
     let home = load_home(&home)?;
     if let Some(behavior) = behavior {
         return run_lying_node(home, behavior, accomplices, seed);

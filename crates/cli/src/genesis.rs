@@ -1,0 +1,228 @@
+//! `jonquil genesis`: assembles a genesis from public inputs, and installs it in a home.
+//!
+//! A genesis directory has `genesis.json`, `genesis.state`, and the records as `validators/INDEX.json`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use jonquil_exchange::{Parameters, build_genesis_state, compute_asset_totals};
+use jonquil_node::{
+    CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, write_genesis,
+    write_json_file, write_text_file,
+};
+use jonquil_types::testing::parse_network_seed;
+use jonquil_types::{Address, ChainId, Genesis, ValidatorRecord, check_label, strip_byte_order_mark};
+use jonquil_workers::{read_genesis_state, write_genesis_state};
+use serde::Deserialize;
+use serde_json::json;
+use toml_edit::{DocumentMut, table, value};
+
+use crate::allocations::read_allocations;
+use crate::output::{build_row, format_table, print_output};
+use crate::testnet::{DEFAULT_BLOCK_INTERVAL, STATE_FILE_NAME, has_genesis};
+
+pub const ASSEMBLE_EXAMPLE: &str = "Example:\n  \
+    jonquil genesis assemble --parameters chain.toml --allocations balances.csv --records records/*.json";
+const RECORD_DIRECTORY_NAME: &str = "validators";
+
+#[derive(Debug, Subcommand)]
+pub enum GenesisCommand {
+    /// Write a genesis directory. The order of the records and of the allocations does not matter
+    #[command(after_help = ASSEMBLE_EXAMPLE)]
+    Assemble(AssembleArguments),
+    /// Verify a genesis directory, copy it into a home, and set the addresses of the peers
+    #[command(after_help = "Example:\n  jonquil genesis install --home /var/lib/jonquil --from genesis")]
+    Install(InstallArguments),
+}
+
+#[derive(Debug, Args)]
+pub struct AssembleArguments {
+    /// TOML with chain_name, asset_count, market_count, fee, fee_account and optionally block_interval
+    #[arg(long, value_name = "FILE")]
+    parameters: PathBuf,
+    /// CSV with the columns address, asset and amount
+    #[arg(long, value_name = "FILE")]
+    allocations: PathBuf,
+    /// The validator.json of every validator
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    records: Vec<PathBuf>,
+    /// Directory to write; another genesis is never overwritten
+    #[arg(long, value_name = "DIR", default_value = "genesis")]
+    output_dir: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct InstallArguments {
+    /// Directory that `jonquil init` created
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    /// Output directory of `genesis assemble`, `testnet` or `localnet`
+    #[arg(long, value_name = "DIR")]
+    from: PathBuf,
+    /// Fail unless the genesis has this chain ID. Pass it if someone else assembled the directory
+    #[arg(long, value_name = "HEX")]
+    chain_id: Option<ChainId>,
+    /// Records of validators that joined later, or whose address has changed
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    records: Vec<PathBuf>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChainParameters {
+    chain_name: String,
+    #[serde(default, with = "humantime_serde")]
+    block_interval: Option<Duration>,
+    asset_count: u16,
+    market_count: u16,
+    fee: u64,
+    fee_account: Address,
+}
+
+fn read_parameters(path: &Path) -> Result<ChainParameters> {
+    let read_file = || {
+        let parameters: ChainParameters = toml::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
+        let name = &parameters.chain_name;
+        check_label("chain_name", name)?;
+        ensure!(parse_network_seed(name).is_none(), "chain_name {name:?} is reserved for seed-derived keys");
+        Ok(parameters)
+    };
+    read_file().with_context(|| format!("parameters file {}", path.display()))
+}
+
+fn read_records(paths: &[PathBuf]) -> Result<Vec<ValidatorRecord>> {
+    paths.iter().map(|path| Ok(ValidatorRecord::read_file(path)?)).collect()
+}
+
+/// Finds the mistakes of operators who write their records separately.
+fn check_distinct_records(records: &[ValidatorRecord]) -> Result<()> {
+    let (mut owners, mut regions) = (BTreeMap::new(), BTreeMap::new());
+    for record in records {
+        for (field, text) in [("name", &record.name), ("peer_address", &record.peer_address)] {
+            if let Some(other) = owners.insert((field, text.to_lowercase()), record.public_key) {
+                bail!("the records of {other} and {} both have the {field} {text:?}", record.public_key);
+            }
+        }
+        let spelling = *regions.entry(record.region.to_lowercase()).or_insert(&record.region);
+        ensure!(
+            *spelling == record.region,
+            "the regions {spelling:?} and {:?} differ only in case",
+            record.region
+        );
+    }
+    Ok(())
+}
+
+fn get_record_path(directory: &Path, index: usize) -> PathBuf {
+    directory.join(RECORD_DIRECTORY_NAME).join(format!("{index}.json"))
+}
+
+fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
+    let ChainParameters { chain_name, block_interval, asset_count, market_count, fee, fee_account } =
+        read_parameters(&arguments.parameters)?;
+    let mut records = read_records(&arguments.records)?;
+    records.sort_by(|left, right| (&left.region, &left.name).cmp(&(&right.region, &right.name)));
+    let validators = records.iter().map(ValidatorRecord::to_validator).collect::<Vec<_>>().try_into()?;
+    check_distinct_records(&records)?;
+    let parameters = Parameters { asset_count, market_count, fee, fee_account };
+    let allocations = read_allocations(&arguments.allocations)?;
+    let allocation_count = allocations.len();
+    let state = build_genesis_state(parameters, allocations)?;
+    let block_interval = block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
+    let genesis = Genesis { chain_name, block_interval, state_root: state.get_root(), validators };
+    genesis.check_parameters().map_err(anyhow::Error::msg)?;
+
+    let directory = &arguments.output_dir;
+    has_genesis(directory, &genesis)?;
+    fs::create_dir_all(directory.join(RECORD_DIRECTORY_NAME))
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    write_genesis_state(&directory.join(STATE_FILE_NAME), &state)?;
+    for (index, record) in records.iter().enumerate() {
+        write_json_file(&get_record_path(directory, index), record)?;
+    }
+    write_genesis(directory, &genesis)?;
+    print_summary(&genesis, &records, allocation_count, &compute_asset_totals(&state)?, arguments.json)
+}
+
+fn print_summary(
+    genesis: &Genesis,
+    records: &[ValidatorRecord],
+    allocation_count: usize,
+    totals: &[u128],
+    is_json: bool,
+) -> Result<()> {
+    let (chain_id, fault_tolerance) = (genesis.compute_chain_id(), genesis.validators.get_fault_tolerance());
+    let validator_rows = records.iter().enumerate().map(|(index, record)| {
+        build_row![index, record.public_key, record.peer_address, record.region, record.name]
+    });
+    let total_rows = totals.iter().enumerate().map(|(asset, total)| build_row![asset, total]);
+    let text = format!(
+        "chain {chain_id}\n\n{}The chain tolerates {fault_tolerance} faulty of them.\n\n{}{allocation_count} allocations",
+        format_table(["validator", "public key", "peer address", "region", "name"], validator_rows),
+        format_table(["asset", "total"], total_rows),
+    );
+    let result = json!({"chainId": chain_id, "faultTolerance": fault_tolerance, "allocationCount": allocation_count,
+        "assetTotals": totals.iter().map(u128::to_string).collect::<Vec<_>>()});
+    print_output(is_json, &result, text)
+}
+
+/// Edits `network.peers` and keeps the rest of the file, comments included. An address that is already
+/// set yields only to `overrides`.
+fn write_peer_addresses(
+    home: &Path,
+    defaults: &[ValidatorRecord],
+    overrides: &[ValidatorRecord],
+) -> Result<()> {
+    let (path, configured) = (home.join(CONFIG_FILE_NAME), load_config(home)?.network.peers);
+    let mut config: DocumentMut = strip_byte_order_mark(&fs::read_to_string(&path)?).parse()?;
+    for record in
+        defaults.iter().filter(|record| !configured.contains_key(&record.public_key)).chain(overrides)
+    {
+        let network = config["network"].or_insert(table());
+        let empty = if network.is_table() { table() } else { value(toml_edit::InlineTable::new()) };
+        network["peers"].or_insert(empty)[record.public_key.to_string()] = value(&record.peer_address);
+    }
+    write_text_file(&path, &config.to_string())
+}
+
+fn install_genesis(arguments: InstallArguments) -> Result<()> {
+    let InstallArguments { home, from, .. } = &arguments;
+    let state_path = home.join(load_config(home)?.genesis_state_file);
+    let genesis = Genesis::read_file(&from.join(GENESIS_FILE_NAME))?;
+    let chain_id = genesis.compute_chain_id();
+    if let Some(expected) = arguments.chain_id {
+        ensure!(chain_id == expected, "{} has the chain ID {chain_id}, not {expected}", from.display());
+    }
+    has_genesis(home, &genesis)?;
+    let paths = (0..genesis.validators.get_count()).map(|index| get_record_path(from, index));
+    let records = read_records(&paths.filter(|path| path.exists()).collect::<Vec<_>>())?;
+    let later_records = read_records(&arguments.records)?;
+    let key_path = home.join(KEY_FILE_NAME);
+    let own_key = key_path.exists().then(|| read_key_file(&key_path)).transpose()?;
+
+    write_genesis_state(&state_path, &read_genesis_state(&from.join(STATE_FILE_NAME), genesis.state_root)?)?;
+    write_peer_addresses(home, &records, &later_records)?;
+    write_genesis(home, &genesis)?;
+    let own_index = own_key.and_then(|key| genesis.validators.find_index(key.get_public_key()));
+    let role =
+        own_index.map_or("not a validator of the genesis".into(), |index| format!("validator {index}"));
+    let text = format!("chain {chain_id}\n{} is {role}", home.display());
+    print_output(arguments.json, &json!({"chainId": chain_id, "validatorIndex": own_index}), text)
+}
+
+pub fn run_genesis(command: GenesisCommand) -> Result<()> {
+    match command {
+        GenesisCommand::Assemble(arguments) => assemble_genesis(arguments),
+        GenesisCommand::Install(arguments) => install_genesis(arguments),
+    }
+}

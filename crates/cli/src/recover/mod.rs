@@ -1,0 +1,82 @@
+//! `jonquil recover`: the tools of the runbook in `docs/operations.md`. They need a stopped node.
+
+mod blocks;
+mod vote_log;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Subcommand;
+use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME};
+use jonquil_storage::{Disk, FileSystemDisk, bind_chain};
+use jonquil_types::{Genesis, ValidatorHistory};
+
+pub const BLOCKS_EXAMPLE: &str =
+    "Example:\n  jonquil recover blocks --home /var/lib/jonquil --endpoints follower.example.com:26601";
+
+#[derive(Debug, Subcommand)]
+pub enum RecoverCommand {
+    /// Find the damaged blocks of a stopped node, and replace them with verified copies
+    #[command(after_help = BLOCKS_EXAMPLE)]
+    Blocks {
+        /// Home directory of the node
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// RPC endpoints to fetch from, separated by commas. Without any, the damage is only listed
+        #[arg(long, value_name = "URL", value_delimiter = ',')]
+        endpoints: Vec<String>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print the intact vote log of a stopped validator as JSON, for `recover vote-log`. It has no secret
+    #[command(after_help = "Example:\n  jonquil recover export-votes --home /var/lib/jonquil > alpha.votes")]
+    ExportVotes {
+        /// Home directory of the validator
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+    },
+    /// Rebuild a lost vote log, when so many are lost that the chain has stalled. Stop every validator first
+    #[command(
+        after_help = "Example:\n  jonquil recover vote-log --home /var/lib/jonquil --from alpha.votes beta.votes"
+    )]
+    VoteLog {
+        /// Home directory of the validator whose log is lost
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// The exports of the intact validators, each made after every validator had stopped
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        from: Vec<PathBuf>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+/// The locked data directory of a home.
+struct StoppedNode {
+    genesis: Genesis,
+    history: ValidatorHistory,
+    disk: Arc<dyn Disk>,
+}
+
+impl StoppedNode {
+    fn open_home(home: &Path) -> Result<Self> {
+        let genesis = Genesis::read_file(&home.join(GENESIS_FILE_NAME))?;
+        let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
+        bind_chain(&*disk, genesis.compute_chain_id())?;
+        let history = ValidatorHistory::from_genesis(&genesis);
+        Ok(Self { genesis, history, disk })
+    }
+}
+
+pub fn run_recover(command: RecoverCommand) -> Result<()> {
+    match command {
+        RecoverCommand::Blocks { home, endpoints, json } => {
+            crate::run_async(blocks::repair_blocks(&home, &endpoints, json))
+        }
+        RecoverCommand::ExportVotes { home } => vote_log::export_votes(&home),
+        RecoverCommand::VoteLog { home, from, json } => vote_log::rebuild_vote_log(&home, &from, json),
+    }
+}

@@ -1,0 +1,168 @@
+//! Rebuilds a lost vote log from the logs that remain. `journal/lost-vote-logs.md` has the argument.
+//!
+//! The exporters intersect every quorum. So no certificate exists above their newest height and round,
+//! and their highest lock is for the block that may have committed at that height.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use jonquil_api::Encoded;
+use jonquil_node::{KEY_FILE_NAME, read_key_file};
+use jonquil_storage::{VoteLog, VoteLogContent};
+use jonquil_types::{
+    Ballot, ChainId, ChangeProof, Height, PublicKey, Round, SigningKey, SigningState, ValidatorHistory, Vote,
+    strip_byte_order_mark,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::StoppedNode;
+use crate::output::print_output;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct VoteExport {
+    chain_id: ChainId,
+    public_key: PublicKey,
+    signing_state: Encoded<SigningState>,
+    validator_changes: Encoded<Vec<ChangeProof>>,
+}
+
+/// Returns the state if it accounts for the newest vote of its key.
+fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
+    let VoteLogContent::Intact(state) = content else { return None };
+    let has_passed_bound = state.vote_bound == Height(0)
+        || state.votes.iter().any(|signed| signed.vote.height > state.vote_bound);
+    (!state.is_rolled_back && has_passed_bound).then_some(state)
+}
+
+pub fn export_votes(home: &Path) -> Result<()> {
+    let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
+    let state = get_complete_state(VoteLog::open(disk)?.1)
+        .context("this vote log was lost or rolled back; rebuild it with `recover vote-log`")?;
+    let export = VoteExport {
+        chain_id: genesis.compute_chain_id(),
+        public_key: read_key_file(&home.join(KEY_FILE_NAME))?.get_public_key(),
+        signing_state: Encoded::from_value(&state),
+        validator_changes: Encoded::from_value(
+            &history.get_proofs().iter().map(|proof| ChangeProof::clone(proof)).collect(),
+        ),
+    };
+    print_output(true, &export, "")
+}
+
+/// Verifies every signature that matters, and adds the validator changes to `history`.
+fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<(PublicKey, SigningState)> {
+    let export: VoteExport = serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
+    ensure!(export.chain_id == history.get_latest().chain_id, "it belongs to the chain {}", export.chain_id);
+    export
+        .validator_changes
+        .decode_value()?
+        .iter()
+        .try_for_each(|proof| history.add_proof(proof).map(drop))?;
+    let state = export.signing_state.decode_value()?;
+    state.lock.iter().try_for_each(|lock| history.verify_certificate(lock))?;
+    for signed in &state.votes {
+        let check = history.get_committee(signed.vote.height).and_then(|it| signed.build_signature_check(it));
+        let is_valid = check.is_some_and(|check| check.public_key == export.public_key && check.is_valid());
+        ensure!(is_valid, "the vote at height {} is not signed by {}", signed.vote.height, export.public_key);
+    }
+    Ok((export.public_key, state))
+}
+
+/// Returns the state, and the first vote that it holds.
+fn derive_state(
+    exports: &[(PublicKey, SigningState)],
+    history: &ValidatorHistory,
+    key: &SigningKey,
+) -> Result<(SigningState, Vote)> {
+    let votes = exports.iter().flat_map(|(_, state)| &state.votes);
+    let (height, round) =
+        votes.map(|signed| (signed.vote.height, signed.vote.round)).max().unwrap_or((Height(1), Round(0)));
+    let committee = history.get_committee(height).context("the validator history has no such height")?;
+    let exporters: BTreeSet<_> = exports.iter().map(|(public_key, _)| *public_key).collect();
+    for later in history.get_committees().iter().filter(|later| later.epoch >= committee.epoch) {
+        let validators = &later.validators;
+        let found = exporters.iter().filter(|exporter| validators.find_index(**exporter).is_some()).count();
+        let required = validators.get_count() - validators.get_quorum() + 1;
+        ensure!(
+            found >= required,
+            "a safe position needs the exports of {required} validators, found {found}"
+        );
+    }
+    let get_lock_round = |state: &SigningState| {
+        state.lock.as_ref().filter(|lock| lock.vote.height == height).map(|lock| lock.vote.round)
+    };
+    let locked =
+        exports.iter().filter_map(|(_, state)| Some((get_lock_round(state)?, state))).max_by_key(|it| it.0);
+    // The signer refuses every position before its newest vote.
+    let vote = Vote { height, round: round + 1, ballot: Ballot::Prevote(None) };
+    let own_index = committee.validators.find_index(key.get_public_key());
+    let state = SigningState {
+        votes: own_index.map(|index| vote.sign_as(index, key, committee.epoch_id)).into_iter().collect(),
+        lock: locked.and_then(|(_, state)| state.lock.clone()),
+        locked_decision: locked.and_then(|(_, state)| state.locked_decision),
+        vote_bound: height - 1,
+        proposal_bound: height + 1,
+        ..SigningState::default()
+    };
+    Ok((state, vote))
+}
+
+pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) -> Result<()> {
+    let StoppedNode { mut history, disk, .. } = StoppedNode::open_home(home)?;
+    let (mut log, content) = VoteLog::open(disk)?;
+    if get_complete_state(content).is_some() {
+        bail!("this vote log is intact, and is left unchanged");
+    }
+    let read_file = |path: &PathBuf| {
+        read_export(path, &mut history).with_context(|| format!("export {}", path.display()))
+    };
+    let exports = export_paths.iter().map(read_file).collect::<Result<Vec<_>>>()?;
+    let key = read_key_file(&home.join(KEY_FILE_NAME))?;
+    let is_own = |(exporter, _): &(PublicKey, _)| *exporter == key.get_public_key();
+    ensure!(!exports.iter().any(is_own), "an export of this validator predates the loss of its log");
+    let (state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
+    log.append_state(&state)?;
+    let locked_id = state.lock.and_then(|lock| lock.vote.ballot.get_block_id());
+    let lock_text = locked_id.map_or("with no lock".into(), |block_id| format!("locked on block {block_id}"));
+    let text = format!("the validator resumes at height {height}, round {round}, {lock_text}");
+    print_output(is_json, &json!({"height": height, "round": round, "lockedBlockId": locked_id}), text)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
+    use jonquil_types::{BlockId, Hash, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn rebuilt_log_adopts_the_highest_lock_and_passes_every_round() {
+        let genesis = build_genesis(0, 7, Duration::ZERO, Hash::default());
+        let (history, chain_id) = (ValidatorHistory::from_genesis(&genesis), genesis.compute_chain_id());
+        let get_key = |index| derive_validator_key(0, ValidatorIndex(index));
+        let build_export = |index: u16, height, vote_round, lock_round| {
+            let ballot = Ballot::Prevote(Some(BlockId([index as u8; 32])));
+            let build_vote = |round| Vote { height: Height(height), round: Round(round), ballot };
+            let state = SigningState {
+                votes: vec![build_vote(vote_round).sign_as(ValidatorIndex(index), &get_key(index), chain_id)],
+                lock: Some(sign_certificate(0, chain_id, build_vote(lock_round), (0..5).map(ValidatorIndex))),
+                ..SigningState::default()
+            };
+            (get_key(index).get_public_key(), state)
+        };
+        let exports = [build_export(0, 9, 4, 1), build_export(1, 9, 2, 2), build_export(2, 8, 7, 7)];
+        let (state, vote) = derive_state(&exports, &history, &get_key(6)).unwrap();
+        assert_eq!((vote.height, vote.round, state.vote_bound), (Height(9), Round(5), Height(8)));
+        assert_eq!((&state.lock, state.votes[0].vote), (&exports[1].1.lock, vote));
+
+        let repeated = [exports[0].clone(), exports[1].clone(), exports[1].clone()];
+        let error = derive_state(&repeated, &history, &get_key(6)).unwrap_err();
+        assert!(error.to_string().contains("exports of 3 validators, found 2"), "{error}");
+    }
+}

@@ -1,0 +1,8 @@
+//! The procedures of `docs/operations.md`, on real processes.
+
+mod monitoring;
+mod network;
+mod runbook;
+mod setup;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,93 @@
+//! Metrics, health checks, logs, shutdown and the halt height.
+
+use std::collections::BTreeSet;
+
+use crate::network::{Network, VALIDATOR_COUNT};
+
+const HALT_HEIGHT: f64 = 20.0;
+
+fn find_metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("jonquil_")).collect()
+}
+
+#[test]
+fn node_exports_what_the_dashboard_queries_and_reports_a_stall() {
+    let mut network = Network::create_homes();
+    network.operators[3].edit_config(&network.workspace, |text| {
+        text.replace("[monitoring]", "[monitoring]\nshutdown_delay = '2s'")
+    });
+    network.start_nodes([0]);
+    network.operators[0].wait_for_readiness("recovering");
+    network.start_nodes(1..VALIDATOR_COUNT);
+    network.wait_for_readiness("ok");
+    network.send_payment();
+    let operator = &network.operators[0];
+    operator.wait_for_metric("block_transactions_sum", 1.0);
+    for name in [
+        "fsync_seconds_count{file=\"votes\"}",
+        "fsync_seconds_count{file=\"blocks\"}",
+        "stage_seconds_count{stage=\"executed\"}",
+    ] {
+        operator.wait_for_metric(name, 2.0);
+    }
+    let (_, page) = operator.fetch_page("/metrics").unwrap();
+    let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
+    for text in [
+        include_str!("../../../../deploy/grafana-dashboard.json"),
+        include_str!("../../../../deploy/alerts.yml"),
+        include_str!("../../../../docs/operations.md"),
+    ] {
+        let (used, exported) = (find_metric_names(text), find_metric_names(&samples));
+        let missing: Vec<_> = used.difference(&exported).collect();
+        assert!(!used.is_empty() && missing.is_empty(), "the node does not export {missing:?}");
+    }
+
+    network.operators[3].send_sigterm();
+    network.operators[3].wait_for_readiness("stopping");
+    assert!(network.operators[3].wait_for_exit().success());
+    let log = network.operators[3].read_log(&network.workspace);
+    assert!(log.iter().any(|line| line["message"] == "started" && line["chain_id"] == network.chain_id));
+    network.operators[2].stop_node();
+    network.operators[0].wait_for_readiness("stalled");
+    assert_eq!(network.operators[0].fetch_page("/livez").unwrap().0, 200);
+    network.start_nodes([2, 3]);
+    network.wait_for_readiness("ok");
+}
+
+#[test]
+fn nothing_is_signed_or_committed_above_the_halt_height() {
+    let mut network = Network::create_homes();
+    let setting = format!("\n[engine]\nhalt_height = {HALT_HEIGHT}\n");
+    for operator in &network.operators {
+        operator.edit_config(&network.workspace, |text| text + &setting);
+    }
+    network.start_nodes(0..VALIDATOR_COUNT);
+    network.wait_for_readiness("halted");
+    assert_eq!(network.read_balance(0), "1000");
+
+    // Three validators resume. The fourth sees their certificates and must not follow.
+    for index in 0..3 {
+        network.operators[index].stop_node();
+        network.operators[index].edit_config(&network.workspace, |text| text.replace(&setting, ""));
+    }
+    network.start_nodes(0..3);
+    network.operators[0].wait_for_metric("height", HALT_HEIGHT + 10.0);
+    let halted = &mut network.operators[3];
+    assert_eq!(halted.read_metric("height"), Some(HALT_HEIGHT));
+    halted.stop_node();
+    let disk = jonquil_storage::FileSystemDisk::new(network.workspace.get_path("v3/data"));
+    let (_, content) = jonquil_storage::VoteLog::open(std::sync::Arc::new(disk)).unwrap();
+    let jonquil_storage::VoteLogContent::Intact(state) = content else { panic!("{content:?}") };
+    let vote_heights = state.votes.iter().map(|signed| signed.vote.height);
+    let heights: Vec<_> =
+        vote_heights.chain(state.proposals.iter().map(|signed| signed.proposal.height)).collect();
+    assert!(heights.iter().all(|height| height.0 <= HALT_HEIGHT as u64), "{heights:?}");
+
+    halted.edit_config(&network.workspace, |text| text.replace(&setting, ""));
+    network.start_nodes([3]);
+    network.operators[3].wait_for_metric("last_vote_height", HALT_HEIGHT + 11.0);
+    network.wait_for_readiness("ok");
+    network.send_payment();
+    assert_eq!(network.read_balance(3), "999");
+}

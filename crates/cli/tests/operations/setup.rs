@@ -1,0 +1,121 @@
+//! Keys, records and the genesis.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use crate::network::{Network, Operator, format_assemble_command, get_text};
+use crate::support::Workspace;
+
+const RECORD_OPTIONS: &str = "--name a --region r --peer-address a.invalid:1";
+
+#[test]
+fn only_a_new_private_key_gets_a_vote_log() {
+    let workspace = Workspace::new();
+    let output = workspace.run_command(&format!("init --home new {RECORD_OPTIONS}"));
+    let key_path = workspace.get_path("new/validator.key");
+    let secret = fs::read_to_string(&key_path).unwrap();
+    assert!(!String::from_utf8([output.stdout, output.stderr].concat()).unwrap().contains(secret.trim()));
+    assert_eq!(key_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(workspace.get_path("new/data/votes.log").exists());
+    workspace.assert_failure(&format!("init --home new {RECORD_OPTIONS}"), "exists");
+
+    workspace.run_json(&format!("init --home imported --import-key new/validator.key {RECORD_OPTIONS}"));
+    assert_eq!(fs::read_to_string(workspace.get_path("imported/validator.key")).unwrap(), secret);
+    assert!(!workspace.get_path("imported/data").exists());
+
+    fs::set_permissions(&key_path, Permissions::from_mode(0o640)).unwrap();
+    workspace.assert_failure("keys show new/validator.key", "chmod 600");
+}
+
+#[test]
+fn seed_derived_keys_are_marked_and_kept_out_of_records() {
+    let workspace = Workspace::new();
+    let output = workspace.run_command("testnet --hosts a.invalid --accounts 100");
+    assert!(String::from_utf8(output.stderr).unwrap().contains("test network"));
+    let key_file = "testnet/validator-0/validator.key";
+    assert_eq!(workspace.run_json(&format!("keys show {key_file}"))["testOnly"], true);
+    workspace.assert_failure(&format!("keys record {key_file} {RECORD_OPTIONS}"), "test key");
+    workspace.assert_failure(&format!("init --home a --import-key {key_file} {RECORD_OPTIONS}"), "test key");
+}
+
+#[test]
+fn chain_id_depends_on_the_inputs_and_not_on_their_order() {
+    let Network { workspace, chain_id, alice, operators } = &Network::create_homes();
+    let write_file = |name, text: String| fs::write(workspace.get_path(name), text).unwrap();
+    let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
+    write_file("reversed.csv", format!("amount,asset,address\n1000,1,{alice}\n1000,0,{alice}"));
+    let reversed = workspace.run_json(&format_assemble_command("reversed.csv", "v2 v3 v1 v0", "reversed"));
+    assert_eq!(reversed["chainId"], *chain_id);
+    assert_eq!(reversed["assetTotals"], serde_json::json!(["1000", "1000"]));
+
+    write_file("other.csv", format!("address,asset,amount\n{alice},0,1001\n{alice},1,0"));
+    workspace.assert_failure(&format_assemble_command("other.csv", "v0 v1 v2 v3", "net"), "another");
+    workspace.run_json(&format_assemble_command("other.csv", "v0 v1 v2 v3", "other"));
+    workspace.assert_failure("genesis install --home v0 --from other", "another");
+    workspace
+        .assert_failure(&format!("genesis install --home v0 --from other --chain-id {chain_id}"), chain_id);
+    fs::copy(workspace.get_path("other/genesis.state"), workspace.get_path("reversed/genesis.state"))
+        .unwrap();
+    workspace.assert_failure("genesis install --home v0 --from reversed", "not the state with root");
+    workspace.assert_failure(&format_assemble_command("other.csv", "v0 v0", "x"), "listed twice");
+
+    operators[0].edit_config(workspace, |text| format!("# A comment\n{text}"));
+    let record = workspace
+        .run_command("keys record v1/validator.key --name v1 --region local --peer-address b.invalid:7");
+    write_file("moved.json", String::from_utf8(record.stdout).unwrap());
+    workspace.run_json("genesis install --home v0 --from net --records moved.json");
+    workspace.run_json("genesis install --home v0 --from net");
+    assert!(["# A comment", "b.invalid:7"].iter().all(|text| read_file("v0/config.toml").contains(text)));
+
+    write_file("v1/validator.json", read_file("v1/validator.json").replace("local", "other"));
+    workspace.assert_failure(&format_assemble_command("other.csv", "v0 v1", "x"), "proof is not a signature");
+}
+
+struct NoFrames;
+
+impl jonquil_network::FrameHandler for NoFrames {
+    fn handle_frame(
+        &mut self,
+        _: jonquil_types::ValidatorIndex,
+        _: &[u8],
+        _: jonquil_network::InboundPermit,
+    ) {
+    }
+
+    fn finish_batch(&mut self) {}
+}
+
+/// The unknown peer has the right chain ID and wire version, so only its key can exclude it.
+#[test]
+fn unknown_peer_cannot_join_the_mesh() {
+    let mut network = Network::create_homes();
+    network.start_nodes(1..4);
+    network.operators[1..].iter().for_each(|operator| operator.wait_for_readiness("ok"));
+    let (workspace, target) = (&network.workspace, &network.operators[1]);
+    let unknown = Operator::create_home(workspace, "unknown");
+    let genesis = jonquil_types::Genesis::read_file(&workspace.get_path("net/genesis.json")).unwrap();
+    let key = jonquil_node::read_key_file(&workspace.get_path("unknown/validator.key")).unwrap();
+    let target_key = get_text(&workspace.run_json("keys show v1/validator.key")["address"]).parse().unwrap();
+    let build_peer = |public_key, address| jonquil_network::Peer {
+        public_key,
+        address,
+        emulated_delay: Default::default(),
+    };
+    let config = jonquil_network::NetworkConfig {
+        chain_id: genesis.compute_chain_id(),
+        listen_address: ([127, 0, 0, 1], unknown.peer_port).into(),
+        peers: vec![
+            build_peer(key.get_public_key(), None),
+            build_peer(target_key, Some(format!("127.0.0.1:{}", target.peer_port))),
+        ],
+        key,
+        transport: Default::default(),
+    };
+    let (event_sender, events) = std::sync::mpsc::channel();
+    let record_event = move |event| _ = event_sender.send(event);
+    let _mesh = jonquil_network::Network::start(config, |_| NoFrames, record_event).unwrap();
+    target.wait_for_metric("network_rejected_handshakes_total", 4.0);
+    assert_eq!(target.read_metric("reachable_validators"), Some(3.0));
+    network.send_payment();
+    assert_eq!(events.try_iter().count(), 0);
+}

@@ -1,0 +1,37 @@
+# docs/operations.md has the procedure for each alert.
+groups:
+  - name: jonquil
+    rules:
+      - alert: NodeDown
+        expr: up{job="jonquil"} == 0
+        for: 30s
+        annotations:
+          summary: The node does not answer. The last line of its log names the cause.
+      - alert: NodeNotReady
+        expr: jonquil_ready == 0
+        for: 30s
+        annotations:
+          summary: The node is behind, stalled or halted. /readyz says which.
+      - alert: ValidatorNotVoting
+        expr: jonquil_height - jonquil_last_vote_height > 100 and on (instance) jonquil_node_info{validator!="none"}
+        for: 1m
+        annotations:
+          summary: The validator follows the chain, but signs nothing.
+      - alert: DiskFullWithinAnHour
+        expr: predict_linear(jonquil_disk_free_bytes[10m], 3600) < 0
+        for: 5m
+        annotations:
+          summary: Set storage.retained_blocks, or add space.
+      - alert: SlowVoteLog
+        expr: histogram_quantile(0.99, rate(jonquil_fsync_seconds_bucket{file="votes"}[5m])) > 0.05
+        for: 5m
+        annotations:
+          summary: Every vote waits for an fsync, whose p99 exceeds 50 ms.
+      - alert: ConflictingVotes
+        expr: increase(jonquil_equivocations_total[10m]) > 0
+        annotations:
+          summary: A validator has signed conflicting votes. getEvidence names it.
+      - alert: RollbackDetected
+        expr: jonquil_rollbacks_detected_total > 0
+        annotations:
+          summary: The vote log was lost or old, or the key runs on two nodes.
