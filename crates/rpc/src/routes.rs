@@ -1,6 +1,6 @@
 //! The table of JSON-RPC methods.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{ErrorKind, RpcError};
@@ -8,6 +8,8 @@ use jsonrpsee::types::{ErrorObjectOwned, Params};
 use jsonrpsee::{Extensions, RpcModule};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::connection::Connection;
 use crate::service::Service;
@@ -16,6 +18,12 @@ use crate::topics::StreamRequest;
 
 /// An error that quotes the caller's input is cut to this length.
 const MAX_MESSAGE_CHARACTERS: usize = 400;
+
+/// Parsed and encoded again, which removes the whitespace.
+static OPENRPC_DOCUMENT: LazyLock<Box<RawValue>> = LazyLock::new(|| {
+    let document = serde_json::from_str::<Value>(include_str!("../../../docs/openrpc.json"));
+    to_raw_value(&document.expect("a test parses the document")).expect("JSON has only string keys")
+});
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -128,6 +136,7 @@ pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
         Ok(service.get_block_timelines(&parameters))
     });
     add_method(table, methods::GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
+    add_method(table, methods::DISCOVER, |_, NoParameters {}, _| async { Ok(&**OPENRPC_DOCUMENT) });
     add_confirmations(table);
     add_stream(table, methods::BLOCKS, StreamRequest::for_blocks);
     add_stream(table, methods::ACCOUNT, StreamRequest::for_account);

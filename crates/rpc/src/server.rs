@@ -60,6 +60,7 @@ pub enum StartError {
 
 pub struct RpcServer {
     local_address: SocketAddr,
+    method_names: Vec<&'static str>,
     feed: Feed,
     service: Arc<Service>,
     accept_task: JoinHandle<()>,
@@ -85,12 +86,18 @@ impl RpcServer {
         .map_err(|error| StartError::Index { directory: config.index_directory.clone(), error })?;
         let service = Arc::new(Service::new(config, backend, index, height));
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
-        let accept_task = tokio::spawn(accept_connections(listener, service.clone()));
-        Ok(Self { local_address, feed, service, accept_task, index_writer })
+        let methods = Methods::from(crate::routes::build_module(service.clone()));
+        let method_names = methods.method_names().collect();
+        let accept_task = tokio::spawn(accept_connections(listener, methods, service.clone()));
+        Ok(Self { local_address, method_names, feed, service, accept_task, index_writer })
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    pub fn get_method_names(&self) -> &[&'static str] {
+        &self.method_names
     }
 
     pub fn get_feed(&self) -> Feed {
@@ -131,7 +138,7 @@ async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: Owne
     let _ = tokio::time::timeout(LINGER_TIMEOUT, respond).await;
 }
 
-async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
+async fn accept_connections(listener: TcpListener, methods: Methods, service: Arc<Service>) {
     let config = ServerConfig::builder()
         .max_connections(service.config.limits.max_connections.get())
         .max_subscriptions_per_connection(MAX_CONNECTION_SUBSCRIPTIONS)
@@ -141,7 +148,6 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         .set_message_buffer_capacity(MAX_CONNECTION_BACKLOG)
         .build();
     let builder = Server::builder().set_config(config).to_service_builder();
-    let methods = Methods::from(crate::routes::build_module(service.clone()));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
     // Dropping `_server_handle` with this task stops the connections.
     let (stop_handle, _server_handle) = stop_channel();

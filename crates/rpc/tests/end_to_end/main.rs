@@ -5,6 +5,7 @@ mod failover;
 mod history;
 mod lying_nodes;
 mod mock_chain;
+mod openrpc;
 mod protocol;
 mod proxy;
 mod rate_limits;

@@ -18,6 +18,14 @@ pub fn encode_transaction(transaction: &Transaction) -> Value {
     json!(Base64::from_bytes(transaction.as_bytes()))
 }
 
+pub fn build_evidence(chain: &Chain) -> Evidence {
+    let sign_prevote = |block_id| {
+        let vote = Vote { height: Height(1), round: Round(0), ballot: Ballot::Prevote(block_id) };
+        chain.sign_vote(vote).iter_votes().next().unwrap()
+    };
+    Evidence { first: sign_prevote(None), second: sign_prevote(Some(BlockId([1; 32]))) }
+}
+
 /// Returns the whole HTTP response.
 pub async fn post_request(endpoint: &str, body: &str, content_length: usize) -> String {
     let mut stream = TcpStream::connect(endpoint).await.unwrap();
@@ -164,11 +172,7 @@ async fn timelines_and_evidence_are_served() {
     assert_eq!(client.get_block_timelines(Height(0)).await.unwrap().len(), 1024);
     assert_eq!(client.get_block_timelines(Height(1099)).await.unwrap().len(), 2);
 
-    let sign_prevote = |block_id| {
-        let vote = Vote { height: Height(1), round: Round(0), ballot: Ballot::Prevote(block_id) };
-        chain.sign_vote(vote).iter_votes().next().unwrap()
-    };
-    let evidence = Evidence { first: sign_prevote(None), second: sign_prevote(Some(BlockId([1; 32]))) };
+    let evidence = build_evidence(&chain);
     node.backend.behavior.lock().evidence.push(evidence);
     assert_eq!(client.get_evidence().await, Ok(vec![evidence]));
     node.backend.behavior.lock().evidence[0].second = evidence.first;

@@ -1,10 +1,12 @@
 //! A WebSocket proxy that rewrites what a node sends, and a raw JSON-RPC connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, accept_async, connect_async};
 
@@ -20,7 +22,19 @@ impl RawConnection {
     }
 
     pub async fn receive_json(&mut self) -> Value {
-        serde_json::from_str(self.0.next().await.unwrap().unwrap().to_text().unwrap()).unwrap()
+        let message =
+            timeout(Duration::from_secs(30), self.0.next()).await.expect("a message arrives within 30 s");
+        serde_json::from_str(message.unwrap().unwrap().to_text().unwrap()).unwrap()
+    }
+
+    /// Discards the messages before the first that matches.
+    pub async fn receive_matching(&mut self, matches: fn(&Value) -> bool) -> Value {
+        loop {
+            let message = self.receive_json().await;
+            if matches(&message) {
+                return message;
+            }
+        }
     }
 
     /// Returns the whole response object.

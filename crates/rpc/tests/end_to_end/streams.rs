@@ -15,11 +15,13 @@ use serde_json::{Value, json};
 use crate::mock_chain::*;
 use crate::proxy::{RawConnection, start_proxy};
 
+pub fn build_order(order_id: u64, side: Side, price: u64) -> Operation {
+    let (quantity, time_in_force) = (1 + order_id % 3, TimeInForce::Gtc);
+    Operation::Place { market: 0, order_id, side, price, quantity, time_in_force }
+}
+
 pub fn sign_order(chain: &Chain, account: u64, order_id: u64, side: Side, price: u64) -> Transaction {
-    let time_in_force = TimeInForce::Gtc;
-    let operation =
-        Operation::Place { market: 0, order_id, side, price, quantity: 1 + order_id % 3, time_in_force };
-    chain.build_signer(account).sign_operation(operation, &[]).unwrap()
+    chain.build_signer(account).sign_operation(build_order(order_id, side, price), &[]).unwrap()
 }
 
 /// Returns the non-default values of `stream` up to `last_height`, which must have an update.

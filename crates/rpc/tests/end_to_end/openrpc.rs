@@ -1,0 +1,199 @@
+//! Holds `docs/openrpc.json` against a running server.
+//!
+//! Every method is called with its required parameters, and then with each optional one. A parameter
+//! takes its values from `examples` in its schema, or else from `Fixture::list_values`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_api::ErrorKind;
+use jonquil_exchange::{BatchMode, Operation, Side};
+use jonquil_types::{BlockTimeline, Height, Transaction};
+use serde_json::{Map, Value, json};
+
+use crate::mock_chain::*;
+use crate::protocol::{build_evidence, encode_transaction};
+use crate::proxy::RawConnection;
+use crate::streams::{build_order, sign_order};
+
+struct Fixture {
+    chain: Arc<Chain>,
+    node: Node,
+    document: Value,
+    confirmed: Transaction,
+}
+
+fn list_elements(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
+
+fn get_name(value: &Value) -> &str {
+    value["name"].as_str().unwrap()
+}
+
+/// Returns each kind of operation, in an order in which account 0 gets most kinds of receipt.
+fn list_operations() -> Vec<Operation> {
+    let (key, cancel) = (get_address(7), Operation::Cancel { market: 0, order_id: 99 });
+    let build_batch = |mode| Operation::Batch { mode, items: vec![cancel.clone()] };
+    vec![
+        build_order(1, Side::Buy, 100),
+        Operation::Replace {
+            market: 0,
+            order_id: 1,
+            new_order_id: 2,
+            price: 90,
+            quantity: 1,
+            post_only: false,
+        },
+        build_batch(BatchMode::PerItem),
+        build_batch(BatchMode::AllOrNothing),
+        Operation::CancelAll { market: None, from_order_id: 0 },
+        build_order(4, Side::Buy, 80),
+        Operation::RevokeKey { key },
+        Operation::GrantKey { key },
+        build_transfer(1),
+    ]
+}
+
+impl Fixture {
+    async fn new() -> Self {
+        let chain = Chain::new(4);
+        let node = chain.start_node().await;
+        let sign = |operation| chain.build_signer(0).sign_operation(operation, b"memo").unwrap();
+        let mut transactions =
+            vec![sign_order(&chain, 1, 3, Side::Sell, 100), sign_order(&chain, 1, 6, Side::Sell, 110)];
+        transactions.extend(list_operations().into_iter().map(sign));
+        let confirmed = transactions[0].clone();
+        chain.commit_block(transactions);
+        node.server
+            .get_feed()
+            .publish_timeline(BlockTimeline { height: Height(1), ..BlockTimeline::default() });
+        node.backend.behavior.lock().evidence.push(build_evidence(&chain));
+        let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+        let document = connection.call_method("rpc.discover", json!([])).await["result"].take();
+        chain.start_producing(Duration::from_millis(50));
+        Self { chain, node, document, confirmed }
+    }
+
+    fn list_values(&self, parameter: &Value) -> Vec<Value> {
+        let schema = &parameter["schema"];
+        if let Some(values) = schema.get("examples").or(schema.get("enum")) {
+            return list_elements(values).to_vec();
+        }
+        let (old, new) =
+            (encode_transaction(&self.confirmed), encode_transaction(&self.chain.sign_transfer(1)));
+        match get_name(parameter) {
+            "transaction" => vec![old, new],
+            "transactions" => vec![json!([old, new, "AAAA"])],
+            "id" => vec![json!(self.confirmed.get_id()), json!("00".repeat(32))],
+            "address" => vec![json!(get_address(0))],
+            "market" | "sequence" => vec![json!(0)],
+            "height" | "minHeight" | "fromHeight" | "limit" | "depth" => vec![json!(1)],
+            "knownHeights" => vec![json!([1])],
+            "proofOnly" => vec![json!(true)],
+            "cursor" => vec![json!("1:5")],
+            "afterOrderId" => vec![json!("1")],
+            name => panic!("the schema of the parameter {name} needs `examples`"),
+        }
+    }
+
+    fn list_parameters<'a>(&'a self, method: &'a Value) -> Vec<&'a Value> {
+        let resolve_reference = |parameter: &'a Value| match parameter["$ref"].as_str() {
+            Some(reference) => self.document.pointer(&reference[1..]).unwrap(),
+            None => parameter,
+        };
+        list_elements(&method["params"]).iter().map(resolve_reference).collect()
+    }
+
+    fn list_requests(&self, method: &Value) -> Vec<Value> {
+        let (parameters, mut base) = (self.list_parameters(method), Map::new());
+        for parameter in parameters.iter().filter(|parameter| parameter["required"] == true) {
+            base.insert(get_name(parameter).into(), self.list_values(parameter).remove(0));
+        }
+        let mut requests = vec![Value::Object(base.clone())];
+        for parameter in parameters {
+            for value in self.list_values(parameter) {
+                self.assert_valid(&parameter["schema"], &value);
+                requests.push(Value::Object(base.clone()));
+                requests.last_mut().unwrap()[get_name(parameter)] = value;
+            }
+        }
+        if get_name(method) == "subscribeFills" {
+            let needs_market = |request: &&mut Value| request.get("address").is_none();
+            requests.iter_mut().filter(needs_market).for_each(|request| request["market"] = json!(0));
+        }
+        requests
+    }
+
+    fn assert_valid(&self, schema: &Value, instance: &Value) {
+        let schema = json!({"allOf": [schema], "components": self.document["components"]});
+        if let Err(error) = jsonschema::draft7::validate(&schema, instance) {
+            panic!("{} does not match docs/openrpc.json: {error}", error.instance_path());
+        }
+    }
+
+    /// Reads the response and one notification, and unsubscribes.
+    async fn check_request(&self, method: &Value, request: Value) {
+        let (name, mut connection) =
+            (get_name(method), RawConnection::connect_to(&self.node.get_endpoint()).await);
+        let response = connection.call_method(name, request.clone()).await;
+        assert!(response.get("result").is_some(), "{name} with {request}: {response}");
+        self.assert_valid(&method["result"]["schema"], &response["result"]);
+        let Some(expected) = method.get("x-notification") else { return };
+        let transactions = json!({"transactions": [encode_transaction(&self.chain.sign_transfer(1))]});
+        connection
+            .send_json(
+                json!({"jsonrpc": "2.0", "id": 2, "method": "sendTransactions", "params": transactions}),
+            )
+            .await;
+        let notification = connection.receive_matching(|message| message.get("method").is_some()).await;
+        assert_eq!(notification["method"], expected["method"]);
+        self.assert_valid(&expected["schema"], &notification["params"]["result"]);
+        let call =
+            json!({"jsonrpc": "2.0", "id": 3, "method": format!("un{name}"), "params": [response["result"]]});
+        connection.send_json(call).await;
+        assert_eq!(connection.receive_matching(|message| message["id"] == 3).await["result"], true);
+    }
+
+    fn iter_named_methods(&self) -> impl Iterator<Item = &Value> {
+        list_elements(&self.document["methods"]).iter().filter(|method| method["paramStructure"] == "by-name")
+    }
+}
+
+#[tokio::test]
+async fn the_document_has_the_methods_parameters_and_errors_of_the_server() {
+    let fixture = Fixture::new().await;
+    let documented: BTreeSet<_> = list_elements(&fixture.document["methods"]).iter().map(get_name).collect();
+    assert_eq!(documented, fixture.node.server.get_method_names().iter().copied().collect());
+    assert_eq!(fixture.document["info"]["version"], env!("CARGO_PKG_VERSION"));
+    let mut connection = RawConnection::connect_to(&fixture.node.get_endpoint()).await;
+    for method in fixture.iter_named_methods() {
+        let (name, parameters) = (get_name(method), fixture.list_parameters(method));
+        // The error quotes the unknown member, and then each known one.
+        let error = connection.call_method(name, json!({"unknown": 0})).await["error"].take();
+        fixture.assert_valid(&json!({"$ref": "#/components/schemas/Error"}), &error);
+        let accepted: BTreeSet<_> =
+            error["message"].as_str().unwrap().split('`').skip(3).step_by(2).collect();
+        assert_eq!(accepted, parameters.iter().copied().map(get_name).collect(), "{name}");
+        for parameter in parameters.iter().filter(|parameter| parameter["required"] == true) {
+            let mut request = fixture.list_requests(method).remove(0);
+            request.as_object_mut().unwrap().remove(get_name(parameter));
+            assert_eq!(connection.call_method(name, request).await["error"]["code"], -32602, "{name}");
+        }
+    }
+    for (name, error) in fixture.document["components"]["errors"].as_object().unwrap() {
+        assert_eq!(error["code"], serde_json::from_value::<ErrorKind>(json!(name)).unwrap().get_code());
+    }
+}
+
+#[tokio::test]
+async fn every_answer_and_notification_matches_its_schema() {
+    let fixture = &Fixture::new().await;
+    let client = fixture.chain.build_client(&[fixture.node.get_endpoint()]);
+    wait_until(async || client.get_account_history(get_address(0), None, 1).await.is_ok()).await;
+    let checks = fixture.iter_named_methods().flat_map(|method| {
+        fixture.list_requests(method).into_iter().map(move |request| fixture.check_request(method, request))
+    });
+    futures_util::future::join_all(checks).await;
+}
