@@ -22,14 +22,9 @@ def plot_time_series(figure: Figure, reports: dict[str, Report]) -> None:
     panels = figure.subplots(1, len(reports), squeeze=False)[0]
     for axes, (name, report) in zip(panels, reports.items(), strict=True):
         for percentile in ("p99", "p50"):
-            latencies = [
-                get_confirm_latency(second, percentile)
-                for second in report["per_second"]
-            ]
+            latencies = [get_confirm_latency(second, percentile) for second in report["per_second"]]
             axes.plot(latencies, label=percentile)
-        axes.set(
-            title=name, xlabel="Seconds", ylabel="Confirm latency, ms", ylim=(0, None)
-        )
+        axes.set(title=name, xlabel="Seconds", ylabel="Confirm latency, ms", ylim=(0, None))
         axes.legend()
 
 
@@ -48,11 +43,7 @@ def plot_scale_curve(figure: Figure, reports: dict[str, Report]) -> None:
     latency_axes.legend()
     cpu_axes.plot(counts, [run["cores_per_validator"] for run in runs], "o-")
     uploads = [
-        run["counters"]["network_sent_bytes"]
-        / run["validators"]
-        / run["duration_s"]
-        / 1e6
-        for run in runs
+        run["counters"]["network_sent_bytes"] / run["validators"] / run["duration_s"] / 1e6 for run in runs
     ]
     upload_axes.plot(counts, uploads, "o-")
     titles = (
@@ -73,17 +64,11 @@ def main() -> None:
     plotters = {"time": plot_time_series, "scale": plot_scale_curve}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=plotters)
-    parser.add_argument(
-        "output", type=Path, help="image file; its extension selects the format"
-    )
-    parser.add_argument(
-        "reports", type=Path, nargs="+", help="report files; each name becomes a title"
-    )
+    parser.add_argument("output", type=Path, help="image file; its extension selects the format")
+    parser.add_argument("reports", type=Path, nargs="+", help="report files; each name becomes a title")
     arguments = parser.parse_args()
     figure = Figure(figsize=(11, 3), layout="constrained")
-    plotters[arguments.kind](
-        figure, {path.stem: json.loads(path.read_bytes()) for path in arguments.reports}
-    )
+    plotters[arguments.kind](figure, {path.stem: json.loads(path.read_bytes()) for path in arguments.reports})
     figure.savefig(arguments.output)
 
 

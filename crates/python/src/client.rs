@@ -1,0 +1,167 @@
+//! The methods of the client. `python/jonquil/client.py` makes a blocking and an awaitable form of each.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use jonquil_client::{BlockDetail, Client, ClientConfig};
+use jonquil_types::{Genesis, Height};
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+
+use crate::call::Call;
+use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
+use crate::errors::{Returned, Submitted, convert_error};
+use crate::executor::Executor;
+use crate::signing::Transaction;
+
+#[pyclass(frozen, module = "jonquil._native")]
+pub struct NativeClient {
+    client: Client,
+    executor: Arc<Executor>,
+}
+
+fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
+    let mut config = ClientConfig::default();
+    for (key, value) in options {
+        let name: &str = key.extract()?;
+        let (get_duration, get_count) =
+            (|| convert_seconds(name, convert_argument(name, &value)?), || convert_argument(name, &value));
+        match name {
+            "connect_timeout" => config.connect_timeout = get_duration()?,
+            "request_timeout" => config.request_timeout = get_duration()?,
+            "coalescing_interval" => config.coalescing_interval = get_duration()?,
+            "resend_timeout" => config.resend_timeout = get_duration()?,
+            "expiry_timeout" => config.expiry_timeout = get_duration()?,
+            "max_send_count" => config.max_send_count = get_count()?,
+            "max_refusal_count" => config.max_refusal_count = get_count()?,
+            "max_read_attempt_count" => config.max_read_attempt_count = get_count()?,
+            _ => return Err(PyTypeError::new_err(format!("unknown client option {name:?}"))),
+        }
+    }
+    Ok(config)
+}
+
+impl NativeClient {
+    fn start_call<T: ToPython + Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        build_future: impl FnOnce(Client) -> F,
+    ) -> PyResult<Call> {
+        self.executor.start_call(py, || build_future(self.client.clone()))
+    }
+}
+
+fn submit_transaction(
+    client: &Client,
+    Transaction(transaction): Transaction,
+) -> impl Future<Output = Submitted> + use<> {
+    let (id, outcome) = (transaction.get_id(), client.submit_transaction(transaction));
+    async move { Submitted(id, outcome.await) }
+}
+
+#[pymethods]
+impl NativeClient {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        genesis: PathBuf,
+        endpoints: Vec<String>,
+        options: &Bound<'_, PyDict>,
+    ) -> PyResult<Self> {
+        let genesis = Genesis::read_file(&genesis).map_err(build_value_error)?;
+        let client = Client::new(&genesis, &endpoints, build_config(options)?);
+        Ok(Self {
+            client: client.map_err(|error| convert_error(py, &error))?,
+            executor: Arc::new(Executor::new()?),
+        })
+    }
+
+    fn get_chain_id(&self) -> String {
+        self.client.get_chain_id().to_string()
+    }
+
+    fn get_highest_height(&self) -> u64 {
+        self.client.get_highest_height().0
+    }
+
+    fn raise_highest_height(&self, height: u64) {
+        self.client.raise_highest_height(Height(height));
+    }
+
+    fn close(&self) {
+        self.executor.shut_down();
+    }
+
+    /// Send `transaction`, with failover, and return its verified confirmation or raise a `SubmissionError`.
+    ///
+    /// A failed operation is confirmed too: check `failure_reason`. Interrupting the call recalls nothing.
+    fn submit_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
+        self.start_call(py, |client| submit_transaction(&client, transaction))
+    }
+
+    /// Send all of `transactions` at once, in order, and return a confirmation or an exception for each.
+    fn submit_transactions(&self, py: Python<'_>, transactions: Vec<Transaction>) -> PyResult<Call> {
+        self.start_call(py, |client| {
+            let submissions = transactions.into_iter().map(|item| submit_transaction(&client, item));
+            let outcomes = futures_util::future::join_all(submissions);
+            async { outcomes.await.into_iter().map(Returned).collect::<Vec<_>>() }
+        })
+    }
+
+    /// Wait for the end of the validity window without sending, and verify what happened to `transaction`.
+    fn resolve_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
+        let Transaction(transaction) = transaction;
+        self.start_call(py, async move |client| {
+            Submitted(transaction.get_id(), client.resolve_transaction(&transaction).await)
+        })
+    }
+
+    /// Return the verified confirmation, or else the status that a node claims, which is not verified.
+    fn get_transaction(&self, py: Python<'_>, transaction_id: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let id = convert_argument("transaction_id", transaction_id)?;
+        self.start_call(py, async move |client| client.get_transaction(id).await)
+    }
+
+    /// Return the verified balances. An account that does not exist has none.
+    fn get_account(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_call(py, async move |client| client.get_account(address).await)
+    }
+
+    /// Return the best `depth` price levels of each side, at most 1,000, verified.
+    #[pyo3(signature = (market, *, depth=20))]
+    fn get_order_book(&self, py: Python<'_>, market: u16, depth: u32) -> PyResult<Call> {
+        self.start_call(py, async move |client| client.get_order_book(market, depth).await)
+    }
+
+    /// Return up to `limit` verified open orders, at most 1,000, with IDs above `after_order_id`.
+    #[pyo3(signature = (address, *, after_order_id=None, limit=1000))]
+    fn get_open_orders(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        after_order_id: Option<u64>,
+        limit: u32,
+    ) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_call(py, async move |client| client.get_open_orders(address, after_order_id, limit).await)
+    }
+
+    /// Return the verified block at `height`, or else the latest block.
+    #[pyo3(signature = (height=None, *, include_transaction_ids=false))]
+    fn get_block(
+        &self,
+        py: Python<'_>,
+        height: Option<u64>,
+        include_transaction_ids: bool,
+    ) -> PyResult<Call> {
+        let detail = if include_transaction_ids { BlockDetail::TransactionIds } else { BlockDetail::Header };
+        self.start_call(py, async move |client| client.get_block(height.map(Height), detail).await)
+    }
+
+    /// Return what the first node that answers says about itself. It is not verified.
+    fn get_status(&self, py: Python<'_>) -> PyResult<Call> {
+        self.start_call(py, async move |client| client.get_status().await)
+    }
+}

@@ -1,0 +1,94 @@
+//! Builds the exceptions that `python/jonquil/errors.py` defines.
+
+use jonquil_client::{ClientError, Outcome, VerificationError};
+use jonquil_types::TransactionId;
+use pyo3::prelude::*;
+
+use crate::conversion::{PythonResult, ToPython, build_value_error};
+
+const MODULE_NAME: &str = "jonquil.errors";
+
+/// Converts to a `Confirmation`, or raises a `SubmissionError`.
+pub struct Submitted(pub TransactionId, pub Outcome);
+
+/// Converts to a `Confirmation` or to a `SubmissionError`, without raising it.
+pub struct Returned(pub Submitted);
+
+fn build_exception<'py>(py: Python<'py>, class_name: &str, message: &str) -> PythonResult<'py> {
+    py.import(MODULE_NAME)?.getattr(class_name)?.call1((message,))
+}
+
+fn to_error(exception: PythonResult<'_>) -> PyErr {
+    exception.map_or_else(|error| error, PyErr::from_value)
+}
+
+pub fn build_closed_error(py: Python<'_>) -> PyErr {
+    to_error(build_exception(py, "ClientClosedError", "the client is closed"))
+}
+
+pub fn convert_error(py: Python<'_>, error: &ClientError) -> PyErr {
+    to_error(error.to_python(py))
+}
+
+impl ToPython for ClientError {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        let message = self.to_string();
+        let (class_name, endpoint) = match self {
+            Self::InvalidEndpoint { .. } | Self::NoEndpoints => return Err(build_value_error(message)),
+            Self::ExpiryTimeout => return build_exception(py, "ExpiryTimeoutError", &message),
+            Self::Unreachable { endpoint, .. } => ("UnreachableError", endpoint),
+            Self::QueueFull { endpoint } => ("QueueFullError", endpoint),
+            Self::NoResponse { endpoint, .. } => ("NoResponseError", endpoint),
+            Self::Verification { endpoint, error: VerificationError::ConflictingCertificates(_) } => {
+                ("ConflictingCertificatesError", endpoint)
+            }
+            Self::Verification { endpoint, .. } => ("VerificationError", endpoint),
+            Self::Rpc { endpoint, error } => {
+                let (name, retry) = (format!("{:?}", error.kind), error.kind.get_retry_hint().to_python(py)?);
+                let arguments = (message, endpoint, name, error.kind.get_code(), retry);
+                return py.import(MODULE_NAME)?.call_method1("_build_rpc_error", arguments);
+            }
+        };
+        let exception = build_exception(py, class_name, &message)?;
+        exception.setattr("endpoint", endpoint)?;
+        Ok(exception)
+    }
+}
+
+impl<T: ToPython> ToPython for Result<T, ClientError> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.as_ref().map_err(|error| convert_error(py, error))?.to_python(py)
+    }
+}
+
+impl Submitted {
+    fn convert_outcome<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        let Self(id, outcome) = self;
+        let (class_name, summary, cause) = match outcome {
+            Outcome::Confirmed(confirmation) => return confirmation.to_python(py),
+            Outcome::Expired => ("TransactionExpiredError", "expired and can never execute", None),
+            Outcome::Refused(cause) => ("TransactionRefusedError", "was refused", Some(cause)),
+            Outcome::Unknown(cause) => ("OutcomeUnknownError", "may or may not have executed", Some(cause)),
+        };
+        let detail = cause.map(|cause| format!(": {cause}")).unwrap_or_default();
+        let exception = build_exception(py, class_name, &format!("transaction {id} {summary}{detail}"))?;
+        exception.setattr("transaction_id", id.to_python(py)?)?;
+        if let Some(cause) = cause {
+            exception.call_method1("_set_cause", (cause.to_python(py)?,))?;
+        }
+        Ok(exception)
+    }
+}
+
+impl ToPython for Submitted {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        let converted = self.convert_outcome(py);
+        if matches!(self.1, Outcome::Confirmed(_)) { converted } else { Err(to_error(converted)) }
+    }
+}
+
+impl ToPython for Returned {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.0.convert_outcome(py)
+    }
+}

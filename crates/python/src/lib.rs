@@ -1,0 +1,25 @@
+//! `jonquil._native`: the Rust half of the Python package in `python/jonquil`. See `docs/python.md`.
+//!
+//! No Rust thread ever takes the GIL. A method starts a task and returns a `Call`; the Python thread that
+//! collects the result converts it. So a busy or exiting interpreter cannot stall or crash the client.
+
+mod call;
+mod client;
+mod conversion;
+mod errors;
+mod executor;
+#[allow(dead_code)]
+#[path = "../../node/src/key_file.rs"]
+mod key_file;
+mod records;
+mod signing;
+
+#[pyo3::pymodule(name = "_native")]
+mod native {
+    #[pymodule_export]
+    use crate::call::{Call, CompletionQueue};
+    #[pymodule_export]
+    use crate::client::NativeClient;
+    #[pymodule_export]
+    use crate::signing::{Signer, SigningKey, Transaction};
+}

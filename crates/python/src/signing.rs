@@ -1,0 +1,201 @@
+//! Keys, signers and signed transactions.
+//!
+//! Secrets and nonces come from the operating system: a generator in user space would repeat its output in
+//! each process that Python forks.
+
+use std::path::PathBuf;
+
+use jonquil_client::{TransactionSigner, build_default_window};
+use jonquil_exchange::{Operation, Payload};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{Timestamp, ValidityWindow};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::conversion::{
+    Bytes, FromPython, PythonResult, ToPython, build_value_error, convert_argument, convert_memo,
+    convert_seconds,
+};
+use crate::key_file::{read_key_file, write_key_file};
+
+/// An Ed25519 secret key. It cannot be pickled, and its `repr` shows only the address.
+#[pyclass(frozen, module = "jonquil._native")]
+pub struct SigningKey(jonquil_types::SigningKey);
+
+/// Signs operations with one key for one chain. It does no I/O.
+#[pyclass(frozen, module = "jonquil._native")]
+pub struct Signer(TransactionSigner);
+
+/// A signed transaction. Submitting it any number of times executes it at most once.
+#[pyclass(frozen, eq, from_py_object, module = "jonquil._native")]
+#[derive(Clone, PartialEq)]
+pub struct Transaction(pub jonquil_types::Transaction);
+
+/// Keeps the kind of an I/O error, which selects the subclass of `OSError`.
+fn convert_file_error(error: anyhow::Error) -> PyErr {
+    let message = format!("{error:#}");
+    match error.downcast_ref::<std::io::Error>() {
+        Some(cause) => std::io::Error::new(cause.kind(), message).into(),
+        None => build_value_error(message),
+    }
+}
+
+fn read_random_bytes<const LENGTH: usize>() -> PyResult<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).map_err(std::io::Error::other)?;
+    Ok(bytes)
+}
+
+#[pymethods]
+impl SigningKey {
+    #[staticmethod]
+    fn generate_random() -> PyResult<Self> {
+        Self::from_bytes(&read_random_bytes::<32>()?)
+    }
+
+    #[staticmethod]
+    fn from_bytes(secret: &[u8]) -> PyResult<Self> {
+        let build_error = |_| build_value_error(format!("secret: expected 32 bytes, found {}", secret.len()));
+        Ok(Self(jonquil_types::SigningKey::from_bytes(secret.try_into().map_err(build_error)?)))
+    }
+
+    /// Read a file that `jonquil keys` or `write_file` created.
+    #[staticmethod]
+    fn read_file(path: PathBuf) -> PyResult<Self> {
+        Ok(Self(read_key_file(&path).map_err(convert_file_error)?))
+    }
+
+    /// Return the key of a funded account of a test network. Anyone can derive it.
+    #[staticmethod]
+    #[pyo3(signature = (index, *, seed=0))]
+    fn derive_test_account(index: u64, seed: u64) -> Self {
+        Self(derive_account_key(seed, index))
+    }
+
+    /// Create `path` with mode 0600. An existing file is never overwritten.
+    fn write_file(&self, path: PathBuf) -> PyResult<()> {
+        write_key_file(&path, &self.0).map_err(convert_file_error)
+    }
+
+    #[getter]
+    fn get_address(&self) -> String {
+        self.0.get_public_key().to_string()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("{:?}", self.0)
+    }
+}
+
+#[pymethods]
+impl Signer {
+    #[new]
+    fn new(key: &SigningKey, chain_id: &Bound<'_, PyAny>) -> PyResult<Self> {
+        Ok(Self(TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?)))
+    }
+
+    #[getter]
+    fn get_address(&self) -> String {
+        self.0.get_address().to_string()
+    }
+
+    /// Return a new transaction. Two calls make two transactions, and both execute.
+    ///
+    /// The nonce is random by default. The validity window starts 5 s ago unless `valid_from_us` is given,
+    /// and ends `lifetime` seconds after now, or after `valid_from_us`.
+    #[pyo3(signature = (operation, *, memo=None, lifetime=None, nonce=None, valid_from_us=None))]
+    fn sign_operation(
+        &self,
+        operation: &Bound<'_, PyAny>,
+        memo: Option<&Bound<'_, PyAny>>,
+        lifetime: Option<f64>,
+        nonce: Option<u64>,
+        valid_from_us: Option<u64>,
+    ) -> PyResult<Transaction> {
+        let mut payload = Payload::from(Operation::from_python(operation)?);
+        payload.memo = memo.map(convert_memo).transpose()?.unwrap_or_default().to_vec();
+        let start = valid_from_us.map_or_else(Timestamp::read_system_clock, Timestamp);
+        let default_window = build_default_window(start);
+        let window = ValidityWindow {
+            valid_from: valid_from_us.map_or(default_window.valid_from, Timestamp),
+            expires_at: match lifetime {
+                Some(seconds) => start + convert_seconds("lifetime", seconds)?,
+                None => default_window.expires_at,
+            },
+        };
+        let nonce = nonce.map_or_else(|| read_random_bytes().map(u64::from_le_bytes), Ok)?;
+        self.0.sign_payload(&payload, nonce, window).map(Transaction).map_err(build_value_error)
+    }
+}
+
+impl Transaction {
+    fn decode_payload(&self) -> PyResult<Payload> {
+        Payload::from_bytes(self.0.get_payload()).map_err(build_value_error)
+    }
+}
+
+#[pymethods]
+impl Transaction {
+    /// Decode the result of `to_bytes`. The signature is not verified.
+    #[staticmethod]
+    fn from_bytes(data: &[u8]) -> PyResult<Self> {
+        jonquil_types::Transaction::from_bytes(data).map(Self).map_err(build_value_error)
+    }
+
+    fn to_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+
+    #[getter]
+    fn get_id<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.0.get_id().to_python(py)
+    }
+
+    #[getter]
+    fn get_signer(&self) -> String {
+        self.0.get_signer().to_string()
+    }
+
+    #[getter]
+    fn get_nonce(&self) -> u64 {
+        self.0.get_nonce()
+    }
+
+    #[getter]
+    fn get_valid_from_us(&self) -> u64 {
+        self.0.get_window().valid_from.0
+    }
+
+    #[getter]
+    fn get_expires_at_us(&self) -> u64 {
+        self.0.get_window().expires_at.0
+    }
+
+    #[getter]
+    fn get_operation<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.decode_payload()?.operation.to_python(py)
+    }
+
+    #[getter]
+    fn get_memo<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        Bytes(&self.decode_payload()?.memo).to_python(py)
+    }
+
+    fn __hash__(&self) -> u64 {
+        u64::from_le_bytes(self.0.get_id().0.as_chunks().0[0])
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (Bound<'py, PyBytes>,))> {
+        Ok((py.get_type::<Self>().getattr("from_bytes")?, (PyBytes::new(py, self.0.as_bytes()),)))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("Transaction({})", self.0.get_id())
+    }
+}
+
+impl ToPython for jonquil_types::Transaction {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        Ok(Bound::new(py, Transaction(self.clone()))?.into_any())
+    }
+}

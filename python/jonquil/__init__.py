@@ -1,0 +1,11 @@
+"""The verifying client of the Jonquil chain. It trusts the genesis file and no node."""
+
+from ._native import Signer as Signer
+from ._native import SigningKey as SigningKey
+from ._native import Transaction as Transaction
+from .client import AsyncClient as AsyncClient
+from .client import Client as Client
+from .client import ClientOptions as ClientOptions
+from .errors import *  # noqa: F403
+from .operations import *  # noqa: F403
+from .results import *  # noqa: F403

@@ -1,0 +1,114 @@
+"""The blocking and the asyncio client. Each method is defined and documented once, in Rust."""
+
+import functools
+from collections.abc import Callable, Coroutine, Sequence
+from os import PathLike
+from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
+
+from ._event_loop import await_call
+from ._native import Call, NativeClient
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class ClientOptions(TypedDict, total=False):
+    """docs/client.md has the meanings and the defaults. Durations are in seconds."""
+
+    connect_timeout: float
+    request_timeout: float
+    coalescing_interval: float
+    resend_timeout: float
+    expiry_timeout: float
+    max_send_count: int
+    max_refusal_count: int
+    max_read_attempt_count: int
+
+
+class BaseClient:
+    def __init__(
+        self, genesis: str | PathLike[str], endpoints: str | Sequence[str], **options: Unpack[ClientOptions]
+    ) -> None:
+        """Trust only the `genesis` file. Each endpoint is connected when it is first needed.
+
+        `endpoints` are `host:port` in order of preference, as a sequence or separated by commas.
+        """
+        endpoint_list = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self._native = NativeClient(genesis, endpoint_list, options)
+
+    @property
+    def chain_id(self) -> str:
+        return self._native.get_chain_id()
+
+    @property
+    def highest_height(self) -> int:
+        """The highest height that this client has verified. No later read returns an older state."""
+        return self._native.get_highest_height()
+
+    def raise_highest_height(self, height: int) -> None:
+        """Restore the `highest_height` that an earlier process stored."""
+        self._native.raise_highest_height(height)
+
+    def close(self) -> None:
+        """Close the connections. Calls in progress and later calls raise `ClientClosedError`."""
+        self._native.close()
+
+
+def make_blocking(
+    method: Callable[Concatenate[NativeClient, P], Call[T]],
+) -> Callable[Concatenate[BaseClient, P], T]:
+    def call_method(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return method(self._native, *args, **kwargs).wait_for_result()
+
+    functools.update_wrapper(call_method, method)
+    return call_method
+
+
+def make_awaitable(
+    method: Callable[Concatenate[NativeClient, P], Call[T]],
+) -> Callable[Concatenate[BaseClient, P], Coroutine[Any, Any, T]]:
+    async def call_method(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await await_call(method(self._native, *args, **kwargs))
+
+    functools.update_wrapper(call_method, method)
+    return call_method
+
+
+class Client(BaseClient):
+    """Its methods block without the GIL, and any number of threads can share it."""
+
+    submit_transaction = make_blocking(NativeClient.submit_transaction)
+    submit_transactions = make_blocking(NativeClient.submit_transactions)
+    resolve_transaction = make_blocking(NativeClient.resolve_transaction)
+    get_transaction = make_blocking(NativeClient.get_transaction)
+    get_account = make_blocking(NativeClient.get_account)
+    get_order_book = make_blocking(NativeClient.get_order_book)
+    get_open_orders = make_blocking(NativeClient.get_open_orders)
+    get_block = make_blocking(NativeClient.get_block)
+    get_status = make_blocking(NativeClient.get_status)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+class AsyncClient(BaseClient):
+    """Its methods are coroutines that can be cancelled, on any number of event loops."""
+
+    submit_transaction = make_awaitable(NativeClient.submit_transaction)
+    submit_transactions = make_awaitable(NativeClient.submit_transactions)
+    resolve_transaction = make_awaitable(NativeClient.resolve_transaction)
+    get_transaction = make_awaitable(NativeClient.get_transaction)
+    get_account = make_awaitable(NativeClient.get_account)
+    get_order_book = make_awaitable(NativeClient.get_order_book)
+    get_open_orders = make_awaitable(NativeClient.get_open_orders)
+    get_block = make_awaitable(NativeClient.get_block)
+    get_status = make_awaitable(NativeClient.get_status)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,125 @@
+"""The exceptions of the client. A bad argument raises `ValueError` or `TypeError` instead."""
+
+from typing import Literal
+
+RetryHint = Literal["never", "otherNode", "later"]
+"""Whether the same request can succeed: never, on another node, or later."""
+
+
+class JonquilError(Exception):
+    name: str
+    """Stable: the class name without the suffix `Error`, which for an `RpcError` is the name in JSON-RPC."""
+    retry: RetryHint = "later"
+    endpoint: str | None = None
+    """The node that the error is about. After a failover, it is the one with the most informative error."""
+
+    def __init_subclass__(cls) -> None:
+        cls.name = cls.__name__.removesuffix("Error")
+
+
+class ClientClosedError(JonquilError):
+    """The client was closed before or during the call."""
+
+    retry: RetryHint = "never"
+
+
+class UnreachableError(JonquilError):
+    """No connection could be made, so the request was not sent."""
+
+
+class QueueFullError(JonquilError):
+    """Too many submissions are waiting to be sent, so this one was not."""
+
+
+class NoResponseError(JonquilError):
+    """The node gave no valid response in time. It may have received the request."""
+
+
+class ExpiryTimeoutError(JonquilError):
+    """Neither inclusion nor expiry could be verified within `expiry_timeout`."""
+
+
+class VerificationError(JonquilError):
+    """An answer failed verification: the node is faulty, or the genesis file is of another chain."""
+
+    retry: RetryHint = "otherNode"
+
+
+class ConflictingCertificatesError(VerificationError):
+    """Two blocks are certified at one height: a third or more of the validators are faulty."""
+
+    retry: RetryHint = "never"
+
+
+class RpcError(JonquilError):
+    """A node answered with an error."""
+
+    code: int
+
+
+class ChainStalledError(RpcError):
+    """The node reaches no quorum, or no block has committed recently."""
+
+
+class NodeBehindError(RpcError):
+    """The node has not reached the highest height that this client has verified."""
+
+
+class MempoolFullError(RpcError):
+    """The node has no room for the transaction."""
+
+
+class RateLimitedError(RpcError):
+    """The client or the account has exceeded its share of the node."""
+
+
+class HistoryPrunedError(RpcError):
+    """The node no longer has the requested height."""
+
+
+class InvalidTransactionError(RpcError):
+    """The signature, the payload or the validity window of the transaction is invalid."""
+
+
+class InvalidParamsError(RpcError):
+    """A parameter of the request is invalid."""
+
+
+class InternalError(RpcError):
+    """The node failed to serve a valid request."""
+
+
+InternalError.name = "InternalError"
+
+
+class SubmissionError(JonquilError):
+    """A transaction has no confirmation. `__cause__` is the error of the node or the connection, if any."""
+
+    transaction_id: str
+
+    def _set_cause(self, cause: JonquilError) -> None:
+        self.__cause__, self.retry, self.endpoint = cause, cause.retry, cause.endpoint
+
+
+class TransactionExpiredError(SubmissionError):
+    """Verified: it is in no block and never will be. Only after this error is it safe to sign again."""
+
+    retry: RetryHint = "never"
+
+
+class TransactionRefusedError(SubmissionError):
+    """No node accepted it. It may still execute: submit the same transaction again, or resolve it."""
+
+
+class OutcomeUnknownError(SubmissionError):
+    """It may or may not have executed: submit the same transaction again, or resolve it."""
+
+
+_RPC_ERROR_CLASSES = {error_class.name: error_class for error_class in RpcError.__subclasses__()}
+
+
+def _build_rpc_error(message: str, endpoint: str, name: str, code: int, retry: RetryHint) -> RpcError:
+    """Called from Rust, which owns the codes and the retry hints."""
+    error = _RPC_ERROR_CLASSES.get(name, RpcError)(message)
+    error.endpoint, error.name, error.code, error.retry = endpoint, name, code, retry
+    return error

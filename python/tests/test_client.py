@@ -1,0 +1,140 @@
+"""The methods and the exceptions of the client, on a running cluster."""
+
+import inspect
+import pickle
+import re
+import socket
+from pathlib import Path
+
+import pytest
+
+import jonquil
+from jonquil import Cancel, Client, Place, PriceLevel, Replace, Signer, Transfer
+from localnet import REPOSITORY, Localnet, wait_until
+
+
+def test_transfer_is_confirmed_and_read_back(client: Client, signer: Signer, recipient: str) -> None:
+    transaction = signer.sign_operation(Transfer(to=recipient, amount=7), memo="rent")
+    assert client.get_transaction(transaction.id) == "unknown"
+    confirmation = client.submit_transaction(transaction)
+    assert (confirmation.transaction_id, confirmation.failure_reason) == (transaction.id, None)
+    assert client.highest_height >= confirmation.height
+    account = client.get_account(recipient)
+    assert account.balances == (jonquil.AssetBalance(0, 7, 0),)
+    assert account.get_balance(1).free == 0
+    assert client.get_transaction(transaction.id) == confirmation
+    assert pickle.loads(pickle.dumps(confirmation)) == confirmation
+
+    block = client.get_block(confirmation.height, include_transaction_ids=True)
+    assert block.transaction_ids is not None
+    assert (block.transaction_ids[confirmation.index], block.time_us) == (
+        transaction.id,
+        confirmation.time_us,
+    )
+    assert client.get_block(block.height - 1).block_id == block.parent_id
+    assert client.get_status().chain_id == client.chain_id
+
+
+def test_saved_bytes_execute_once(localnet: Localnet, signer: Signer, recipient: str) -> None:
+    data = signer.sign_operation(Transfer(to=recipient, amount=7)).to_bytes()
+    confirmations = set()
+    for index in range(3):
+        with localnet.create_client(index) as client:
+            confirmations.add(client.submit_transaction(jonquil.Transaction.from_bytes(data)))
+            assert client.get_account(recipient).get_balance().free == 7
+    assert len(confirmations) == 1
+
+
+def test_orders_rest_fill_and_fail(localnet: Localnet, client: Client, signer: Signer) -> None:
+    maker = Signer(localnet.allocate_trader(client), client.chain_id)
+
+    def execute_operation(signer: Signer, operation: jonquil.Operation) -> jonquil.Receipt:
+        return client.submit_transaction(signer.sign_operation(operation)).receipt
+
+    execute_operation(maker, Place(market=0, order_id=1, side="sell", price=12, quantity=5))
+    execute_operation(maker, Replace(market=0, order_id=1, new_order_id=2, price=10, quantity=5))
+    take = Place(market=0, order_id=1, side="buy", price=11, quantity=3, time_in_force="ioc")
+    fill = jonquil.Fill(maker.address, 2, "sell", 10, 3)
+    assert execute_operation(signer, take) == jonquil.Success((fill,), (), 0)
+    assert client.get_order_book(0, depth=1).asks == (PriceLevel(10, 2, 1),)
+    assert client.get_open_orders(maker.address).orders == (jonquil.OpenOrder(2, 0, "sell", 10, 2, "gtc"),)
+    assert client.get_open_orders(maker.address, after_order_id=2).orders == ()
+    assert execute_operation(maker, Cancel(market=0, order_id=2)) == jonquil.Success((), (), 0)
+    assert execute_operation(maker, Cancel(market=0, order_id=2)) == jonquil.Failure("order_not_found")
+
+
+def test_bulk_submission_has_a_result_per_item(client: Client, signer: Signer, recipient: str) -> None:
+    transfer = Transfer(to=recipient, amount=1)
+    transactions = [signer.sign_operation(transfer) for _ in range(50)]
+    foreign = Signer(jonquil.SigningKey.generate_random(), "ab" * 32).sign_operation(transfer)
+    refusal, *confirmations = client.submit_transactions([foreign, *transactions])
+    assert [item.transaction_id for item in confirmations] == [item.id for item in transactions]
+    assert client.get_account(recipient).get_balance().free == 50
+    assert client.submit_transactions([]) == ()
+
+    assert isinstance(refusal, jonquil.TransactionRefusedError)
+    assert (refusal.transaction_id, refusal.retry) == (foreign.id, "never")
+    cause = pickle.loads(pickle.dumps(refusal.__cause__))
+    assert isinstance(cause, jonquil.InvalidTransactionError)
+    assert (cause.name, cause.code, cause.retry) == ("InvalidTransaction", 1006, "never")
+
+
+def test_expiry_is_verified(client: Client, signer: Signer, recipient: str) -> None:
+    transaction = signer.sign_operation(Transfer(to=recipient, amount=1), lifetime=0.1)
+    with pytest.raises(jonquil.TransactionExpiredError) as caught:
+        client.resolve_transaction(transaction)
+    assert (caught.value.name, caught.value.transaction_id) == ("TransactionExpired", transaction.id)
+
+
+def test_read_never_goes_below_the_highest_height(localnet: Localnet, recipient: str) -> None:
+    with localnet.create_client(0) as client:
+        client.raise_highest_height(10**9)
+        with pytest.raises(jonquil.NodeBehindError) as caught:
+            client.get_account(recipient)
+    assert (caught.value.retry, caught.value.endpoint) == ("later", localnet.endpoints[0])
+
+
+def test_answer_of_another_chain_is_rejected(localnet: Localnet, recipient: str, tmp_path: Path) -> None:
+    genesis = tmp_path / "genesis.json"
+    genesis.write_text(Path(localnet.genesis).read_text().replace("insecure-testnet", "another-testnet"))
+    with Client(genesis, localnet.endpoints[0]) as client, pytest.raises(jonquil.VerificationError):
+        client.get_account(recipient)
+
+
+def test_unreachable_endpoint_is_skipped(localnet: Localnet, recipient: str) -> None:
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        endpoint = f"127.0.0.1:{reserved.getsockname()[1]}"
+        with Client(localnet.genesis, endpoint) as client, pytest.raises(jonquil.UnreachableError):
+            client.get_status()
+        with Client(localnet.genesis, f"{endpoint},{localnet.endpoints[0]}") as client:
+            wait_until(lambda: client.get_account(recipient).height > 0)
+
+
+def test_invalid_arguments_name_the_cause(localnet: Localnet, client: Client) -> None:
+    with pytest.raises(TypeError, match="request_timeot"):
+        Client(localnet.genesis, localnet.endpoints, request_timeot=1)  # type: ignore[call-arg]
+    with pytest.raises(ValueError, match="request_timeout"):
+        Client(localnet.genesis, localnet.endpoints, request_timeout=float("nan"))
+    with pytest.raises(ValueError, match="at least one endpoint"):
+        Client(localnet.genesis, [])
+    with pytest.raises(ValueError, match=r"missing\.json"):
+        Client("missing.json", localnet.endpoints)
+    with pytest.raises(ValueError, match="address: invalid address"):
+        client.get_account("jq1")
+
+
+def test_every_rpc_error_has_a_class() -> None:
+    source = (REPOSITORY / "crates/api/src/error.rs").read_text()
+    names = set(re.findall(r"^    (\w+) = -?\d+,$", source, re.MULTILINE))
+    assert {error_class.name for error_class in jonquil.RpcError.__subclasses__()} == names
+
+
+def test_both_clients_have_every_native_method() -> None:
+    def list_methods(owner: type) -> set[str]:
+        return {name for name in dir(owner) if not name.startswith("_")}
+
+    methods = list_methods(jonquil.AsyncClient)
+    assert methods == list_methods(Client)
+    assert list_methods(jonquil._native.NativeClient) - methods == {"get_chain_id", "get_highest_height"}
+    assert inspect.iscoroutinefunction(jonquil.AsyncClient.get_account)

@@ -1,0 +1,84 @@
+"""Keys, signing and argument checks, without a cluster."""
+
+import pickle
+import random
+import stat
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import jonquil
+from jonquil import Cancel, Place, Replace, Signer, SigningKey, Transaction, Transfer
+
+KEY = SigningKey.derive_test_account(1)
+SIGNER = Signer(KEY, "ab" * 32)
+ORDER = Place(market=0, order_id=1, side="buy", price=2, quantity=3)
+
+
+def generate_operation(generator: random.Random) -> jonquil.Operation:
+    a, b, c, d = (generator.choice([0, 2**64 - 1, generator.getrandbits(64)]) for _ in range(4))
+    index = generator.getrandbits(16)
+    operations: list[jonquil.Operation] = [
+        Transfer(to=SigningKey.from_bytes(generator.randbytes(32)).address, asset=index, amount=a),
+        Place(market=index, order_id=a, side="sell", price=b, quantity=c, time_in_force="post_only"),
+        Replace(market=index, order_id=a, new_order_id=b, price=c, quantity=d, post_only=a > b),
+        Cancel(market=index, order_id=a),
+    ]
+    return generator.choice(operations)
+
+
+def test_operations_survive_serialization() -> None:
+    generator = random.Random(0)
+    for _ in range(500):
+        operation, memo = generate_operation(generator), generator.randbytes(generator.randrange(100))
+        signed = SIGNER.sign_operation(operation, memo=memo)
+        restored = Transaction.from_bytes(signed.to_bytes())
+        assert (restored.operation, restored.memo, restored.signer) == (operation, memo, KEY.address)
+        assert {signed, restored, pickle.loads(pickle.dumps(signed))} == {signed}
+
+
+def test_window_and_memo_follow_the_arguments() -> None:
+    transaction = SIGNER.sign_operation(ORDER, memo="é", nonce=9, valid_from_us=100, lifetime=2)
+    assert (transaction.valid_from_us, transaction.expires_at_us) == (100, 2_000_100)
+    assert (transaction.nonce, transaction.memo) == (9, "é".encode())
+    assert SIGNER.sign_operation(ORDER) != SIGNER.sign_operation(ORDER)
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "error_class"),
+    [
+        ("price", -1, ValueError),
+        ("price", 2**64, ValueError),
+        ("price", 1.5, TypeError),
+        ("quantity", "3", TypeError),
+        ("market", 2**16, ValueError),
+        ("side", "bid", ValueError),
+    ],
+)
+def test_invalid_field_is_named(field: str, value: Any, error_class: type[Exception]) -> None:
+    with pytest.raises(error_class, match=f"^{field}: "):
+        SIGNER.sign_operation(replace(ORDER, **{field: value}))
+
+
+def test_limits_are_checked_before_sending() -> None:
+    with pytest.raises(ValueError, match="memo of 4097 bytes"):
+        SIGNER.sign_operation(ORDER, memo=bytes(4097))
+    with pytest.raises(ValueError, match="expires_at"):
+        SIGNER.sign_operation(ORDER, lifetime=1000)
+    with pytest.raises(ValueError, match="shorter than"):
+        Transaction.from_bytes(b"\1")
+    with pytest.raises(TypeError, match="expected an operation"):
+        SIGNER.sign_operation({"op": "cancel"})  # type: ignore[arg-type]
+
+
+def test_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
+    path = tmp_path / "alice.key"
+    with pytest.raises(FileNotFoundError, match=r"alice\.key"):
+        SigningKey.read_file(path)
+    KEY.write_file(path)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    with pytest.raises(FileExistsError):
+        SigningKey.generate_random().write_file(path)
+    assert repr(SigningKey.read_file(path)) == f"SigningKey({KEY.address})"
