@@ -67,6 +67,15 @@ class Reader(io.BytesIO):
     def read_hashes(self) -> list[bytes]:
         return [self.read_fields("32s")[0] for _ in range(self.read_integer())]
 
+    def read_siblings(self) -> Iterator[bytes]:
+        """Reads the list of hashes that ends every proof."""
+        siblings = self.read_hashes()
+        self.require_end()
+        return iter(siblings)
+
+    def require_end(self) -> None:
+        require_valid(self.read() == b"", "bytes follow the encoding")
+
 
 def hash_bytes(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
@@ -89,7 +98,10 @@ def encode_address(public_key: bytes) -> str:
 
 @cache
 def decode_address(address: str) -> bytes:
-    return bytes(bech32.convertbits([bech32.CHARSET.index(c) for c in address[3:-6]], 5, 8, False) or [])
+    text = address.lower() if address.isupper() else address
+    public_key = bytes(bech32.convertbits([bech32.CHARSET.find(c) for c in text[3:-6]], 5, 8, False) or [])
+    require_valid(len(public_key) == 32 and encode_address(public_key) == text, f"{address!r} is no address")
+    return public_key
 
 
 def derive_test_key(role: str, index: int) -> SigningKey:
@@ -145,7 +157,10 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     require_valid(vote[:8] == header[:8], "the certificate is for another height")
     expected_ballot = b"\1\1" + block_id + hash_value("result", result)
     require_valid(vote[12:] == expected_ballot, "the certificate does not precommit this block and result")
-    signatures = dict(reader.read_fields("<H64s") for _ in range(reader.read_integer()))
+    pairs = [reader.read_fields("<H64s") for _ in range(reader.read_integer())]
+    reader.require_end()
+    signatures = dict(pairs)
+    require_valid(sorted(signatures.items()) == pairs, "the signers are not in strictly ascending order")
     has_quorum = 3 * len(signatures) > 2 * len(committee.public_keys)
     require_valid(has_quorum, f"{len(signatures)} distinct signers are not a quorum")
     for signer, signature in signatures.items():
@@ -177,20 +192,36 @@ def take_sibling(siblings: Iterator[bytes]) -> bytes:
     return sibling
 
 
-@cache
-def verify_receipt(commit: Commit, index: int, transaction_id: str, receipt: bytes, proof: str) -> None:
-    """Verifies the proof of a confirmation that has one transaction."""
-    siblings = iter(Reader(b64decode(proof)).read_hashes())
-    node, width = hash_bytes(b"\0" + bytes.fromhex(transaction_id) + receipt), commit.transaction_count
-    require_valid(index < width, f"index {index} is outside the block")
+def compute_merkle_root(leaves: list[tuple[int, bytes]], leaf_count: int, siblings: Iterator[bytes]) -> bytes:
+    """`leaves` are pairs of an index and a leaf's content."""
+    nodes, width = {index: hash_bytes(b"\0" + leaf) for index, leaf in leaves}, leaf_count
+    require_valid(0 < len(leaves) == len(nodes) and max(nodes) < width, "the leaf indexes are invalid")
     while width > 1:
-        if index % 2:
-            node = hash_bytes(b"\1" + take_sibling(siblings) + node)
-        elif index + 1 < width:
-            node = hash_bytes(b"\1" + node + take_sibling(siblings))
-        index, width = index // 2, (width + 1) // 2
-    root = hash_bytes(struct.pack("<BQ", 2, commit.transaction_count) + node)
+        parents = {}
+        for parent in sorted({index // 2 for index in nodes}):
+            indexes = range(2 * parent, min(2 * parent + 2, width))
+            children = [nodes.get(index) or take_sibling(siblings) for index in indexes]
+            parents[parent] = hash_bytes(b"\1" + b"".join(children)) if len(children) == 2 else children[0]
+        nodes, width = parents, (width + 1) // 2
+    require_valid(next(siblings, None) is None, "the proof has too many hashes")
+    return hash_bytes(struct.pack("<BQ", 2, leaf_count) + nodes[0])
+
+
+def verify_receipts(commit: Commit, items: list[Json], proof: str) -> None:
+    """Verifies the `transactions` and the `proof` of a confirmation."""
+    leaves = [(item["index"], bytes.fromhex(item["id"]) + b64decode(item["receipt"])) for item in items]
+    root = compute_merkle_root(leaves, commit.transaction_count, Reader(b64decode(proof)).read_siblings())
     require_valid(root == commit.receipts_root, "the receipt proof does not match the receipts root")
+
+
+def verify_events(commit: Commit, topic: int, events: bytes, proof: str) -> None:
+    reader = Reader(b64decode(proof))
+    leaf, index, leaf_count = reader.read_fields("<40sII")
+    root = compute_merkle_root([(index, leaf)], leaf_count, reader.read_siblings())
+    require_valid(root == commit.events_root, "the event proof does not match the events root")
+    first_topic, last_topic, events_hash = struct.unpack("<II32s", leaf)
+    is_absent = first_topic < topic <= last_topic and not events
+    require_valid(is_absent or (topic, hash_bytes(events)) == (first_topic, events_hash), "the events differ")
 
 
 def compute_state_top(leaves: dict[int, bytes], slot_count: int, siblings: Iterator[bytes]) -> bytes:
@@ -212,7 +243,7 @@ def verify_balance(state_root: bytes, public_key: bytes, proof: str) -> tuple[in
     reader = Reader(b64decode(proof))
     _, slot_count, first_free_slot, slot, leaf_count = reader.read_fields("<5I")
     leaves = {reader.read_integer(): reader.read(reader.read_integer()) for _ in range(leaf_count)}
-    top = compute_state_top(leaves, slot_count, iter(reader.read_hashes()))
+    top = compute_state_top(leaves, slot_count, reader.read_siblings())
     root = hash_value("state", struct.pack("<II", slot_count, first_free_slot) + top)
     require_valid(root == state_root, "the range proof does not match the state root")
 

@@ -77,7 +77,7 @@ class History:
             commit, (item,) = self.verify_commit(call, batch), batch["transactions"]
             require_valid(item["id"] == self.get_transaction_id(call), "it confirms another transaction")
             receipt = b64decode(item["receipt"])
-            formats.verify_receipt(commit, item["index"], item["id"], receipt, batch["proof"])
+            formats.verify_receipts(commit, [item], batch["proof"])
             self.confirmations.append(Confirmation(call, item["id"], (commit.height, item["index"]), receipt))
 
 

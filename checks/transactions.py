@@ -1,0 +1,123 @@
+"""The encoding of operations and the rules of admission, implemented without any code of the product.
+
+Operations and payloads have the JSON form of docs/exchange.md.
+"""
+
+import struct
+
+from nacl.bindings import crypto_core_ed25519_add
+from nacl.exceptions import BadSignatureError
+from nacl.exceptions import RuntimeError as NaclError
+from nacl.signing import VerifyKey
+
+from formats import InvalidAnswerError, Json, Reader, build_signed_bytes, decode_address, require_valid
+
+TRANSACTION_TAG = b"jonquil/transaction"
+ENVELOPE_LAYOUT = "<B32sQQQ"
+DELEGATION_TAG = 255
+MAX_WINDOW_MICROSECONDS = 120_000_000
+MAX_MEMO_BYTES = 4096
+MAX_BATCH_ITEMS = 100
+IDENTITY_POINT = bytes([1]) + bytes(31)
+
+ENUMERATIONS: dict[str, list[Json]] = {
+    "side": ["buy", "sell"],
+    "timeInForce": ["gtc", "ioc", "post_only"],
+    "mode": ["per_item", "all_or_nothing"],
+    "postOnly": [False, True],
+}
+INTEGER_LAYOUTS = {"u16": "<H", "u64": "<Q"}
+# In the order of their indexes, each with its fields in encoding order.
+OPERATIONS = {
+    "transfer": {"to": "key", "asset": "u16", "amount": "u64"},
+    "place": {"market": "u16", "orderId": "u64", "side": "enum", "price": "u64", "quantity": "u64"}
+    | {"timeInForce": "enum"},
+    "replace": {"market": "u16", "orderId": "u64", "newOrderId": "u64", "price": "u64", "quantity": "u64"}
+    | {"postOnly": "enum"},
+    "cancel": {"market": "u16", "orderId": "u64"},
+    "cancel_all": {"market": "optional u16", "fromOrderId": "u64"},
+    "batch": {"mode": "enum", "items": "operations"},
+    "grant_key": {"key": "key"},
+    "revoke_key": {"key": "key"},
+}
+ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all"}
+
+
+def encode_field(name: str, kind: str, value: Json) -> bytes:
+    match kind:
+        case "key":
+            return decode_address(value)
+        case "enum":
+            return bytes([ENUMERATIONS[name].index(value)])
+        case "optional u16":
+            return b"\0" if value is None else struct.pack("<BH", 1, value)
+        case "operations":
+            return struct.pack("<I", len(value)) + b"".join(map(encode_operation, value))
+    return struct.pack(INTEGER_LAYOUTS[kind], int(value))
+
+
+def encode_operation(operation: Json) -> bytes:
+    fields = OPERATIONS[operation["op"]].items()
+    encodings = [encode_field(name, kind, operation[name]) for name, kind in fields]
+    return bytes([list(OPERATIONS).index(operation["op"])]) + b"".join(encodings)
+
+
+def encode_payload(payload: Json) -> bytes:
+    prefix, memo = b"", bytes.fromhex(payload["memo"])
+    if delegation := payload.get("delegation"):
+        account = decode_address(delegation["account"])
+        prefix = struct.pack("<B32sQ", DELEGATION_TAG, account, int(delegation["grantId"]))
+    return prefix + encode_operation(payload["operation"]) + struct.pack("<I", len(memo)) + memo
+
+
+def is_small_order(point: bytes) -> bool:
+    try:
+        for _ in range(3):
+            point = crypto_core_ed25519_add(point, point)
+    except NaclError:
+        return False
+    return point == IDENTITY_POINT
+
+
+def check_operation(reader: Reader, allowed_names: set[str]) -> None:
+    index = reader.read_integer("B")
+    require_valid(index < len(OPERATIONS), f"operation {index} is unknown")
+    operation_name, fields = list(OPERATIONS.items())[index]
+    require_valid(operation_name in allowed_names, f"{operation_name} is not allowed here")
+    for name, kind in fields.items():
+        match kind:
+            case "key":
+                is_weak = is_small_order(reader.read_fields("32s")[0])
+                require_valid(not is_weak or operation_name == "revoke_key", f"{name} has a small order")
+            case "enum":
+                require_valid(reader.read_integer("B") < len(ENUMERATIONS[name]), f"{name} is unknown")
+            case "optional u16":
+                tag = reader.read_integer("B")
+                require_valid(tag < 2, f"{name} has the option tag {tag}")
+                reader.read_fields(f"<{tag}H")
+            case "operations":
+                item_count = reader.read_integer()
+                require_valid(1 <= item_count <= MAX_BATCH_ITEMS, f"a batch has {item_count} items")
+                for _ in range(item_count):
+                    check_operation(reader, ORDER_OPERATIONS)
+            case _:
+                reader.read_fields(INTEGER_LAYOUTS[kind])
+
+
+def verify_transaction(chain_id: bytes, transaction: bytes) -> None:
+    """Checks what a node checks without its state or its clock."""
+    message, signature = transaction[:-64], transaction[-64:]
+    reader = Reader(message)
+    version, signer, _, valid_from, expires_at = reader.read_fields(ENVELOPE_LAYOUT)
+    require_valid(version == 1, f"version {version} is unknown")
+    require_valid(0 < expires_at - valid_from <= MAX_WINDOW_MICROSECONDS, "the validity window is invalid")
+    if message[reader.tell() :].startswith(bytes([DELEGATION_TAG])):
+        reader.read_fields("<B32sQ")
+        check_operation(reader, ORDER_OPERATIONS | {"batch"})
+    else:
+        check_operation(reader, set(OPERATIONS))
+    require_valid(reader.read_integer() == len(reader.read()) <= MAX_MEMO_BYTES, "the memo length is invalid")
+    try:
+        VerifyKey(signer).verify(build_signed_bytes(TRANSACTION_TAG, chain_id, message), signature)
+    except BadSignatureError as error:
+        raise InvalidAnswerError("the signature is invalid") from error

@@ -1,0 +1,94 @@
+"""Holds the files in vectors/ against the independent verifier. Exits non-zero at the first difference."""
+
+import json
+import struct
+from base64 import b64decode
+from collections.abc import Callable
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+import formats
+import transactions
+from formats import Committee, InvalidAnswerError, Json
+
+DIRECTORY = Path(__file__).resolve().parents[1] / "vectors"
+
+
+def read_vectors(name: str) -> Json:
+    return json.loads((DIRECTORY / name).read_bytes())
+
+
+def require_equal(name: str, actual: Json, expected: Json) -> None:
+    if actual != expected:
+        raise AssertionError(f"{name}: expected {expected!r}, found {actual!r}")
+
+
+def check_cases(cases: list[Json], verify: Callable[[Json], Json]) -> None:
+    """A rejection corresponds to an `expected` of null, and a result of `None` to true."""
+    for case in cases:
+        try:
+            actual = verify(case) or True
+        except InvalidAnswerError:
+            actual = None
+        require_equal(case["name"], actual, case["expected"])
+
+
+def check_signing(committee: Committee, vectors: Json) -> None:
+    key = SigningKey(bytes.fromhex(vectors["secretKey"]))
+    require_equal("chainId", committee.chain_id.hex(), vectors["chainId"])
+    require_equal("address", formats.encode_address(bytes(key.verify_key)), vectors["address"])
+
+    def verify_transaction(case: Json) -> str:
+        transactions.verify_transaction(committee.chain_id, b64decode(case["transaction"]))
+        return formats.hash_bytes(b64decode(case["transaction"])).hex()
+
+    for case in vectors["signing"]:
+        fields = (1, bytes(key.verify_key), int(case["nonce"]), case["validFrom"], case["expiresAt"])
+        message = struct.pack(transactions.ENVELOPE_LAYOUT, *fields)
+        message += transactions.encode_payload(case["payload"])
+        signed_bytes = formats.build_signed_bytes(transactions.TRANSACTION_TAG, committee.chain_id, message)
+        actual = (signed_bytes.hex(), message + key.sign(signed_bytes).signature, verify_transaction(case))
+        require_equal(case["name"], actual, (case["signedBytes"], b64decode(case["transaction"]), case["id"]))
+    check_cases(vectors["transactions"], verify_transaction)
+    check_cases(vectors["addresses"], lambda case: formats.decode_address(case["address"]).hex())
+
+
+def check_proofs(committee: Committee, vectors: Json) -> None:
+    commit = formats.verify_certified_header(committee, vectors["certifiedHeader"])
+
+    def verify_header(case: Json) -> Json:
+        found = formats.verify_certified_header(committee, case["certifiedHeader"])
+        return {
+            "height": found.height,
+            "time": found.time,
+            "blockId": found.block_id.hex(),
+            "stateRoot": found.state_root.hex(),
+            "receiptsRoot": found.receipts_root.hex(),
+            "eventsRoot": found.events_root.hex(),
+        }
+
+    def verify_account(case: Json) -> Json:
+        owner = formats.decode_address(case["address"])
+        free, held = formats.verify_balance(commit.state_root, owner, case["proof"])
+        return {"asset": 0, "free": str(free), "held": str(held)}
+
+    check_cases(vectors["headers"], verify_header)
+    check_cases(vectors["idLists"], lambda c: formats.verify_transaction_ids(commit, c["transactionIds"]))
+    check_cases(vectors["receipts"], lambda c: formats.verify_receipts(commit, c["transactions"], c["proof"]))
+    check_cases(vectors["accounts"], verify_account)
+    check_cases(
+        vectors["events"],
+        lambda case: formats.verify_events(commit, case["market"], b64decode(case["events"]), case["proof"]),
+    )
+
+
+def check_vectors() -> None:
+    committee = formats.build_committee(read_vectors("genesis.json"))
+    check_signing(committee, read_vectors("signing.json"))
+    check_proofs(committee, read_vectors("proofs.json"))
+
+
+if __name__ == "__main__":
+    check_vectors()
+    print("all vectors hold")
