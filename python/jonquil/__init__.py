@@ -9,3 +9,5 @@ from .client import ClientOptions as ClientOptions
 from .errors import *  # noqa: F403
 from .operations import *  # noqa: F403
 from .results import *  # noqa: F403
+from .streams import AsyncStream as AsyncStream
+from .streams import Stream as Stream

@@ -4,10 +4,26 @@ from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
 
 from .errors import SubmissionError
-from .operations import Operation
-from .results import Account, Block, Confirmation, NodeStatus, OpenOrders, OrderBook, UnverifiedStatus
+from .operations import Delegation, Operation
+from .results import (
+    Account,
+    AccountEntry,
+    AccountFill,
+    Block,
+    BookUpdate,
+    Confirmation,
+    HistoryPage,
+    LevelChange,
+    NodeStatus,
+    OpenOrders,
+    OrderBook,
+    Trade,
+    TradeKeys,
+    UnverifiedStatus,
+    Update,
+)
 
-__all__ = ["Call", "CompletionQueue", "NativeClient", "Signer", "SigningKey", "Transaction"]
+__all__ = ["Call", "CompletionQueue", "NativeClient", "NativeStream", "Signer", "SigningKey", "Transaction"]
 
 _T_co = TypeVar("_T_co", covariant=True)
 
@@ -27,7 +43,7 @@ class SigningKey:
 
 @final
 class Signer:
-    def __new__(cls, key: SigningKey, chain_id: str) -> Self: ...
+    def __new__(cls, key: SigningKey, chain_id: str, *, delegation: Delegation | None = None) -> Self: ...
     @property
     def address(self) -> str: ...
     def sign_operation(
@@ -58,6 +74,8 @@ class Transaction:
     @property
     def operation(self) -> Operation: ...
     @property
+    def delegation(self) -> Delegation | None: ...
+    @property
     def memo(self) -> bytes: ...
     def __eq__(self, other: object, /) -> bool: ...
     def __hash__(self) -> int: ...
@@ -75,6 +93,14 @@ class Call(Generic[_T_co]):
     def wait_for_result(self, timeout: float | None = None) -> _T_co: ...
     def register_listener(self, queue: CompletionQueue, token: int) -> None: ...
     def cancel_task(self) -> None: ...
+
+@final
+class NativeStream(Generic[_T_co]):
+    @classmethod
+    def __class_getitem__(cls, key: Any) -> GenericAlias: ...
+    def wait_for_update(self) -> Call[None]: ...
+    def take_update(self) -> _T_co | None: ...
+    def close(self) -> None: ...
 
 @final
 class NativeClient:
@@ -99,4 +125,22 @@ class NativeClient:
     def get_block(
         self, height: int | None = None, *, include_transaction_ids: bool = False
     ) -> Call[Block]: ...
+    def get_trade_keys(self, address: str) -> Call[TradeKeys]: ...
     def get_status(self) -> Call[NodeStatus]: ...
+    def get_account_history(
+        self, address: str, *, cursor: str | None = None, limit: int = 100
+    ) -> Call[HistoryPage]: ...
+    def subscribe_blocks(self, *, from_height: int | None = None) -> Call[NativeStream[Block]]: ...
+    def subscribe_book(self, market: int, *, depth: int = 20) -> Call[NativeStream[BookUpdate]]: ...
+    def subscribe_book_changes(
+        self, market: int, *, from_height: int | None = None
+    ) -> Call[NativeStream[Update[LevelChange]]]: ...
+    def subscribe_market_fills(
+        self, market: int, *, from_height: int | None = None
+    ) -> Call[NativeStream[Update[Trade]]]: ...
+    def subscribe_account_fills(
+        self, address: str, *, from_height: int | None = None
+    ) -> Call[NativeStream[Update[AccountFill]]]: ...
+    def subscribe_confirmations(
+        self, address: str, *, from_height: int | None = None
+    ) -> Call[NativeStream[Update[AccountEntry]]]: ...

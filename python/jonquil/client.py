@@ -6,7 +6,8 @@ from os import PathLike
 from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from ._event_loop import await_call
-from ._native import Call, NativeClient
+from ._native import Call, NativeClient, NativeStream
+from .streams import AsyncStream, Stream
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -20,6 +21,7 @@ class ClientOptions(TypedDict, total=False):
     coalescing_interval: float
     resend_timeout: float
     expiry_timeout: float
+    stream_timeout: float
     max_send_count: int
     max_refusal_count: int
     max_read_attempt_count: int
@@ -74,6 +76,26 @@ def make_awaitable(
     return call_method
 
 
+def make_blocking_stream(
+    method: Callable[Concatenate[NativeClient, P], Call[NativeStream[T]]],
+) -> Callable[Concatenate[BaseClient, P], Stream[T]]:
+    def open_stream(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> Stream[T]:
+        return Stream(method(self._native, *args, **kwargs).wait_for_result())
+
+    functools.update_wrapper(open_stream, method)
+    return open_stream
+
+
+def make_awaitable_stream(
+    method: Callable[Concatenate[NativeClient, P], Call[NativeStream[T]]],
+) -> Callable[Concatenate[BaseClient, P], Coroutine[Any, Any, AsyncStream[T]]]:
+    async def open_stream(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> AsyncStream[T]:
+        return AsyncStream(await await_call(method(self._native, *args, **kwargs)))
+
+    functools.update_wrapper(open_stream, method)
+    return open_stream
+
+
 class Client(BaseClient):
     """Its methods block without the GIL, and any number of threads can share it."""
 
@@ -84,8 +106,16 @@ class Client(BaseClient):
     get_account = make_blocking(NativeClient.get_account)
     get_order_book = make_blocking(NativeClient.get_order_book)
     get_open_orders = make_blocking(NativeClient.get_open_orders)
+    get_trade_keys = make_blocking(NativeClient.get_trade_keys)
     get_block = make_blocking(NativeClient.get_block)
     get_status = make_blocking(NativeClient.get_status)
+    get_account_history = make_blocking(NativeClient.get_account_history)
+    subscribe_blocks = make_blocking_stream(NativeClient.subscribe_blocks)
+    subscribe_book = make_blocking_stream(NativeClient.subscribe_book)
+    subscribe_book_changes = make_blocking_stream(NativeClient.subscribe_book_changes)
+    subscribe_market_fills = make_blocking_stream(NativeClient.subscribe_market_fills)
+    subscribe_account_fills = make_blocking_stream(NativeClient.subscribe_account_fills)
+    subscribe_confirmations = make_blocking_stream(NativeClient.subscribe_confirmations)
 
     def __enter__(self) -> Self:
         return self
@@ -104,8 +134,16 @@ class AsyncClient(BaseClient):
     get_account = make_awaitable(NativeClient.get_account)
     get_order_book = make_awaitable(NativeClient.get_order_book)
     get_open_orders = make_awaitable(NativeClient.get_open_orders)
+    get_trade_keys = make_awaitable(NativeClient.get_trade_keys)
     get_block = make_awaitable(NativeClient.get_block)
     get_status = make_awaitable(NativeClient.get_status)
+    get_account_history = make_awaitable(NativeClient.get_account_history)
+    subscribe_blocks = make_awaitable_stream(NativeClient.subscribe_blocks)
+    subscribe_book = make_awaitable_stream(NativeClient.subscribe_book)
+    subscribe_book_changes = make_awaitable_stream(NativeClient.subscribe_book_changes)
+    subscribe_market_fills = make_awaitable_stream(NativeClient.subscribe_market_fills)
+    subscribe_account_fills = make_awaitable_stream(NativeClient.subscribe_account_fills)
+    subscribe_confirmations = make_awaitable_stream(NativeClient.subscribe_confirmations)
 
     async def __aenter__(self) -> Self:
         return self

@@ -10,6 +10,8 @@ class JonquilError(Exception):
     name: str
     """Stable: the class name without the suffix `Error`, which for an `RpcError` is the name in JSON-RPC."""
     retry: RetryHint = "later"
+    retry_after: float | None = None
+    """Seconds until a rate limit admits the request, if the node stated them."""
     endpoint: str | None = None
     """The node that the error is about. After a failover, it is the one with the most informative error."""
 
@@ -18,7 +20,7 @@ class JonquilError(Exception):
 
 
 class ClientClosedError(JonquilError):
-    """The client was closed before or during the call."""
+    """The client or the stream was closed before or during the call."""
 
     retry: RetryHint = "never"
 
@@ -81,6 +83,10 @@ class InvalidTransactionError(RpcError):
     """The signature, the payload or the validity window of the transaction is invalid."""
 
 
+class SlowSubscriberError(RpcError):
+    """The node ended a subscription that was read too slowly."""
+
+
 class InvalidParamsError(RpcError):
     """A parameter of the request is invalid."""
 
@@ -98,7 +104,8 @@ class SubmissionError(JonquilError):
     transaction_id: str
 
     def _set_cause(self, cause: JonquilError) -> None:
-        self.__cause__, self.retry, self.endpoint = cause, cause.retry, cause.endpoint
+        self.__cause__, self.endpoint = cause, cause.endpoint
+        self.retry, self.retry_after = cause.retry, cause.retry_after
 
 
 class TransactionExpiredError(SubmissionError):
@@ -118,8 +125,11 @@ class OutcomeUnknownError(SubmissionError):
 _RPC_ERROR_CLASSES = {error_class.name: error_class for error_class in RpcError.__subclasses__()}
 
 
-def _build_rpc_error(message: str, endpoint: str, name: str, code: int, retry: RetryHint) -> RpcError:
+def _build_rpc_error(
+    message: str, endpoint: str, name: str, code: int, retry: RetryHint, retry_after: float | None
+) -> RpcError:
     """Called from Rust, which owns the codes and the retry hints."""
     error = _RPC_ERROR_CLASSES.get(name, RpcError)(message)
-    error.endpoint, error.name, error.code, error.retry = endpoint, name, code, retry
+    error.endpoint, error.name, error.code = endpoint, name, code
+    error.retry, error.retry_after = retry, retry_after
     return error

@@ -1,5 +1,6 @@
 """What a transaction can do. docs/exchange.md has the rules. Amounts are integers below 2**64."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -43,4 +44,46 @@ class Cancel:
     order_id: int
 
 
-Operation = Transfer | Place | Replace | Cancel
+@dataclass(frozen=True, slots=True, kw_only=True)
+class CancelAll:
+    """Cancels the open orders in `market`, or in all markets, whose ID is at least `from_order_id`."""
+
+    market: int | None = None
+    from_order_id: int = 0
+
+
+BatchItem = Place | Replace | Cancel | CancelAll
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    """Executes 1 to 100 `items` in order, with no other transaction between them."""
+
+    items: Sequence[BatchItem]
+    mode: Literal["per_item", "all_or_nothing"] = "per_item"
+    """Whether a failed item is skipped, or undoes the whole batch."""
+
+
+@dataclass(frozen=True, slots=True)
+class GrantKey:
+    """Lets the key with the address `key` trade for the account. It can never transfer."""
+
+    key: str
+
+
+@dataclass(frozen=True, slots=True)
+class RevokeKey:
+    """The orders that `key` has placed stay open."""
+
+    key: str
+
+
+Operation = Transfer | BatchItem | Batch | GrantKey | RevokeKey
+
+
+@dataclass(frozen=True, slots=True)
+class Delegation:
+    """States that the signer is a trade key of `account`."""
+
+    account: str
+    grant_id: int

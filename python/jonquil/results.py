@@ -1,9 +1,12 @@
 """What the client returns. Addresses are bech32m text, and hashes are hexadecimal text."""
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Generic, Literal, TypeVar
 
-from .operations import Side, TimeInForce
+from ._native import Transaction
+from .operations import Delegation, Side, TimeInForce
+
+_T = TypeVar("_T")
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +45,41 @@ class Failure:
     reason: str
 
 
-Receipt = Success | Failure
+@dataclass(frozen=True, slots=True)
+class Truncated:
+    """The order reached the block's limit on matches. Its fills stand, and its remainder was dropped."""
+
+    fills: tuple[Fill, ...]
+    self_trade_order_ids: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class CancelledAll:
+    order_count: int
+    next_order_id: int | None
+    """Set if a limit of the block stopped the operation: the `from_order_id` that continues it."""
+
+
+@dataclass(frozen=True, slots=True)
+class BatchResults:
+    results: tuple[Success | Failure | Truncated | CancelledAll, ...]
+    """One for each item. An item may have failed although the transaction has no `failure_reason`."""
+
+
+@dataclass(frozen=True, slots=True)
+class BatchAborted:
+    """An item of an all-or-nothing batch failed, so the batch changed nothing."""
+
+    item_index: int
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class KeyGranted:
+    grant_id: int
+
+
+Receipt = Success | Failure | Truncated | CancelledAll | BatchResults | BatchAborted | KeyGranted
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,6 +149,22 @@ class OpenOrders(Verified):
 
 
 @dataclass(frozen=True, slots=True)
+class TradeKey:
+    key: str
+    grant_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class TradeKeys(Verified):
+    address: str
+    keys: tuple[TradeKey, ...]
+
+    def find_delegation(self, key: str) -> Delegation | None:
+        """Return what a `Signer` of `key` needs, if it is one of the keys."""
+        return next((Delegation(self.address, item.grant_id) for item in self.keys if item.key == key), None)
+
+
+@dataclass(frozen=True, slots=True)
 class Block(Verified):
     block_id: str
     parent_id: str
@@ -131,3 +184,64 @@ class NodeStatus:
     height: int
     earliest_height: int
     pending_transaction_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class AccountEntry:
+    """A committed transaction that the account sent, or a successful transfer to it."""
+
+    confirmation: Confirmation
+    transaction: Transaction
+    """It has the `operation` and the `memo`."""
+
+
+@dataclass(frozen=True, slots=True)
+class HistoryPage:
+    entries: tuple[AccountEntry, ...]
+    next_cursor: str | None
+    """`None` on the last page. An earlier page may have fewer entries than the limit."""
+    earliest_height: int
+    """The node claims to have no history below this height."""
+
+
+@dataclass(frozen=True, slots=True)
+class Update(Verified, Generic[_T]):
+    """What one block adds to a stream; `items` may be empty. `from_height=height + 1` resumes after it."""
+
+    items: tuple[_T, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Trade:
+    transaction_index: int
+    """The position of the taker's transaction in the block."""
+    taker: str
+    taker_order_id: int
+    maker: str
+    maker_order_id: int
+    maker_side: Side
+    price: int
+    quantity: int
+    maker_remaining_quantity: int
+
+
+@dataclass(frozen=True, slots=True)
+class AccountFill:
+    market: int
+    trade: Trade
+
+
+@dataclass(frozen=True, slots=True)
+class LevelChange:
+    """A price level after the block. A `quantity` of 0 removes the level."""
+
+    side: Side
+    price: int
+    quantity: int
+    order_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class BookUpdate(OrderBook):
+    changes: tuple[LevelChange, ...] | None
+    """Since the previous update, at any depth. `None` for a snapshot."""

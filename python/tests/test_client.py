@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import jonquil
-from jonquil import Cancel, Client, Place, PriceLevel, Replace, Signer, Transfer
+from jonquil import Batch, Cancel, CancelAll, Client, Place, PriceLevel, Replace, Signer, Transfer
 from localnet import REPOSITORY, Localnet, wait_until
 
 
@@ -61,6 +61,32 @@ def test_orders_rest_fill_and_fail(localnet: Localnet, client: Client, signer: S
     assert client.get_open_orders(maker.address, after_order_id=2).orders == ()
     assert execute_operation(maker, Cancel(market=0, order_id=2)) == jonquil.Success((), (), 0)
     assert execute_operation(maker, Cancel(market=0, order_id=2)) == jonquil.Failure("order_not_found")
+
+
+def test_trade_key_sends_batches_until_it_is_revoked(client: Client, signer: Signer) -> None:
+    key = jonquil.SigningKey.generate_random()
+    granted = client.submit_transaction(signer.sign_operation(jonquil.GrantKey(key.address))).receipt
+    delegation = client.get_trade_keys(signer.address).find_delegation(key.address)
+    assert delegation is not None and granted == jonquil.KeyGranted(delegation.grant_id)
+    trader = Signer(key, client.chain_id, delegation=delegation)
+    order, missing = (
+        Place(market=1, order_id=1, side="buy", price=5, quantity=2),
+        Cancel(market=1, order_id=2),
+    )
+
+    aborted = client.submit_transaction(trader.sign_operation(Batch([order, missing], "all_or_nothing")))
+    assert (aborted.receipt, aborted.failure_reason) == (
+        jonquil.BatchAborted(1, "order_not_found"),
+        "order_not_found",
+    )
+    receipt = client.submit_transaction(trader.sign_operation(Batch([order, missing, CancelAll()]))).receipt
+    results = (jonquil.Success((), (), 2), jonquil.Failure("order_not_found"), jonquil.CancelledAll(1, None))
+    assert receipt == jonquil.BatchResults(results)
+    with pytest.raises(ValueError, match="a trade key can only"):
+        trader.sign_operation(Transfer(to=key.address, amount=1))
+
+    client.submit_transaction(signer.sign_operation(jonquil.RevokeKey(key.address)))
+    assert client.submit_transaction(trader.sign_operation(order)).failure_reason == "unauthorized_key"
 
 
 def test_bulk_submission_has_a_result_per_item(client: Client, signer: Signer, recipient: str) -> None:

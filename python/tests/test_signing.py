@@ -3,6 +3,7 @@
 import pickle
 import random
 import stat
+from base64 import b64decode
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,20 @@ from typing import Any
 import pytest
 
 import jonquil
-from jonquil import Cancel, Place, Replace, Signer, SigningKey, Transaction, Transfer
+import vectors
+from jonquil import (
+    Batch,
+    Cancel,
+    CancelAll,
+    GrantKey,
+    Place,
+    Replace,
+    RevokeKey,
+    Signer,
+    SigningKey,
+    Transaction,
+    Transfer,
+)
 
 KEY = SigningKey.derive_test_account(1)
 SIGNER = Signer(KEY, "ab" * 32)
@@ -20,12 +34,16 @@ ORDER = Place(market=0, order_id=1, side="buy", price=2, quantity=3)
 def generate_operation(generator: random.Random) -> jonquil.Operation:
     a, b, c, d = (generator.choice([0, 2**64 - 1, generator.getrandbits(64)]) for _ in range(4))
     index = generator.getrandbits(16)
-    operations: list[jonquil.Operation] = [
-        Transfer(to=SigningKey.from_bytes(generator.randbytes(32)).address, asset=index, amount=a),
+    address = SigningKey.from_bytes(generator.randbytes(32)).address
+    items: list[jonquil.BatchItem] = [
+        CancelAll(market=generator.choice([None, index]), from_order_id=a),
         Place(market=index, order_id=a, side="sell", price=b, quantity=c, time_in_force="post_only"),
         Replace(market=index, order_id=a, new_order_id=b, price=c, quantity=d, post_only=a > b),
         Cancel(market=index, order_id=a),
     ]
+    batch = Batch(tuple(generator.choices(items, k=generator.randint(1, 100))), "all_or_nothing")
+    transfer = Transfer(to=address, asset=index, amount=a)
+    operations: list[jonquil.Operation] = [*items, batch, transfer, GrantKey(address), RevokeKey(address)]
     return generator.choice(operations)
 
 
@@ -67,6 +85,12 @@ def test_limits_are_checked_before_sending() -> None:
         SIGNER.sign_operation(ORDER, memo=bytes(4097))
     with pytest.raises(ValueError, match="expires_at"):
         SIGNER.sign_operation(ORDER, lifetime=1000)
+    with pytest.raises(ValueError, match="100"):
+        SIGNER.sign_operation(Batch([ORDER] * 101))
+    cycle: list[Any] = []
+    cycle.append(Batch(cycle))
+    with pytest.raises(ValueError, match="cannot contain a batch"):
+        SIGNER.sign_operation(cycle[0])
     with pytest.raises(ValueError, match="shorter than"):
         Transaction.from_bytes(b"\1")
     with pytest.raises(TypeError, match="expected an operation"):
@@ -82,3 +106,22 @@ def test_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
     with pytest.raises(FileExistsError):
         SigningKey.generate_random().write_file(path)
     assert repr(SigningKey.read_file(path)) == f"SigningKey({KEY.address})"
+
+
+def test_independent_verifier_agrees_with_the_vectors() -> None:
+    vectors.check_vectors()
+
+
+def test_package_reproduces_the_signing_vectors() -> None:
+    published = vectors.read_vectors("signing.json")
+    key = SigningKey.from_bytes(bytes.fromhex(published["secretKey"]))
+    for case in published["signing"]:
+        expected = Transaction.from_bytes(b64decode(case["transaction"]))
+        actual = Signer(key, published["chainId"], delegation=expected.delegation).sign_operation(
+            expected.operation,
+            memo=bytes.fromhex(case["payload"]["memo"]),
+            nonce=int(case["nonce"]),
+            valid_from_us=case["validFrom"],
+            lifetime=(case["expiresAt"] - case["validFrom"]) / 10**6,
+        )
+        assert actual.id == case["id"]

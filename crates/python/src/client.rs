@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use jonquil_client::{BlockDetail, Client, ClientConfig};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
 use jonquil_types::{Genesis, Height};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -14,6 +14,7 @@ use crate::conversion::{ToPython, build_value_error, convert_argument, convert_s
 use crate::errors::{Returned, Submitted, convert_error};
 use crate::executor::Executor;
 use crate::signing::Transaction;
+use crate::stream::{Updates, open_stream, read_book_updates, read_updates};
 
 #[pyclass(frozen, module = "jonquil._native")]
 pub struct NativeClient {
@@ -33,6 +34,7 @@ fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
             "coalescing_interval" => config.coalescing_interval = get_duration()?,
             "resend_timeout" => config.resend_timeout = get_duration()?,
             "expiry_timeout" => config.expiry_timeout = get_duration()?,
+            "stream_timeout" => config.stream_timeout = get_duration()?,
             "max_send_count" => config.max_send_count = get_count()?,
             "max_refusal_count" => config.max_refusal_count = get_count()?,
             "max_read_attempt_count" => config.max_read_attempt_count = get_count()?,
@@ -49,6 +51,14 @@ impl NativeClient {
         build_future: impl FnOnce(Client) -> F,
     ) -> PyResult<Call> {
         self.executor.start_call(py, || build_future(self.client.clone()))
+    }
+
+    fn start_stream<F: Future<Output = Result<Updates, ClientError>> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        subscribe: impl FnOnce(Client) -> F,
+    ) -> PyResult<Call> {
+        self.start_call(py, |client| open_stream(self.executor.clone(), subscribe(client)))
     }
 }
 
@@ -148,6 +158,12 @@ impl NativeClient {
         self.start_call(py, async move |client| client.get_open_orders(address, after_order_id, limit).await)
     }
 
+    /// Return the verified trade keys of the account.
+    fn get_trade_keys(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_call(py, async move |client| client.get_trade_keys(address).await)
+    }
+
     /// Return the verified block at `height`, or else the latest block.
     #[pyo3(signature = (height=None, *, include_transaction_ids=false))]
     fn get_block(
@@ -163,5 +179,91 @@ impl NativeClient {
     /// Return what the first node that answers says about itself. It is not verified.
     fn get_status(&self, py: Python<'_>) -> PyResult<Call> {
         self.start_call(py, async move |client| client.get_status().await)
+    }
+
+    /// Return up to `limit` transactions from or to the account before `cursor`, newest first.
+    ///
+    /// Each entry is verified, but a faulty node can omit entries.
+    #[pyo3(signature = (address, *, cursor=None, limit=100))]
+    fn get_account_history(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        cursor: Option<&Bound<'_, PyAny>>,
+        limit: u32,
+    ) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        let cursor = cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()?;
+        self.start_call(py, async move |client| client.get_account_history(address, cursor, limit).await)
+    }
+
+    /// Stream every block from `from_height` on, or else after the latest block.
+    #[pyo3(signature = (*, from_height=None))]
+    fn subscribe_blocks(&self, py: Python<'_>, from_height: Option<u64>) -> PyResult<Call> {
+        self.start_stream(py, async move |client| {
+            client.subscribe_blocks(from_height.map(Height)).await.map(read_updates)
+        })
+    }
+
+    /// Stream the best `depth` levels of each side: a snapshot, and then the book after every block.
+    #[pyo3(signature = (market, *, depth=20))]
+    fn subscribe_book(&self, py: Python<'_>, market: u16, depth: u32) -> PyResult<Call> {
+        self.start_stream(py, async move |client| {
+            Ok(read_book_updates(client.subscribe_book(market).await?, depth))
+        })
+    }
+
+    /// Stream the changed price levels of every block, with a proof that none is missing.
+    #[pyo3(signature = (market, *, from_height=None))]
+    fn subscribe_book_changes(
+        &self,
+        py: Python<'_>,
+        market: u16,
+        from_height: Option<u64>,
+    ) -> PyResult<Call> {
+        self.start_stream(py, async move |client| {
+            client.subscribe_book_changes(market, from_height.map(Height)).await.map(read_updates)
+        })
+    }
+
+    /// Stream the trades of every block, with a proof that none is missing.
+    #[pyo3(signature = (market, *, from_height=None))]
+    fn subscribe_market_fills(
+        &self,
+        py: Python<'_>,
+        market: u16,
+        from_height: Option<u64>,
+    ) -> PyResult<Call> {
+        self.start_stream(py, async move |client| {
+            client.subscribe_market_fills(market, from_height.map(Height)).await.map(read_updates)
+        })
+    }
+
+    /// Stream the account's trades in all markets. A faulty node can omit some.
+    #[pyo3(signature = (address, *, from_height=None))]
+    fn subscribe_account_fills(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        from_height: Option<u64>,
+    ) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_stream(py, async move |client| {
+            client.subscribe_account_fills(address, from_height.map(Height)).await.map(read_updates)
+        })
+    }
+
+    /// Stream the new entries of the account's history. A faulty node can omit some.
+    #[pyo3(signature = (address, *, from_height=None))]
+    fn subscribe_confirmations(
+        &self,
+        py: Python<'_>,
+        address: &Bound<'_, PyAny>,
+        from_height: Option<u64>,
+    ) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_stream(py, async move |client| {
+            client.subscribe_confirmations(address, from_height.map(Height)).await.map(read_updates)
+        })
     }
 }

@@ -4,7 +4,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_exchange::{FailureReason, Side, TimeInForce};
+use jonquil_client::{HistoryCursor, RetryHint};
+use jonquil_exchange::{BatchMode, FailureReason, Side, TimeInForce};
 use jonquil_types::{Address, BlockId, ChainId, Hash, Height, NodePhase, Timestamp, TransactionId};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
@@ -114,8 +115,8 @@ macro_rules! convert_through {
 
 convert_integers!(u16, u32, u64, usize);
 convert_as_text!(Address, BlockId, ChainId, Hash, TransactionId);
-convert_as_text!(FailureReason, NodePhase, Side, TimeInForce);
-convert_as_text!(jonquil_client::RetryHint);
+convert_as_text!(BatchMode, FailureReason, NodePhase, Side, TimeInForce);
+convert_as_text!(HistoryCursor, RetryHint);
 convert_through!(
     bool: |value| value,
     u128: |value| value,
@@ -126,6 +127,12 @@ convert_through!(
     Timestamp: |value| value.0,
 );
 
+impl ToPython for () {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        Ok(py.None().into_bound(py))
+    }
+}
+
 impl FromPython for bool {
     fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
         object.extract()
@@ -134,7 +141,7 @@ impl FromPython for bool {
 
 impl<T: ToPython> ToPython for Option<T> {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        self.as_ref().map_or_else(|| Ok(py.None().into_bound(py)), |value| value.to_python(py))
+        self.as_ref().map_or_else(|| ().to_python(py), |value| value.to_python(py))
     }
 }
 

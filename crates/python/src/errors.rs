@@ -23,7 +23,7 @@ fn to_error(exception: PythonResult<'_>) -> PyErr {
 }
 
 pub fn build_closed_error(py: Python<'_>) -> PyErr {
-    to_error(build_exception(py, "ClientClosedError", "the client is closed"))
+    to_error(build_exception(py, "ClientClosedError", "the client or the stream is closed"))
 }
 
 pub fn convert_error(py: Python<'_>, error: &ClientError) -> PyErr {
@@ -45,7 +45,8 @@ impl ToPython for ClientError {
             Self::Verification { endpoint, .. } => ("VerificationError", endpoint),
             Self::Rpc { endpoint, error } => {
                 let (name, retry) = (format!("{:?}", error.kind), error.kind.get_retry_hint().to_python(py)?);
-                let arguments = (message, endpoint, name, error.kind.get_code(), retry);
+                let retry_after = error.retry_after.map(|delay| delay.as_secs_f64());
+                let arguments = (message, endpoint, name, error.kind.get_code(), retry, retry_after);
                 return py.import(MODULE_NAME)?.call_method1("_build_rpc_error", arguments);
             }
         };

@@ -13,6 +13,7 @@ mod executor;
 mod key_file;
 mod records;
 mod signing;
+mod stream;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {
@@ -22,4 +23,6 @@ mod native {
     use crate::client::NativeClient;
     #[pymodule_export]
     use crate::signing::{Signer, SigningKey, Transaction};
+    #[pymodule_export]
+    use crate::stream::NativeStream;
 }

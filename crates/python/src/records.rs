@@ -1,8 +1,12 @@
 //! Conversions to and from the dataclasses of `operations.py` and `results.py`, by class and field name.
 
-use jonquil_client::{Confirmation, NodeStatus, TransactionLookup, Verified, VerifiedBlock};
+use jonquil_client::{
+    AccountEntry, AccountFill, BookUpdate, Confirmation, HistoryPage, NodeStatus, TransactionLookup,
+    Verified, VerifiedBlock,
+};
 use jonquil_exchange::{
-    Account, AssetBalance, Fill, OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt,
+    Account, AssetBalance, Delegation, Fill, LevelChange, OpenOrder, OpenOrders, Operation, OrderBook,
+    PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -11,6 +15,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyType};
 
 use crate::conversion::{FromPython, PythonResult, ToPython, build_value_error, convert_argument};
+use crate::stream::BookState;
 
 macro_rules! get_class {
     ($py:ident, $class:ident) => {{
@@ -23,6 +28,7 @@ macro_rules! get_class {
 macro_rules! build_record {
     (@value $field:ident) => { $field };
     (@value $field:ident $value:expr) => { $value };
+    ($py:ident, $variant:ident as $class:ident $fields:tt) => { build_record!($py, $class $fields) };
     ($py:ident, $class:ident { $($field:ident $(: $value:expr)?),* $(,)? }) => {{
         let fields = PyDict::new($py);
         $(fields.set_item(intern!($py, stringify!($field)), build_record!(@value $field $($value)?).to_python($py)?)?;)*
@@ -45,17 +51,17 @@ macro_rules! convert_records {
 /// Implements `ToPython` for structs that have a dataclass with the same name and fields.
 macro_rules! convert_structs {
     ($($name:ident { $($field:ident),* })*) => {
-        convert_records!($($name: $name { $($field),* } => $name { $($field),* })*);
+        convert_records!($($name: $name { $($field,)* .. } => $name { $($field),* })*);
     };
 }
 
 /// Implements `ToPython` for an enum that has a dataclass for each variant.
 macro_rules! convert_variants {
-    ($name:ident: $($variant:ident { $($field:ident),* })*) => {
+    ($name:ident: $($variant:ident $(as $class:ident)? { $($field:ident),* })*) => {
         impl ToPython for $name {
             fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
                 match self {
-                    $(Self::$variant { $($field),* } => build_record!(py, $variant { $($field),* }),)*
+                    $(Self::$variant { $($field),* } => build_record!(py, $variant $(as $class)? { $($field),* }),)*
                 }
             }
         }
@@ -85,16 +91,51 @@ convert_operations! {
     Place { market, order_id, side, price, quantity, time_in_force }
     Replace { market, order_id, new_order_id, price, quantity, post_only }
     Cancel { market, order_id }
+    CancelAll { market, from_order_id }
+    Batch { mode, items }
+    GrantKey { key }
+    RevokeKey { key }
+}
+
+/// The items of a batch. A nested batch is refused before its conversion, which bounds the recursion.
+impl FromPython for Vec<Operation> {
+    fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let py = object.py();
+        let convert_item = |item: Bound<'_, PyAny>| match item.is_instance(get_class!(py, Batch))? {
+            true => Err(build_value_error("a batch cannot contain a batch")),
+            false => Operation::from_python(&item),
+        };
+        object.extract::<Vec<_>>()?.into_iter().map(convert_item).collect()
+    }
+}
+
+impl FromPython for Delegation {
+    fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let account = convert_argument("account", &object.getattr("account")?)?;
+        Ok(Self { account, grant_id: convert_argument("grant_id", &object.getattr("grant_id")?)? })
+    }
 }
 
 convert_variants! { Receipt:
     Success { fills, self_trade_order_ids, resting_quantity }
     Failure { reason }
+    Truncated { fills, self_trade_order_ids }
+    CancelledAll { order_count, next_order_id }
+    Batch as BatchResults { results }
+    BatchAborted { item_index, reason }
+    KeyGranted { grant_id }
 }
 
 convert_structs! {
     AssetBalance { asset, free, held }
     Fill { maker, maker_order_id, maker_side, price, quantity }
+    AccountEntry { confirmation, transaction }
+    AccountFill { market, trade }
+    Delegation { account, grant_id }
+    TradeKey { key, grant_id }
+    HistoryPage { entries, next_cursor, earliest_height }
+    LevelChange { side, price, quantity, order_count }
+    Trade { transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity }
     OpenOrder { order_id, market, side, price, quantity, time_in_force }
     PriceLevel { price, quantity, order_count }
 }
@@ -121,6 +162,12 @@ convert_records! {
         orders: value.orders,
         has_more: value.has_more,
     }
+    Verified<TradeKeys>: Verified { header, value } => TradeKeys {
+        height: header.header.height,
+        time_us: header.header.time,
+        address: value.address,
+        keys: value.keys,
+    }
     VerifiedBlock: VerifiedBlock { header, transaction_ids, .. } => Block {
         height: header.header.height,
         time_us: header.header.time,
@@ -130,6 +177,19 @@ convert_records! {
         transaction_count: header.header.transaction_count,
         transaction_ids,
     }
+    BookState: BookState(Verified { header, value }, book) => BookUpdate {
+        height: header.header.height,
+        time_us: header.header.time,
+        market: book.market,
+        bids: book.bids,
+        asks: book.asks,
+        has_more_bids: book.has_more_bids,
+        has_more_asks: book.has_more_asks,
+        changes: match value {
+            BookUpdate::Snapshot(_) => None,
+            BookUpdate::Changes(changes) => Some(changes.clone()),
+        },
+    }
     NodeStatus: status => NodeStatus {
         chain_id: status.chain_id,
         region: status.region,
@@ -137,6 +197,19 @@ convert_records! {
         height: status.engine.height,
         earliest_height: status.earliest_height,
         pending_transaction_count: status.engine.pending_transaction_count,
+    }
+}
+
+impl ToPython for Verified<()> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        VerifiedBlock { header: self.header.clone(), transaction_ids: None, contents: None }.to_python(py)
+    }
+}
+
+impl<T: ToPython> ToPython for Verified<Vec<T>> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        let header = &self.header.header;
+        build_record!(py, Update { height: header.height, time_us: header.time, items: self.value })
     }
 }
 

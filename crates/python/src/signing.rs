@@ -6,7 +6,7 @@
 use std::path::PathBuf;
 
 use jonquil_client::{TransactionSigner, build_default_window};
-use jonquil_exchange::{Operation, Payload};
+use jonquil_exchange::{Delegation, Operation, Payload};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Timestamp, ValidityWindow};
 use pyo3::prelude::*;
@@ -22,9 +22,12 @@ use crate::key_file::{read_key_file, write_key_file};
 #[pyclass(frozen, module = "jonquil._native")]
 pub struct SigningKey(jonquil_types::SigningKey);
 
-/// Signs operations with one key for one chain. It does no I/O.
+/// Signs operations with one key for one chain. With a `delegation`, it signs as a trade key.
 #[pyclass(frozen, module = "jonquil._native")]
-pub struct Signer(TransactionSigner);
+pub struct Signer {
+    signer: TransactionSigner,
+    delegation: Option<Delegation>,
+}
 
 /// A signed transaction. Submitting it any number of times executes it at most once.
 #[pyclass(frozen, eq, from_py_object, module = "jonquil._native")]
@@ -90,13 +93,21 @@ impl SigningKey {
 #[pymethods]
 impl Signer {
     #[new]
-    fn new(key: &SigningKey, chain_id: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Ok(Self(TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?)))
+    #[pyo3(signature = (key, chain_id, *, delegation=None))]
+    fn new(
+        key: &SigningKey,
+        chain_id: &Bound<'_, PyAny>,
+        delegation: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Self> {
+        Ok(Self {
+            signer: TransactionSigner::new(key.0.clone(), convert_argument("chain_id", chain_id)?),
+            delegation: delegation.map(Delegation::from_python).transpose()?,
+        })
     }
 
     #[getter]
     fn get_address(&self) -> String {
-        self.0.get_address().to_string()
+        self.signer.get_address().to_string()
     }
 
     /// Return a new transaction. Two calls make two transactions, and both execute.
@@ -112,8 +123,11 @@ impl Signer {
         nonce: Option<u64>,
         valid_from_us: Option<u64>,
     ) -> PyResult<Transaction> {
-        let mut payload = Payload::from(Operation::from_python(operation)?);
-        payload.memo = memo.map(convert_memo).transpose()?.unwrap_or_default().to_vec();
+        let payload = Payload {
+            delegation: self.delegation,
+            operation: Operation::from_python(operation)?,
+            memo: memo.map(convert_memo).transpose()?.unwrap_or_default().to_vec(),
+        };
         let start = valid_from_us.map_or_else(Timestamp::read_system_clock, Timestamp);
         let default_window = build_default_window(start);
         let window = ValidityWindow {
@@ -124,7 +138,7 @@ impl Signer {
             },
         };
         let nonce = nonce.map_or_else(|| read_random_bytes().map(u64::from_le_bytes), Ok)?;
-        self.0.sign_payload(&payload, nonce, window).map(Transaction).map_err(build_value_error)
+        self.signer.sign_payload(&payload, nonce, window).map(Transaction).map_err(build_value_error)
     }
 }
 
@@ -174,6 +188,11 @@ impl Transaction {
     #[getter]
     fn get_operation<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         self.decode_payload()?.operation.to_python(py)
+    }
+
+    #[getter]
+    fn get_delegation<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        self.decode_payload()?.delegation.to_python(py)
     }
 
     #[getter]

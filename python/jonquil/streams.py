@@ -1,0 +1,59 @@
+"""Verified updates in ascending order of height. A stream fails over by itself, with no gap or duplicate."""
+
+from typing import Generic, Self, TypeVar
+
+from ._event_loop import await_call
+from ._native import NativeStream
+from .errors import ClientClosedError
+
+T = TypeVar("T")
+
+
+class BaseStream(Generic[T]):
+    """A timeout, a cancellation or an exception loses no update: the next call continues the stream."""
+
+    def __init__(self, native: NativeStream[T]) -> None:
+        self._native = native
+
+    def close(self) -> None:
+        """Unsubscribe. An iteration ends, and `receive_update` raises `ClientClosedError`."""
+        self._native.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+class Stream(BaseStream[T]):
+    def receive_update(self, timeout: float | None = None) -> T:
+        """Raise `TimeoutError` after `timeout` seconds without an update."""
+        while (update := self._native.take_update()) is None:
+            self._native.wait_for_update().wait_for_result(timeout)
+        return update
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> T:
+        try:
+            return self.receive_update()
+        except ClientClosedError:
+            raise StopIteration from None
+
+
+class AsyncStream(BaseStream[T]):
+    async def receive_update(self) -> T:
+        while (update := self._native.take_update()) is None:
+            await await_call(self._native.wait_for_update())
+        return update
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> T:
+        try:
+            return await self.receive_update()
+        except ClientClosedError:
+            raise StopAsyncIteration from None

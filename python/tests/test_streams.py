@@ -1,0 +1,93 @@
+"""Streams and account history."""
+
+import asyncio
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import TypeVar
+
+import pytest
+
+import jonquil
+from jonquil import AsyncClient, Client, LevelChange, Place, Signer, Stream, Transfer, Update
+from localnet import TIMEOUT_SECONDS, Localnet
+
+T = TypeVar("T")
+
+
+def receive_items(stream: Stream[Update[T]], item_count: int) -> list[T]:
+    with stream:
+        return list(itertools.islice((item for update in stream for item in update.items), item_count))
+
+
+def test_trade_appears_in_each_stream(localnet: Localnet, client: Client, signer: Signer) -> None:
+    maker = Signer(localnet.allocate_trader(client), client.chain_id)
+    book, fills = client.subscribe_book(0), client.subscribe_account_fills(maker.address)
+    assert book.receive_update().changes is None
+    sell = Place(market=0, order_id=1, side="sell", price=10, quantity=5)
+    placed = client.submit_transaction(maker.sign_operation(sell))
+    buy = Place(market=0, order_id=2, side="buy", price=10, quantity=5)
+    taken = client.submit_transaction(signer.sign_operation(buy))
+
+    trade = jonquil.Trade(taken.index, signer.address, 2, maker.address, 1, "sell", 10, 5, 0)
+    assert receive_items(fills, 1) == [jonquil.AccountFill(0, trade)]
+    assert receive_items(client.subscribe_market_fills(0, from_height=placed.height), 1) == [trade]
+    changes = [LevelChange("sell", 10, 5, 1), LevelChange("sell", 10, 0, 0)]
+    assert receive_items(client.subscribe_book_changes(0, from_height=placed.height), 2) == changes
+    update = next(update for update in book if update.height == placed.height)
+    assert (update.asks, update.changes) == ((jonquil.PriceLevel(10, 5, 1),), (changes[0],))
+
+
+def test_history_and_its_stream_have_the_memos(localnet: Localnet, signer: Signer, recipient: str) -> None:
+    with localnet.create_client() as client:
+        stream = client.subscribe_confirmations(recipient)
+        transfer, memos = Transfer(to=recipient, amount=1), [b"invoice %d" % index for index in range(5)]
+        client.submit_transactions([signer.sign_operation(transfer, memo=memo) for memo in memos])
+        entries = receive_items(stream, 5)
+        assert sorted(entry.transaction.memo for entry in entries) == memos
+        first = client.get_account_history(recipient, limit=3)
+        second = client.get_account_history(recipient, cursor=first.next_cursor)
+    assert [*first.entries, *second.entries] == entries[::-1]
+    assert (len(first.entries), second.next_cursor) == (3, None)
+
+
+def test_timeouts_and_a_killed_node_lose_no_block(localnet: Localnet) -> None:
+    with localnet.create_client(3, 0) as client:
+        stream = client.subscribe_blocks(from_height=(start := client.get_block().height))
+        heights, timeout_count = [stream.receive_update().height], 0
+        with localnet.kill_node(3):
+            end = client.get_block().height + 8
+            while heights[-1] < end:
+                try:
+                    heights.append(stream.receive_update(timeout=0.0002).height)
+                except TimeoutError:
+                    timeout_count += 1
+    assert heights == list(range(start, end + 1))
+    assert timeout_count > 0
+
+
+def test_cancellations_lose_no_block(localnet: Localnet) -> None:
+    async def receive_heights() -> list[int]:
+        heights: list[int] = []
+        async with AsyncClient(localnet.genesis, localnet.endpoints) as client:
+            stream = await client.subscribe_blocks(from_height=1)
+            while len(heights) < 12:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(0.0001):
+                        async for block in stream:
+                            heights.append(block.height)
+        return heights
+
+    heights = asyncio.run(receive_heights())
+    assert heights == list(range(1, len(heights) + 1))
+
+
+def test_close_ends_an_iteration_in_another_thread(client: Client) -> None:
+    stream = client.subscribe_blocks()
+    with ThreadPoolExecutor(1) as pool:
+        iteration = pool.submit(list, stream)
+        client.subscribe_blocks().receive_update()
+        stream.close()
+        iteration.result(TIMEOUT_SECONDS)
+    with pytest.raises(jonquil.ClientClosedError):
+        stream.receive_update()
