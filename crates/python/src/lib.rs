@@ -8,9 +8,6 @@ mod client;
 mod conversion;
 mod errors;
 mod executor;
-#[allow(dead_code)]
-#[path = "../../node/src/key_file.rs"]
-mod key_file;
 mod records;
 mod signing;
 mod stream;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use jonquil_client::{TransactionSigner, build_default_window};
 use jonquil_exchange::{Delegation, Operation, Payload};
+use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{Timestamp, ValidityWindow};
 use pyo3::prelude::*;
@@ -16,7 +17,6 @@ use crate::conversion::{
     Bytes, FromPython, PythonResult, ToPython, build_value_error, convert_argument, convert_memo,
     convert_seconds,
 };
-use crate::key_file::{read_key_file, write_key_file};
 
 /// An Ed25519 secret key. It cannot be pickled, and its `repr` shows only the address.
 #[pyclass(frozen, module = "jonquil._native")]

@@ -8,6 +8,7 @@ mod events;
 mod execution;
 mod genesis;
 mod hash;
+pub mod key_file;
 pub mod limits;
 pub mod merkle;
 mod peer_rate_limiter;

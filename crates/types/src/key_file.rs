@@ -6,7 +6,8 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use jonquil_types::{SigningKey, strip_byte_order_mark};
+
+use crate::{SigningKey, strip_byte_order_mark};
 
 const TEST_KEY_MARKER: &str = "# INSECURE TEST KEY: anyone can derive it from a public seed.";
 const MAX_FILE_BYTES: u64 = 4096;
