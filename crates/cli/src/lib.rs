@@ -59,10 +59,11 @@ pub enum Command {
     /// Follow blocks, an account, fills or a book. Each update is verified, and a failover loses none
     #[command(subcommand, after_help = watch::ACCOUNT_EXAMPLE)]
     Watch(watch::WatchCommand),
-    /// Show the phase and the verified height of each endpoint
-    #[command(after_help = "Example:\n  \
-        jonquil status --genesis net/genesis.json --endpoints 127.0.0.1:14001,127.0.0.1:14003")]
-    Status(session::SessionOptions),
+    /// Show the phase and the verified height of each endpoint, or follow the chain
+    #[command(after_help = "Examples:\n  \
+        jonquil status --genesis net/genesis.json --endpoints 127.0.0.1:14001,127.0.0.1:14003\n  \
+        jonquil status --genesis net/genesis.json --watch")]
+    Status(status::StatusArguments),
     /// Create and inspect key files
     #[command(subcommand, after_help = keys::GENERATE_EXAMPLE)]
     Keys(keys::KeysCommand),
@@ -92,7 +93,7 @@ impl Command {
             Self::Tx(command) => run_async(transaction::run_transaction(command)),
             Self::Watch(command) => run_async(watch::run_watch(command)),
             Self::Query(command) => run_async(query::run_query(command)),
-            Self::Status(options) => run_async(status::run_status(options)),
+            Self::Status(arguments) => run_async(status::run_status(arguments)),
             Self::Keys(command) => keys::run_keys(command),
             Self::Load(arguments) => {
                 print_report(&run_async(run_load_command(&arguments))?, arguments.options.json)

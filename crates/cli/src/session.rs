@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -30,7 +31,7 @@ pub struct SessionOptions {
     state_dir: Option<PathBuf>,
     /// Print JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 /// An address, or the index of an account of a test network.
@@ -65,6 +66,10 @@ impl Session {
         let height_path = directory.join(format!("{}.height", client.get_chain_id()));
         client.raise_highest_height(raise_stored_height(&height_path, Height(0))?);
         Ok(Self { client, genesis, height_path, is_json: options.json })
+    }
+
+    pub fn get_block_interval(&self) -> Duration {
+        self.genesis.block_interval
     }
 
     pub fn derive_key(&self, account_index: u64) -> Result<SigningKey> {

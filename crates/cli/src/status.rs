@@ -1,16 +1,44 @@
 //! The `status` command. It fails unless at least one endpoint answers for this chain.
 
+mod watch;
+
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
+use clap::Args;
 use futures_util::future::join_all;
 use jonquil_client::{BlockDetail, Client, NodeStatus};
-use jonquil_types::Height;
+use jonquil_types::{Header, Height};
 use serde_json::json;
 
 use crate::output::{build_row, format_table};
 use crate::session::{Session, SessionOptions};
 
-/// Returns what the node reports, and its latest height if it serves a valid certificate for it.
-async fn fetch_status(client: Client) -> Result<(NodeStatus, Option<Height>)> {
+const MIN_WATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Args)]
+pub struct StatusArguments {
+    /// Follow the chain: height, round, proposer, commit gap, tx/s and stalls, one line per interval
+    #[arg(long)]
+    watch: bool,
+    /// Time between the lines of --watch
+    #[arg(long, value_name = "DURATION", default_value = "1s", requires = "watch", value_parser = parse_interval)]
+    interval: Duration,
+    /// Exit after this many lines of --watch
+    #[arg(long, requires = "watch")]
+    count: Option<u64>,
+    #[command(flatten)]
+    session: SessionOptions,
+}
+
+fn parse_interval(text: &str) -> Result<Duration> {
+    let interval = humantime::parse_duration(text)?;
+    ensure!(interval >= MIN_WATCH_INTERVAL, "expected at least {MIN_WATCH_INTERVAL:?}");
+    Ok(interval)
+}
+
+/// Returns what the node reports, and its latest header if it serves a valid certificate for it.
+async fn fetch_status(client: Client) -> Result<(NodeStatus, Option<Header>)> {
     let status = client.get_status().await?;
     ensure!(
         status.chain_id == client.get_chain_id(),
@@ -18,19 +46,24 @@ async fn fetch_status(client: Client) -> Result<(NodeStatus, Option<Height>)> {
         status.chain_id
     );
     let block = client.with_min_height(Height(0)).get_block(None, BlockDetail::Header).await;
-    let height = block.ok().map(|block| block.header.get_height());
-    client.raise_highest_height(height.unwrap_or_default());
-    Ok((status, height))
+    let header = block.ok().map(|block| block.header.header.clone());
+    client.raise_highest_height(header.as_ref().map_or(Height(0), |header| header.height));
+    Ok((status, header))
 }
 
-pub async fn run_status(options: SessionOptions) -> Result<()> {
-    let session = Session::new(&options)?;
+pub async fn run_status(arguments: StatusArguments) -> Result<()> {
+    let options = &arguments.session;
+    let session = Session::new(options)?;
+    if arguments.watch {
+        return watch::watch_chain(&session, &arguments).await;
+    }
     let requests =
         (0..options.endpoints.len()).map(|index| fetch_status(session.client.with_endpoint_order(&[index])));
     let (mut values, mut rows, mut errors) = (Vec::new(), Vec::new(), Vec::new());
     for (endpoint, result) in options.endpoints.iter().zip(join_all(requests).await) {
         match result {
-            Ok((status, height)) => {
+            Ok((status, header)) => {
+                let height = header.map(|header| header.height);
                 values.push(json!({"endpoint": endpoint, "verifiedHeight": height, "status": status}));
                 rows.push(build_row![
                     endpoint,

@@ -5,36 +5,9 @@ mod support;
 use std::process::Stdio;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clap::Parser;
-use jonquil::{Command, Localnet, NodeCommand};
 use jonquil_types::{Timestamp, testing};
 use serde_json::{Value, json};
-use support::{PROGRAM, TIMEOUT, Workspace, find_base_port, parse_output, wait_until};
-
-/// Fields drop in order, so the processes end before their directory is removed.
-struct Cluster {
-    localnet: Localnet,
-    workspace: Workspace,
-}
-
-fn wait_until_active(localnet: &mut Localnet) {
-    tokio::runtime::Runtime::new().unwrap().block_on(localnet.wait_until_active(TIMEOUT)).unwrap();
-}
-
-fn start_cluster() -> Cluster {
-    let mut workspace = Workspace::new();
-    let arguments = format!(
-        "jonquil localnet --accounts 1000 --no-latency --block-interval 50ms --base-port {}",
-        find_base_port()
-    );
-    let Command::Localnet(mut options) = Command::parse_from(arguments.split(' ')) else { unreachable!() };
-    options.data_dir = Some(workspace.get_path("net"));
-    let mut localnet = Localnet::create_homes(&options, NodeCommand::new(PROGRAM)).unwrap();
-    localnet.start_all().unwrap();
-    wait_until_active(&mut localnet);
-    workspace.endpoints = localnet.get_endpoints().join(",");
-    Cluster { localnet, workspace }
-}
+use support::{Cluster, TIMEOUT, Workspace, parse_output, start_cluster, wait_until, wait_until_active};
 
 fn get_balance(workspace: &Workspace, account: &str) -> Value {
     workspace.run_json(&format!("query account {account}"))["balances"][0].clone()

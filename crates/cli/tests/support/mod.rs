@@ -6,6 +6,8 @@ use std::process::{Command, Output};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use clap::Parser;
+use jonquil::{Localnet, NodeCommand};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -76,4 +78,31 @@ pub fn find_base_port() -> u16 {
         10_000 + range_index as u16 * 8
     });
     candidates.take(100).find(|&base| (base..base + 8).all(is_free)).expect("a range of 8 ports is free")
+}
+
+/// Fields drop in order, so the processes end before their directory is removed.
+pub struct Cluster {
+    pub localnet: Localnet,
+    pub workspace: Workspace,
+}
+
+pub fn wait_until_active(localnet: &mut Localnet) {
+    tokio::runtime::Runtime::new().unwrap().block_on(localnet.wait_until_active(TIMEOUT)).unwrap();
+}
+
+pub fn start_cluster() -> Cluster {
+    let mut workspace = Workspace::new();
+    let arguments = format!(
+        "jonquil localnet --accounts 1000 --no-latency --block-interval 50ms --base-port {}",
+        find_base_port()
+    );
+    let jonquil::Command::Localnet(mut options) = jonquil::Command::parse_from(arguments.split(' ')) else {
+        unreachable!()
+    };
+    options.data_dir = Some(workspace.get_path("net"));
+    let mut localnet = Localnet::create_homes(&options, NodeCommand::new(PROGRAM)).unwrap();
+    localnet.start_all().unwrap();
+    wait_until_active(&mut localnet);
+    workspace.endpoints = localnet.get_endpoints().join(",");
+    Cluster { localnet, workspace }
 }

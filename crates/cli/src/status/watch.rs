@@ -1,0 +1,227 @@
+//! `status --watch`: one line per interval. It only appends, so a terminal, a pipe and a log get the same rows.
+
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use console::{Term, style};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use jonquil_client::{Client, NodeStatus};
+use jonquil_types::{BlockTimeline, Header, Height, NodePhase, Round, Timestamp, ValidatorIndex};
+use serde::Serialize;
+use tokio::time::{MissedTickBehavior, timeout};
+
+use super::{StatusArguments, fetch_status};
+use crate::output::print_output;
+use crate::session::Session;
+
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A commit gap is a stall if it exceeds both this time and [`STALL_BLOCK_COUNT`] block intervals.
+const MIN_STALL_TIME: Duration = Duration::from_secs(1);
+const STALL_BLOCK_COUNT: u32 = 5;
+/// The first line covers this many blocks.
+const FIRST_BLOCK_COUNT: u64 = 5;
+const HEADING: &str = "UTC          height round proposer  gap ms    tx/s  pending stalls  state";
+
+/// One endpoint's answers. Only `header` is verified.
+struct Observation {
+    endpoint_index: usize,
+    status: NodeStatus,
+    header: Header,
+    /// From the height of the previous line to that of `header`.
+    timelines: Vec<BlockTimeline>,
+}
+
+#[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Line {
+    time: Timestamp,
+    endpoint: String,
+    height: Height,
+    /// The highest round that the new blocks took, or that the next height has reached.
+    round: Round,
+    proposer: ValidatorIndex,
+    /// The longest commit gap since the previous line, including the one in progress.
+    gap_ms: u128,
+    transactions_per_second: u64,
+    pending_transaction_count: usize,
+    stall_count: u64,
+    phase: NodePhase,
+}
+
+struct Watcher<'a> {
+    client: &'a Client,
+    endpoints: &'a [String],
+    stall_time: Duration,
+    endpoint_index: usize,
+    /// The highest verified height, and when it was first seen.
+    progress: Option<(Height, Instant)>,
+    was_advancing: bool,
+    stall_count: u64,
+    /// The last block before the latest counted stall.
+    stalled_height: Option<Height>,
+}
+
+impl Watcher<'_> {
+    async fn poll_endpoint(&self, endpoint_index: usize) -> Result<Observation> {
+        let client = self.client.with_endpoint_order(&[endpoint_index]);
+        let fetch_observation = async {
+            let (status, header) = fetch_status(client.clone()).await?;
+            let header = header.context("the node serves no verified block")?;
+            let first_height = self.progress.map_or(header.height - FIRST_BLOCK_COUNT, |(height, _)| height);
+            let mut timelines = client.get_block_timelines(first_height).await?;
+            timelines.retain(|timeline| timeline.height <= header.height);
+            anyhow::Ok(Observation { endpoint_index, status, header, timelines })
+        };
+        let result = timeout(POLL_TIMEOUT, fetch_observation).await;
+        let result = result.unwrap_or_else(|_| Err(anyhow!("no answer within {POLL_TIMEOUT:?}")));
+        result.map_err(|error| anyhow!("{}: {error}", self.endpoints[endpoint_index]))
+    }
+
+    fn has_new_block(&self, observation: &Observation) -> bool {
+        self.progress.is_none_or(|(height, _)| observation.header.height > height)
+    }
+
+    fn is_live(&self, observation: &Observation) -> bool {
+        self.has_new_block(observation) && observation.status.engine.phase == NodePhase::Active
+    }
+
+    /// Stays with one endpoint while it is live. Otherwise it takes the first live one, or else the highest,
+    /// so that one stopped node is not shown as a stalled chain.
+    async fn poll_chain(&self) -> Result<Observation> {
+        let (mut results, mut indexes) = (Vec::new(), Vec::from_iter(0..self.endpoints.len()));
+        if self.was_advancing {
+            match self.poll_endpoint(indexes.remove(self.endpoint_index)).await {
+                Ok(observation) if self.is_live(&observation) => return Ok(observation),
+                result => results.push(result),
+            }
+        }
+        let mut polls: FuturesUnordered<_> =
+            indexes.into_iter().map(|index| self.poll_endpoint(index)).collect();
+        while let Some(result) = polls.next().await {
+            match result {
+                Ok(observation) if self.is_live(&observation) => return Ok(observation),
+                result => results.push(result),
+            }
+        }
+        let errors: Vec<_> = results.iter().filter_map(|it| Some(it.as_ref().err()?.to_string())).collect();
+        let compute_rank = |it: &Observation| (it.header.height, it.endpoint_index == self.endpoint_index);
+        let highest = results.into_iter().flatten().max_by_key(compute_rank);
+        highest.ok_or_else(|| anyhow!("no endpoint answered for this chain: {}", errors.join("; ")))
+    }
+
+    fn build_line(&mut self, observation: &Observation) -> Line {
+        let Observation { endpoint_index, status, header, timelines } = observation;
+        (self.endpoint_index, self.was_advancing) = (*endpoint_index, self.has_new_block(observation));
+        let (height, seen_at) =
+            self.progress.filter(|_| !self.was_advancing).unwrap_or((header.height, Instant::now()));
+        self.progress = Some((height, seen_at));
+        // The local time since the last new certificate bounds what a node can conceal.
+        let last_commit_time = timelines.last().map_or(header.time, |timeline| timeline.committed_at);
+        let open_gap = (status.time - last_commit_time).max(seen_at.elapsed());
+        let closed_gaps = timelines
+            .array_windows()
+            .map(|[parent, block]| (parent.height, block.committed_at - parent.committed_at));
+        let mut longest_gap = Duration::ZERO;
+        for (last_height, gap) in closed_gaps.chain([(height, open_gap)]) {
+            longest_gap = longest_gap.max(gap);
+            if gap > self.stall_time && Some(last_height) > self.stalled_height {
+                (self.stall_count, self.stalled_height) = (self.stall_count + 1, Some(last_height));
+            }
+        }
+        Line {
+            time: Timestamp::read_system_clock(),
+            endpoint: self.endpoints[*endpoint_index].clone(),
+            height: header.height,
+            round: timelines
+                .iter()
+                .skip(1)
+                .map(|timeline| timeline.round)
+                .fold(status.engine.round, Round::max),
+            proposer: header.proposer,
+            gap_ms: longest_gap.as_millis(),
+            transactions_per_second: compute_transaction_rate(timelines),
+            pending_transaction_count: status.engine.pending_transaction_count,
+            stall_count: self.stall_count,
+            phase: if open_gap > self.stall_time { NodePhase::Stalled } else { status.engine.phase },
+        }
+    }
+}
+
+/// Divides the transactions of all blocks but the first by the block time that they span.
+fn compute_transaction_rate(timelines: &[BlockTimeline]) -> u64 {
+    let [first, .., last] = timelines else { return 0 };
+    let transaction_count: f64 = timelines[1..].iter().map(|it| f64::from(it.transaction_count)).sum();
+    let elapsed = last.proposed_at - first.proposed_at;
+    if elapsed.is_zero() { 0 } else { (transaction_count / elapsed.as_secs_f64()).round() as u64 }
+}
+
+fn format_time_of_day(time: Timestamp) -> String {
+    let seconds = time.0 / 1_000_000;
+    format!("{:02}:{:02}:{:02}", seconds / 3600 % 24, seconds / 60 % 60, seconds % 60)
+}
+
+fn format_line(line: &Line, has_switched: bool) -> String {
+    let Line { height, round, proposer, gap_ms, transactions_per_second, stall_count, .. } = line;
+    let text = format!(
+        "{} {height:>10} {round:>5} {proposer:>8} {gap_ms:>7} {transactions_per_second:>7} {:>8} {stall_count:>6}  {}",
+        format_time_of_day(line.time),
+        line.pending_transaction_count,
+        format!("{:?}", line.phase).to_lowercase(),
+    );
+    let text = if line.phase == NodePhase::Active { style(text) } else { style(text).red() };
+    let notice = format!("{}  following {}\n", format_time_of_day(line.time), line.endpoint);
+    format!("{}{text}", if has_switched { &notice } else { "" })
+}
+
+async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<()> {
+    let mut watcher = Watcher {
+        client: &session.client,
+        endpoints: &arguments.session.endpoints,
+        stall_time: MIN_STALL_TIME.max(session.get_block_interval().saturating_mul(STALL_BLOCK_COUNT)),
+        endpoint_index: 0,
+        progress: None,
+        was_advancing: true,
+        stall_count: 0,
+        stalled_height: None,
+    };
+    let mut ticks = tokio::time::interval(arguments.interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for line_index in 0..arguments.count.unwrap_or(u64::MAX) {
+        ticks.tick().await;
+        let previous_endpoint_index = watcher.endpoint_index;
+        let (value, text) = match watcher.poll_chain().await {
+            Ok(observation) => {
+                let line = watcher.build_line(&observation);
+                (
+                    serde_json::to_value(&line)?,
+                    format_line(&line, watcher.endpoint_index != previous_endpoint_index),
+                )
+            }
+            Err(error) if line_index == 0 => return Err(error),
+            Err(error) => {
+                watcher.was_advancing = false;
+                let time = Timestamp::read_system_clock();
+                let text = style(format!("{}  no endpoint answered", format_time_of_day(time))).red();
+                (serde_json::json!({"time": time, "error": error.to_string()}), text.to_string())
+            }
+        };
+        // A terminal always shows one heading; a pipe gets only the first.
+        let page_length =
+            Term::stdout().size_checked().map_or(u64::MAX, |(rows, _)| u64::from(rows.max(3)) - 2);
+        if !arguments.session.json && line_index % page_length == 0 {
+            print_output(false, &(), style(HEADING).bold())?;
+        }
+        session.print_result(&value, text)?;
+    }
+    Ok(())
+}
+
+/// Runs until `--count` lines are printed or the reader of standard output exits.
+pub async fn watch_chain(session: &Session, arguments: &StatusArguments) -> Result<()> {
+    match print_lines(session, arguments).await {
+        Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,48 @@
+//! `status --watch` against a running cluster.
+
+mod support;
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::Instant;
+
+use serde_json::Value;
+use support::{Cluster, TIMEOUT, start_cluster};
+
+#[test]
+fn watch_fails_over_shows_a_stall_and_exits_with_its_reader() {
+    let Cluster { workspace, localnet } = &mut start_cluster();
+    let text =
+        String::from_utf8(workspace.run_command("status --watch --interval 50ms --count 2").stdout).unwrap();
+    assert!(text.starts_with("UTC") && text.lines().count() == 3 && !text.contains('\x1b'), "{text}");
+
+    let mut command = workspace.build_command("status --watch --interval 100ms --json");
+    let mut watcher = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let mut read_until = |condition: &dyn Fn(&Value) -> bool| {
+        let start_time = Instant::now();
+        loop {
+            let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+            if condition(&line) {
+                return line;
+            }
+            assert!(start_time.elapsed() < TIMEOUT, "{line}");
+        }
+    };
+    let first = read_until(&|line| line["phase"] == "active");
+    let endpoint_index = localnet.get_endpoints().iter().position(|it| first["endpoint"] == **it).unwrap();
+    localnet.kill_validator(endpoint_index).unwrap();
+    read_until(&|line| line["phase"] == "active" && line["endpoint"] != first["endpoint"]);
+
+    localnet.kill_validator((endpoint_index + 1) % 4).unwrap();
+    let stalled = read_until(&|line| line["phase"] == "stalled" && line["gapMs"].as_u64() > Some(1500));
+    assert!(stalled["stallCount"].as_u64() > Some(0), "{stalled}");
+    localnet.start_validator(endpoint_index).unwrap();
+    read_until(&|line| line["phase"] == "active" && line["height"].as_u64() > stalled["height"].as_u64());
+
+    localnet.kill_all().unwrap();
+    read_until(&|line| line["error"].is_string());
+    drop(lines);
+    assert!(watcher.wait().unwrap().success());
+    workspace.assert_failure("status --watch", "no endpoint answered");
+}
