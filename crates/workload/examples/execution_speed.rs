@@ -1,15 +1,17 @@
-//! Executes and applies blocks of the built-in workload, and prints the median thread CPU time of each phase.
+//! Executes and applies blocks of the built-in workload, and prints the median time of each phase.
 //!
 //! Addresses are hashes and signatures are zeros: execution reads neither as a curve point, and deriving
 //! 2 million keys would take longer than the measurement.
 
 use std::hint::black_box;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use jonquil_exchange::{Allocation, Exchange, Parameters, QUOTE_ASSET, build_genesis_state};
+use jonquil_exchange::{
+    Allocation, Exchange, Operation, Parameters, Payload, QUOTE_ASSET, Side, TimeInForce, build_genesis_state,
+};
 use jonquil_state::{Application, OverlayBuilder, State, execute_block};
 use jonquil_types::{
     Address, Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, Priority, Receipts, Round,
@@ -27,6 +29,10 @@ const BLOCKS_PER_SECOND: u32 = 5;
 const WARM_UP_BLOCK_COUNT: u32 = 12 * BLOCKS_PER_SECOND;
 /// Read before each phase, because a validator's other threads evict the state from the caches.
 const EVICTION_BYTES: usize = 64 << 20;
+const BOOK_ORDER_COUNT: u64 = 1_000_000;
+const SWEEP_ORDER_COUNT: u64 = 50_000;
+/// Above the order IDs of the generator.
+const FIRST_BOOK_ORDER_ID: u64 = 1 << 40;
 
 #[derive(Parser)]
 struct Arguments {
@@ -40,12 +46,15 @@ struct Arguments {
     /// Keeps a snapshot live during the measured blocks.
     #[arg(long)]
     snapshot: bool,
+    /// Adds this many orders to each measured block, each of which crosses 50,000 of a million resting orders.
+    #[arg(long, default_value_t = 0)]
+    sweep_count: u64,
 }
 
 /// The exchange, with a record of the time at which it returned.
 struct TimedExchange;
 
-static APPLICATION_END: Mutex<Duration> = Mutex::new(Duration::ZERO);
+static APPLICATION_END: Mutex<Option<Instant>> = Mutex::new(None);
 
 impl Application for TimedExchange {
     fn classify_payload(payload: &[u8]) -> Priority {
@@ -54,55 +63,75 @@ impl Application for TimedExchange {
 
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
         let receipts = Exchange::execute_block(block, overlay);
-        *APPLICATION_END.lock().unwrap() = read_thread_time();
+        *APPLICATION_END.lock().unwrap() = Some(Instant::now());
         receipts
     }
 }
 
-fn read_thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+fn read_process_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
 
 fn derive_address(account: u32) -> Address {
     jonquil_types::PublicKey(hash_value("address", &account).0)
 }
 
-fn build_state(account_count: u32) -> Result<State> {
+/// Has one market more than the generator uses, for the sweeps. Returns that market too.
+fn build_state(account_count: u32) -> Result<(State, u16)> {
     let Allocations { header, holdings } = Allocations::for_generator(account_count)?;
-    let TraceHeader { asset_count, market_count, initial_balance: amount, .. } = header;
-    let balances = (0..account_count).map(|account| (account, QUOTE_ASSET)).chain(holdings);
+    let TraceHeader { market_count: market, .. } = header;
+    let maker_holdings = (0..account_count / 20).map(|account| (account, market + 1));
+    let balances =
+        (0..account_count).map(|account| (account, QUOTE_ASSET)).chain(holdings).chain(maker_holdings);
+    let amount = header.initial_balance;
     let allocations =
         balances.map(|(account, asset)| Allocation { address: derive_address(account), asset, amount });
-    let parameters = Parameters { asset_count, market_count, fee: 0, fee_account: derive_address(0) };
-    Ok(build_genesis_state(parameters, allocations.collect())?)
+    let parameters = Parameters {
+        asset_count: market + 2,
+        market_count: market + 1,
+        fee: 0,
+        fee_account: derive_address(0),
+    };
+    Ok((build_genesis_state(parameters, allocations.collect())?, market))
 }
 
-fn build_transaction(record: TraceRecord) -> Result<Transaction> {
-    let payload = record.to_payload(derive_address).expect("read_rate is 0").to_bytes();
-    let (version, nonce, window) = (1u8, record.at_us, [0u64, 1]);
-    let envelope = encode_value(&(version, derive_address(record.account), nonce, window));
-    Ok(Transaction::from_bytes(&[&envelope[..], &payload, &[0; 64]].concat())?)
+fn build_transaction(account: u32, payload: &Payload) -> Result<Transaction> {
+    let (version, nonce, window) = (1u8, 0u64, [0u64, 1]);
+    let envelope = encode_value(&(version, derive_address(account), nonce, window));
+    Ok(Transaction::from_bytes(&[&envelope[..], &payload.to_bytes(), &[0; 64]].concat())?)
 }
 
-/// Returns the times of the application, the roots, `State::apply` and their sum.
-fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Result<[Duration; 4]> {
+fn convert_record(record: TraceRecord) -> Result<Transaction> {
+    build_transaction(record.account, &record.to_payload(derive_address).expect("read_rate is 0"))
+}
+
+/// Returns the times of the application, the roots, `State::apply` and their sum, and the CPU time of all threads.
+fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Result<[Duration; 5]> {
     let evict_caches = || black_box(eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
     evict_caches();
-    let execution_start = read_thread_time();
+    let (execution_start, cpu_start) = (Instant::now(), read_process_time());
     let (overlay, _) = execute_block::<TimedExchange>(state, block)?;
-    let (execution_end, application_end) = (read_thread_time(), *APPLICATION_END.lock().unwrap());
+    let (execution_time, execution_cpu_time) = (execution_start.elapsed(), read_process_time() - cpu_start);
+    let application_time = APPLICATION_END.lock().unwrap().expect("the application ran") - execution_start;
     let ballot = Ballot::Precommit(Some(overlay.get_decision()));
     let vote = Vote { height: block.get_height(), round: Round(0), ballot };
     evict_caches();
-    let apply_start = read_thread_time();
+    let (apply_start, cpu_start) = (Instant::now(), read_process_time());
     state.apply(overlay, &Certificate { vote, signatures: Vec::new() })?;
-    let apply_time = read_thread_time() - apply_start;
-    let total_time = execution_end - execution_start + apply_time;
-    Ok([application_end - execution_start, execution_end - application_end, apply_time, total_time])
+    let (apply_time, cpu_time) =
+        (apply_start.elapsed(), execution_cpu_time + read_process_time() - cpu_start);
+    Ok([
+        application_time,
+        execution_time - application_time,
+        apply_time,
+        execution_time + apply_time,
+        cpu_time,
+    ])
 }
 
 fn main() -> Result<()> {
-    let Arguments { account_count, transaction_count, block_count, snapshot } = Arguments::parse();
+    let Arguments { account_count, transaction_count, block_count, snapshot, sweep_count } =
+        Arguments::parse();
     let mut generator = Generator::new(GeneratorConfig {
         seed: 1,
         account_count,
@@ -114,20 +143,41 @@ fn main() -> Result<()> {
         surge: None,
         block_interval: Duration::from_secs(1) / BLOCKS_PER_SECOND,
     })?;
-    let (mut state, mut parent_id) = (build_state(account_count)?, BlockId::default());
-    let eviction_buffer = vec![1; EVICTION_BYTES];
-    let mut commit_next_block = |state: &mut State| {
-        let records = generator.by_ref().take(transaction_count as usize);
-        let transactions = records.map(build_transaction).collect::<Result<_>>()?;
+    let (mut state, market) = build_state(account_count)?;
+    let (mut parent_id, eviction_buffer) = (BlockId::default(), vec![1; EVICTION_BYTES]);
+    let mut commit_next_block = |state: &mut State, mut transactions: Vec<Transaction>| {
+        for record in generator.by_ref().take(transaction_count as usize) {
+            transactions.push(convert_record(record)?);
+        }
         let position = BlockPosition { height: state.get_height() + 1, parent_id, ..Default::default() };
         let block = Block::new(position, BlockMetadata::default(), transactions);
         parent_id = block.get_id();
         commit_block(state, &block, &eviction_buffer)
     };
-    (0..WARM_UP_BLOCK_COUNT).try_for_each(|_| commit_next_block(&mut state).map(drop))?;
+    let build_order = |account, index, side, price, quantity| {
+        let (order_id, time_in_force) = (FIRST_BOOK_ORDER_ID + index, TimeInForce::Gtc);
+        build_transaction(
+            account,
+            &Operation::Place { market, order_id, side, price, quantity, time_in_force }.into(),
+        )
+    };
+    let build_ask = |index: u64| {
+        let maker = (index * 7919 % u64::from(account_count / 20)) as u32;
+        build_order(maker, index, Side::Sell, 1000 + index % 997, 1)
+    };
+    let mut asks = (0..if sweep_count > 0 { BOOK_ORDER_COUNT } else { 0 }).map(build_ask);
+    for _ in 0..WARM_UP_BLOCK_COUNT {
+        let batch = asks.by_ref().take(BOOK_ORDER_COUNT.div_ceil(WARM_UP_BLOCK_COUNT.into()) as usize);
+        commit_next_block(&mut state, batch.collect::<Result<_>>()?)?;
+    }
     let _snapshot = snapshot.then(|| state.begin_snapshot());
-    let mut samples = (0..block_count).map(|_| commit_next_block(&mut state)).collect::<Result<Vec<_>>>()?;
-    for (phase, name) in ["application", "roots", "apply", "total"].into_iter().enumerate() {
+    let mut samples = Vec::new();
+    for _ in 0..block_count {
+        let build_sweep = |index| build_order(account_count - 1, index, Side::Buy, 2000, SWEEP_ORDER_COUNT);
+        samples
+            .push(commit_next_block(&mut state, (0..sweep_count).map(build_sweep).collect::<Result<_>>()?)?);
+    }
+    for (phase, name) in ["application", "roots", "apply", "total", "cpu"].into_iter().enumerate() {
         samples.sort_unstable_by_key(|times| times[phase]);
         let median = samples.get(samples.len() / 2).map_or(Duration::ZERO, |times| times[phase]);
         print!("{name} {:.2} ms, ", median.as_secs_f64() * 1e3);
