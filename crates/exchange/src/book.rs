@@ -57,14 +57,13 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the best level of the market and side of `start` whose price is not better than that of `start`.
-    fn find_first_level(&self, start: LevelId) -> Option<(LevelId, Level)> {
+    fn find_first_level(&mut self, start: LevelId) -> Option<(LevelId, Level)> {
         let start_key = start.build_level_key();
         if let Some(level) = self.get_entry(&start_key) {
             return Some((start, level));
         }
         let prefix = build_level_prefix(start.market, start.side);
-        let (key, value) =
-            self.overlay.iter_from(&start_key).next().filter(|(key, _)| key.starts_with(&prefix))?;
+        let (key, value) = self.overlay.iter_prefix(&prefix, &start_key).next()?;
         Some((
             LevelId::decode_key(key).expect(SCHEMA_INVARIANT),
             decode_value(value).expect(SCHEMA_INVARIANT),
@@ -121,7 +120,7 @@ impl Ledger<'_, '_> {
             // The batch grows with the orders matched so far, so at most half of the reads are unused.
             let matched_count = taker.fills.len() + taker.self_trade_order_ids.len();
             let count = matched_count.clamp(1, PREFETCH_BATCH_LENGTH).min(level.order_count as usize);
-            for entry in self.read_queue(level_id, level.min_sequence, count) {
+            for entry in self.read_queue(level_id, level, count) {
                 taker.is_truncated |= taker.is_matching() && !self.budget.take_step(Step::Match);
                 if taker.is_matching() {
                     self.match_order(taker, entry, &mut level);

@@ -43,8 +43,7 @@ impl Ledger<'_, '_> {
 
     fn select_orders(&mut self, owner: Address, market: Option<MarketId>, start_id: OrderId) -> Selection {
         let (prefix, mut selection) = (build_order_prefix(owner), Selection::default());
-        let entries = self.overlay.iter_from(&build_order_key(owner, start_id));
-        for (key, value) in entries.take_while(|(key, _)| key.starts_with(&prefix)) {
+        for (key, value) in self.overlay.iter_prefix(&prefix, &build_order_key(owner, start_id)) {
             let order_id = OrderId::from_be_bytes(get_key_suffix(key).expect(SCHEMA_INVARIANT));
             let order: Order = decode_value(value).expect(SCHEMA_INVARIANT);
             let is_selected = market.is_none_or(|market| market == order.level.market);

@@ -6,8 +6,8 @@ use jonquil_types::Address;
 use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    InlineBytes, LevelId, Order, QueueEntry, build_balance_key, build_grant_key, build_order_key,
-    concatenate_parts, decode_value,
+    InlineBytes, Level, LevelId, Order, QueueEntry, build_balance_key, build_grant_key, build_order_key,
+    decode_value,
 };
 use crate::{Operation, OrderId, QUOTE_ASSET};
 
@@ -83,26 +83,32 @@ impl Ledger<'_, '_> {
         self.overlay.prefetch_keys(order_keys.chain(other_keys));
     }
 
-    /// Returns the first `count` entries of a level that has that many, and prefetches what filling them reads.
-    pub fn read_queue(&mut self, level_id: LevelId, min_sequence: u64, count: usize) -> Vec<QueueEntry> {
-        let start_key = level_id.build_queue_key(min_sequence);
-        if count == 1
-            && let Some(entry) = self.get_entry(&start_key)
-        {
-            return vec![entry];
+    /// Returns the first 1 to `count` entries of a level with orders, and prefetches what filling them reads.
+    pub fn read_queue(&mut self, level_id: LevelId, level: Level, count: usize) -> Vec<QueueEntry> {
+        let mut entries = self.probe_queue(level_id, level, count);
+        if entries.is_empty() {
+            let start_key = level_id.build_queue_key(level.min_sequence);
+            let prefix = &start_key[..start_key.len() - size_of_val(&level.min_sequence)];
+            let values = self.overlay.iter_prefix(prefix, &start_key).take(count);
+            entries
+                .extend(values.map(|(_, value)| decode_value::<QueueEntry>(value).expect(SCHEMA_INVARIANT)));
         }
-        let (mut entries, mut keys) = (Vec::with_capacity(count), Vec::with_capacity(4 * count));
-        for (queue_key, value) in self.overlay.iter_from(&start_key).take(count) {
-            let entry: QueueEntry = decode_value(value).expect(SCHEMA_INVARIANT);
-            keys.extend([
-                concatenate_parts(&[queue_key]),
+        self.overlay.prefetch_keys(entries.iter().flat_map(|entry| {
+            let build_key = |asset| build_balance_key(entry.owner, asset);
+            [
                 build_order_key(entry.owner, entry.order_id),
-                build_balance_key(entry.owner, QUOTE_ASSET),
-                build_balance_key(entry.owner, level_id.market + 1),
-            ]);
-            entries.push(entry);
-        }
-        self.overlay.prefetch_keys(keys);
+                build_key(QUOTE_ASSET),
+                build_key(level_id.market + 1),
+            ]
+        }));
         entries
+    }
+
+    /// Looks up the first `count` sequences of a level. Unlike the steps of an iteration, the lookups overlap.
+    fn probe_queue(&mut self, level_id: LevelId, level: Level, count: usize) -> Vec<QueueEntry> {
+        let sequences = (level.min_sequence..level.next_sequence).take(count);
+        let keys: Vec<_> = sequences.map(|sequence| level_id.build_queue_key(sequence)).collect();
+        self.overlay.prefetch_keys(&keys);
+        keys.iter().filter_map(|key| self.get_entry(key)).collect()
     }
 }

@@ -79,7 +79,7 @@ pub struct GrantCounters {
     pub last_grant_id: GrantId,
 }
 
-pub fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
+fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
     let mut bytes = InlineBytes::new();
     for part in parts {
         bytes.try_extend_from_slice(part).expect("every key and value of the schema fits InlineBytes");

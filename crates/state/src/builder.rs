@@ -1,23 +1,15 @@
 //! The view of the state that an application executes against.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
-
-use hashbrown::HashMap;
-
 use crate::entry_cache::{Entry, EntryCache, EntryIndex, Span, Status};
-use crate::record::{OrderedKey, SENTINEL, Slot, is_within_limits};
+use crate::key_order::KeyOrder;
+use crate::record::is_within_limits;
 use crate::state::State;
 
 /// Buffers the writes of one block. Reads see those writes, and the committed state behind them.
 pub struct OverlayBuilder<'a> {
     pub(crate) state: &'a State,
     pub(crate) cache: EntryCache<'a>,
-    /// The entries that iteration does not find in the key list: new keys, and deleted keys that were
-    /// written again.
-    pub(crate) insertions: BTreeMap<OrderedKey, EntryIndex>,
-    /// Maps each slot whose key was ever deleted to a later slot. Iteration skips all slots in between.
-    skip_links: HashMap<Slot, Cell<Slot>>,
+    key_order: KeyOrder,
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
 }
@@ -36,13 +28,7 @@ impl<'a> OverlayBuilder<'a> {
 
     pub(crate) fn with_capacity(state: &'a State, key_count: usize) -> Self {
         let cache = EntryCache::with_capacity(state, key_count);
-        Self {
-            state,
-            cache,
-            insertions: BTreeMap::new(),
-            skip_links: HashMap::with_capacity(key_count / 4),
-            undo_log: None,
-        }
+        Self { state, cache, key_order: KeyOrder::with_capacity(key_count), undo_log: None }
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
@@ -135,46 +121,30 @@ impl<'a> OverlayBuilder<'a> {
         assert!(is_within_limits(key, value), "a {}-byte value is outside the size limits", value.len());
         self.save_value(index);
         if !self.cache.replace_value(index, Some(value)) {
-            self.insertions.insert(OrderedKey::new(key), index);
+            self.key_order.log_presence_change(key, index);
         }
     }
 
     fn delete_entry(&mut self, key: &[u8], index: EntryIndex) {
         self.save_value(index);
-        if !self.cache.replace_value(index, None) {
-            return;
-        }
-        if let Some(slot) = self.cache.get_entry(index).slot
-            && let hashbrown::hash_map::Entry::Vacant(skip_link) = self.skip_links.entry(slot)
-        {
-            skip_link.insert(Cell::new(self.state.records.get_record(slot).next));
-        } else {
-            self.insertions.remove(&OrderedKey::new(key));
+        if self.cache.replace_value(index, None) {
+            self.key_order.log_presence_change(key, index);
         }
     }
 
-    /// Returns the entries whose keys are at least `start`, in ascending order. A run of deleted
-    /// entries is skipped in amortized logarithmic time, so a sweep may seek again after each deletion.
-    pub fn iter_from<'b>(&'b self, start: &[u8]) -> impl Iterator<Item = (&'b [u8], &'b [u8])> + use<'a, 'b> {
-        let (records, cache) = (&self.state.records, &self.cache);
-        let mut slot = records.get_record(self.state.find_predecessor(start)).next;
-        let insertions = self.insertions.range(OrderedKey::new(start)..);
-        let mut insertions = insertions.map(|(_, &index)| cache.get_entry(index)).peekable();
-        std::iter::from_fn(move || {
-            slot = self.skip_deleted(slot);
-            let committed = (slot != SENTINEL).then(|| records.get_record(slot));
-            let insertion =
-                insertions.next_if(|entry| committed.is_none_or(|record| cache.get_key(entry) < record.key));
-            if let Some(entry) = insertion {
-                return Some((cache.get_key(entry), cache.get_value(entry)));
-            }
-            let record = committed?;
-            slot = record.next;
-            Some((
-                record.key,
-                cache.find_entry(record.key).map_or(record.value, |entry| cache.get_value(entry)),
-            ))
-        })
+    /// Returns the entries with `prefix` whose keys are at least `start`, in ascending order; `start` must have
+    /// that prefix. A run of deleted entries is skipped in amortized logarithmic time, so a sweep may seek
+    /// again after each deletion. A prefix of 4 bytes or more is much faster than a shorter one.
+    pub fn iter_prefix<'b>(
+        &'b mut self,
+        prefix: &'b [u8],
+        start: &[u8],
+    ) -> impl Iterator<Item = (&'b [u8], &'b [u8])> + use<'a, 'b> {
+        assert!(start.starts_with(prefix), "the start {start:02x?} lacks the prefix {prefix:02x?}");
+        self.key_order.sort_in_changes(self.state, &self.cache, prefix);
+        self.key_order
+            .iter_entries(self.state, &self.cache, start)
+            .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
     /// Returns the writes to the keys that start with `first_byte`, in no specified order.
@@ -190,18 +160,5 @@ impl<'a> OverlayBuilder<'a> {
             old_value: entry.slot.map(|slot| self.state.records.get_record(slot).value),
             new_value: self.cache.get_present_value(entry),
         })
-    }
-
-    /// Returns the first slot in key order, from `first` on, that has no skip link; compresses the path.
-    fn skip_deleted(&self, first: Slot) -> Slot {
-        let mut live_slot = first;
-        while let Some(link) = self.skip_links.get(&live_slot) {
-            live_slot = link.get();
-        }
-        let mut slot = first;
-        while let Some(link) = self.skip_links.get(&slot) {
-            slot = link.replace(live_slot);
-        }
-        live_slot
     }
 }

@@ -4,22 +4,21 @@
 //! order. Then each new key, in ascending order, pops a slot, or appends one if the list is empty.
 //! Only the net effect of a block counts: a key that it deletes and writes again keeps its slot.
 
-use std::ops::Range;
-
 use hashbrown::HashMap;
-use jonquil_types::{Hash, hash_messages};
+use jonquil_types::Hash;
 use prefetch_index::prefetch_index;
 
 use crate::builder::OverlayBuilder;
-use crate::entry_cache::{Entry, EntryIndex, Span, Status};
+use crate::entry_cache::{Entry, Status};
 use crate::index::{KeyHash, Link};
-use crate::pages::{PREFETCH_BATCH_LENGTH, iter_with_lookahead};
-use crate::record::{Record, SENTINEL, Slot};
+use crate::leaves::{LeafBatch, Patch, PatchList};
+use crate::parallel::{map_parts, run_both, sort_items};
+use crate::record::{SENTINEL, Slot, build_sort_prefix};
 use crate::state::State;
-use crate::tree::{LEAF_SLOTS, Layout, Node};
+use crate::tree::{Layout, Node};
 
-/// A typical leaf; it sizes the byte buffer.
-const EXPECTED_LEAF_BYTES: usize = 256;
+/// New or deleted keys whose neighbors are found together; the records that one pass reads fit in the second-level cache.
+const SEARCH_BATCH_LENGTH: usize = 1024;
 
 /// Everything that `State::apply` copies.
 pub(crate) struct Delta {
@@ -32,46 +31,50 @@ pub(crate) struct Delta {
     /// The new links of the key list. For one `next`, the last is final.
     pub links: Vec<Link>,
     /// In ascending order.
-    pub changed_slots: Vec<Slot>,
-    /// The slots of each changed leaf in ascending order, and the range of its records in `leaf_bytes`.
-    pub leaves: Vec<(Range<Slot>, Range<usize>)>,
-    pub leaf_bytes: Vec<u8>,
-}
-
-/// A change to one record. The patches of a slot apply in the order of their creation.
-#[derive(Clone, Copy)]
-enum Patch {
-    Entry { key: Span, value: Span },
-    Value(Span),
-    Next(Slot),
-    Free { next_free_slot: Slot },
+    pub leaf_batches: Vec<LeafBatch>,
 }
 
 /// A delta whose links are being resolved.
 struct Draft<'a> {
     builder: &'a OverlayBuilder<'a>,
     delta: Delta,
-    patches: Vec<Patch>,
-    /// `slot << 32 | index in patches`, which sorts faster than a tuple.
-    patch_keys: Vec<u64>,
+    patches: PatchList,
 }
 
-fn get_patch_slot(patch_key: u64) -> Slot {
-    (patch_key >> 32) as Slot
+/// A new key, with the link of the committed key list that it splits.
+type Insertion<'a> = (&'a Entry, Link);
+
+/// For each deleted slot, the link between the remaining entries before and after it.
+struct DeletionLinks {
+    indexes: HashMap<Slot, u32>,
+    links: Vec<Link>,
 }
 
-fn get_patch_index(patch_key: u64) -> usize {
-    patch_key as u32 as usize
+/// Returns the new keys in ascending order.
+fn locate_insertions<'a>(OverlayBuilder { state, cache, .. }: &'a OverlayBuilder) -> Vec<Insertion<'a>> {
+    let entries = cache.get_entries().iter().enumerate();
+    let entries = entries.filter(|(_, entry)| entry.slot.is_none() && entry.status == Status::Written);
+    let keys = entries.map(|(index, entry)| (cache.get_key(entry), index));
+    let mut items: Vec<_> = keys.map(|(key, index)| (build_sort_prefix::<3>(key), key, index)).collect();
+    sort_items(&mut items);
+    let locate_batch = |items: &[(_, &[u8], usize)]| {
+        let keys: Vec<&[u8]> = items.iter().map(|(_, key, _)| *key).collect();
+        keys.iter().for_each(|key| prefetch_index(key, 0));
+        let entries = items.iter().map(|(.., index)| &cache.get_entries()[*index]);
+        Vec::from_iter(entries.zip(state.index.find_links(&state.records, &keys)))
+    };
+    map_parts(&items, SEARCH_BATCH_LENGTH, |_, _| false, locate_batch).concat()
 }
 
-impl<'a> Draft<'a> {
-    fn push_patch(&mut self, slot: Slot, patch: Patch) {
-        self.patch_keys.push(u64::from(slot) << 32 | self.patches.len() as u64);
-        self.patches.push(patch);
+impl DeletionLinks {
+    fn get_link(&self, slot: Slot) -> Option<Link> {
+        self.indexes.get(&slot).map(|&index| self.links[index as usize])
     }
+}
 
+impl Draft<'_> {
     fn push_link(&mut self, link: Link) {
-        self.push_patch(link.previous, Patch::Next(link.next));
+        self.patches.push_patch(link.previous, Patch::Next(link.next));
         self.delta.links.push(link);
     }
 
@@ -79,7 +82,7 @@ impl<'a> Draft<'a> {
     fn collect_changes(&mut self) {
         for entry in self.builder.cache.get_entries() {
             match (entry.slot, entry.status) {
-                (Some(slot), Status::Written) => self.push_patch(slot, Patch::Value(entry.value)),
+                (Some(slot), Status::Written) => self.patches.push_patch(slot, Patch::Value(entry.value)),
                 (Some(slot), Status::Absent) => self.delta.deleted_keys.push((entry.hash, slot)),
                 _ => {}
             }
@@ -87,30 +90,31 @@ impl<'a> Draft<'a> {
         self.delta.deleted_keys.sort_unstable_by_key(|(_, slot)| *slot);
     }
 
-    /// Returns, for each deleted slot, the link between the remaining entries before and after it.
-    fn unlink_deletions(&mut self) -> HashMap<Slot, Link> {
-        let State { index, records, .. } = self.builder.state;
-        let slots: Vec<Slot> = self.delta.deleted_keys.iter().map(|(_, slot)| *slot).collect();
-        slots.iter().for_each(|&slot| index.prefetch_previous(slot));
-        records.prefetch_runs(slots.iter().map(|&slot| slot..slot + 1));
-        let get_neighbors =
-            |slot| Link { previous: index.get_previous(slot), next: records.get_record(slot).next };
-        let mut links: HashMap<Slot, Link> = slots.iter().map(|&slot| (slot, get_neighbors(slot))).collect();
-        let mut run = Vec::new();
-        for slot in slots {
-            let previous = index.get_previous(slot);
-            if links.contains_key(&previous) {
-                continue;
-            }
-            let mut next = slot;
-            while let Some(neighbors) = links.get(&next) {
-                run.push(std::mem::replace(&mut next, neighbors.next));
-            }
-            let link = Link { previous, next };
-            links.extend(run.drain(..).map(|slot| (slot, link)));
+    fn unlink_deletions(&mut self) -> DeletionLinks {
+        let (State { index, records, .. }, deleted_keys) = (self.builder.state, &self.delta.deleted_keys);
+        let indexes: HashMap<Slot, u32> = deleted_keys.iter().map(|(_, slot)| *slot).zip(0..).collect();
+        let read_neighbors = |keys: &[(KeyHash, Slot)]| {
+            keys.iter().for_each(|&(_, slot)| index.prefetch_previous(slot));
+            records.prefetch_runs(keys.iter().map(|&(_, slot)| slot..slot + 1));
+            let read_link =
+                |slot| Link { previous: index.get_previous(slot), next: records.get_record(slot).next };
+            let links = keys.iter().map(|&(_, slot)| read_link(slot));
+            let classify_link =
+                |link: Link| (link, !indexes.contains_key(&link.previous), indexes.get(&link.next).copied());
+            Vec::from_iter(links.map(classify_link))
+        };
+        // Each is the committed link, whether it starts a run of deletions, and the next deletion of its run.
+        let neighbors = map_parts(deleted_keys, SEARCH_BATCH_LENGTH, |_, _| false, read_neighbors).concat();
+        let (mut links, mut run) = (Vec::from_iter(neighbors.iter().map(|(link, ..)| *link)), Vec::new());
+        for first in (0..neighbors.len()).filter(|&index| neighbors[index].1) {
+            run.extend(std::iter::successors(Some(first), |&index| {
+                neighbors[index].2.map(|next| next as usize)
+            }));
+            let link = Link { previous: links[first].previous, next: links[run[run.len() - 1]].next };
+            run.drain(..).for_each(|index| links[index] = link);
             self.push_link(link);
         }
-        links
+        DeletionLinks { indexes, links }
     }
 
     fn allocate_slot(&mut self) -> Slot {
@@ -127,27 +131,19 @@ impl<'a> Draft<'a> {
     }
 
     /// Gives each new key a slot and links it into the key list.
-    fn link_insertions(&mut self, deletion_links: &HashMap<Slot, Link>) {
-        let OverlayBuilder { state, cache, insertions, .. } = self.builder;
-        let indexes: Vec<EntryIndex> = insertions.values().copied().collect();
-        let entries = iter_with_lookahead(&indexes).map(|(&index, &later_index)| {
-            prefetch_index(cache.get_entries(), later_index as usize);
-            cache.get_entry(index)
-        });
-        let entries: Vec<&Entry> = entries.filter(|entry| entry.slot.is_none()).collect();
-        let keys: Vec<&[u8]> = entries.iter().map(|entry| cache.get_key(entry)).collect();
-        entries.iter().for_each(|entry| cache.prefetch_bytes(entry.key));
-        let mut links = state.index.find_links(&state.records, &keys);
-        for link in &mut links {
-            *link = *deletion_links.get(&link.previous).or(deletion_links.get(&link.next)).unwrap_or(link);
+    fn link_insertions(&mut self, mut insertions: Vec<Insertion>, deletion_links: &DeletionLinks) {
+        for (_, link) in &mut insertions {
+            *link = deletion_links
+                .get_link(link.previous)
+                .or_else(|| deletion_links.get_link(link.next))
+                .unwrap_or(*link);
         }
-        let mut entries = entries.into_iter();
-        for equal_links in links.chunk_by(Link::eq) {
-            let Link { mut previous, next } = equal_links[0];
-            for entry in entries.by_ref().take(equal_links.len()) {
+        for run in insertions.chunk_by(|left, right| left.1 == right.1) {
+            let Link { mut previous, next } = run[0].1;
+            for (entry, _) in run {
                 let slot = self.allocate_slot();
                 self.delta.inserted_keys.push((entry.hash, slot));
-                self.push_patch(slot, Patch::Entry { key: entry.key, value: entry.value });
+                self.patches.push_patch(slot, Patch::Entry { key: entry.key, value: entry.value });
                 self.push_link(Link { previous, next: slot });
                 previous = slot;
             }
@@ -160,68 +156,7 @@ impl<'a> Draft<'a> {
         for index in (self.delta.inserted_keys.len()..self.delta.deleted_keys.len()).rev() {
             let (_, slot) = self.delta.deleted_keys[index];
             let next_free_slot = std::mem::replace(&mut self.delta.layout.first_free_slot, slot);
-            self.push_patch(slot, Patch::Free { next_free_slot });
-        }
-    }
-
-    fn patch_record(&self, record: Record<'a>, patch_key: u64) -> Record<'a> {
-        let cache = &self.builder.cache;
-        match self.patches[get_patch_index(patch_key)] {
-            Patch::Entry { key, value } => {
-                Record { key: cache.get_bytes(key), value: cache.get_bytes(value), ..record }
-            }
-            Patch::Value(value) => Record { value: cache.get_bytes(value), ..record },
-            Patch::Next(next) => Record { next, ..record },
-            Patch::Free { next_free_slot } => Record::new_keyless(next_free_slot),
-        }
-    }
-
-    /// Appends the records of the leaf with `slots` to `leaf_bytes`. `patch_keys` are those of that leaf.
-    fn encode_leaf(&mut self, slots: Range<Slot>, patch_keys: &[u64]) {
-        let records = &self.builder.state.records;
-        let (start, mut next_slot) = (self.delta.leaf_bytes.len(), slots.start);
-        for slot_keys in patch_keys.chunk_by(|&left, &right| get_patch_slot(left) == get_patch_slot(right)) {
-            let slot = get_patch_slot(slot_keys[0]);
-            let is_committed = slot < records.get_slot_count();
-            let record = if is_committed { records.get_record(slot) } else { Record::new_keyless(SENTINEL) };
-            let record = slot_keys.iter().fold(record, |record, &key| self.patch_record(record, key));
-            self.delta.leaf_bytes.extend_from_slice(records.get_encoded_run(next_slot..slot));
-            record.encode_into(&mut self.delta.leaf_bytes);
-            self.delta.changed_slots.push(slot);
-            next_slot = slot + 1;
-        }
-        self.delta.leaf_bytes.extend_from_slice(records.get_encoded_run(next_slot..slots.end));
-        self.delta.leaves.push((slots, start..self.delta.leaf_bytes.len()));
-    }
-
-    fn prefetch_leaves(&self, leaves: &[(Range<Slot>, &[u64])]) {
-        let OverlayBuilder { state, cache, .. } = self.builder;
-        let patch_indexes = leaves.iter().flat_map(|(_, keys)| keys.iter().copied().map(get_patch_index));
-        patch_indexes.clone().for_each(|index| prefetch_index(&self.patches, index));
-        state.records.prefetch_runs(leaves.iter().map(|(slots, _)| slots.clone()));
-        patch_indexes.for_each(|index| match self.patches[index] {
-            Patch::Entry { key, value } => {
-                [key, value].into_iter().for_each(|span| cache.prefetch_bytes(span))
-            }
-            Patch::Value(value) => cache.prefetch_bytes(value),
-            Patch::Next(_) | Patch::Free { .. } => {}
-        });
-    }
-
-    fn encode_leaves(&mut self) {
-        let mut patch_keys = std::mem::take(&mut self.patch_keys);
-        patch_keys.sort_unstable();
-        let get_leaf_index = |patch_key| get_patch_slot(patch_key) / LEAF_SLOTS;
-        let leaves: Vec<(Range<Slot>, &[u64])> = patch_keys
-            .chunk_by(|&left, &right| get_leaf_index(left) == get_leaf_index(right))
-            .map(|keys| (self.delta.layout.get_slots(get_leaf_index(keys[0]), LEAF_SLOTS), keys))
-            .collect();
-        self.delta.changed_slots.reserve(patch_keys.len());
-        self.delta.leaves.reserve(leaves.len());
-        self.delta.leaf_bytes.reserve(leaves.len() * EXPECTED_LEAF_BYTES);
-        for batch in leaves.chunks(PREFETCH_BATCH_LENGTH) {
-            self.prefetch_leaves(batch);
-            batch.iter().for_each(|(slots, keys)| self.encode_leaf(slots.clone(), keys));
+            self.patches.push_patch(slot, Patch::Free { next_free_slot });
         }
     }
 }
@@ -229,37 +164,31 @@ impl<'a> Draft<'a> {
 impl Delta {
     pub fn from_builder(builder: &OverlayBuilder) -> Self {
         let state = builder.state;
-        let insertion_count = builder.insertions.len();
+        let entry_count = builder.cache.get_entries().len();
         let delta = Self {
             layout: state.layout,
             root: state.get_root(),
             nodes: Vec::new(),
-            deleted_keys: Vec::with_capacity(insertion_count),
-            inserted_keys: Vec::with_capacity(insertion_count),
-            links: Vec::with_capacity(3 * insertion_count),
-            changed_slots: Vec::new(),
-            leaves: Vec::new(),
-            leaf_bytes: Vec::new(),
+            deleted_keys: Vec::with_capacity(entry_count / 2),
+            inserted_keys: Vec::with_capacity(entry_count / 2),
+            links: Vec::with_capacity(entry_count),
+            leaf_batches: Vec::new(),
         };
-        let patch_count = builder.cache.get_entries().len() + 2 * insertion_count;
-        let (patches, patch_keys) = (Vec::with_capacity(patch_count), Vec::with_capacity(patch_count));
-        let mut draft = Draft { builder, delta, patches, patch_keys };
-        draft.collect_changes();
-        let deletion_links = draft.unlink_deletions();
-        draft.link_insertions(&deletion_links);
+        let patches = PatchList::with_capacity(2 * entry_count);
+        let mut draft = Draft { builder, delta, patches };
+        let unlink_deletions = || {
+            draft.collect_changes();
+            draft.unlink_deletions()
+        };
+        let (deletion_links, insertions) = run_both(unlink_deletions, || locate_insertions(builder));
+        draft.link_insertions(insertions, &deletion_links);
         draft.free_slots();
-        draft.encode_leaves();
-        let mut delta = draft.delta;
-        if !delta.leaves.is_empty() {
-            delta.hash_nodes(state);
+        let Draft { mut delta, patches, .. } = draft;
+        let (leaf_batches, leaves) = patches.build_leaves(builder, delta.layout);
+        if !leaves.is_empty() {
+            delta.nodes = state.tree.compute_changed_nodes(delta.layout, leaves);
+            delta.root = delta.layout.compute_root(delta.nodes[delta.layout.get_top_level()][0].1);
         }
-        delta
-    }
-
-    fn hash_nodes(&mut self, state: &State) {
-        let hashes = hash_messages(self.leaves.iter().map(|(_, range)| &self.leaf_bytes[range.clone()]));
-        let leaves = self.leaves.iter().map(|(slots, _)| slots.start / LEAF_SLOTS).zip(hashes);
-        self.nodes = state.tree.compute_changed_nodes(self.layout, leaves.collect());
-        self.root = self.layout.compute_root(self.nodes[self.layout.get_top_level()][0].1);
+        Self { leaf_batches, ..delta }
     }
 }

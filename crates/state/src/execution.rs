@@ -10,6 +10,7 @@ use jonquil_types::{
 
 use crate::builder::OverlayBuilder;
 use crate::delta::Delta;
+use crate::parallel::run_both;
 use crate::state::State;
 
 /// Sizes the overlay's buffers, so that a typical block does not resize them.
@@ -63,9 +64,8 @@ pub fn execute_block<A: Application>(
     let mut builder =
         OverlayBuilder::with_capacity(state, EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len());
     let receipts = A::execute_block(block, &mut builder);
-    let delta = Delta::from_builder(&builder);
-    let receipt_tree = Arc::new(receipts.build_tree(block));
-    let events_root = receipts.events.build_tree().get_root();
+    let build_trees = || (Arc::new(receipts.build_tree(block)), receipts.events.build_tree().get_root());
+    let (delta, (receipt_tree, events_root)) = run_both(|| Delta::from_builder(&builder), build_trees);
     let result =
         ExecutionResult { state_root: delta.root, receipts_root: receipt_tree.get_root(), events_root };
     let decision = Decision { block_id: block.get_id(), result_hash: result.compute_hash() };

@@ -28,10 +28,17 @@ static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 #[derive(Clone)]
 pub(crate) struct KeyIndex {
-    shards: Vec<SlotTable>,
-    samples: BTreeMap<OrderedKey, Slot>,
-    previous_slots: PagedArray<Slot>,
+    pub tables: KeyTables,
+    pub samples: KeySamples,
+    pub previous_slots: PagedArray<Slot>,
 }
+
+/// One table for each shard.
+#[derive(Clone)]
+pub(crate) struct KeyTables(Vec<SlotTable>);
+
+#[derive(Clone, Default)]
+pub(crate) struct KeySamples(BTreeMap<OrderedKey, Slot>);
 
 /// Independent parts of the hash of a key.
 #[derive(Clone, Copy)]
@@ -68,8 +75,8 @@ impl KeyIndex {
     pub fn from_records(records: &RecordArray) -> Option<Self> {
         let shard_capacity = records.get_slot_count() as usize / SHARD_COUNT;
         let mut index = Self {
-            shards: (0..SHARD_COUNT).map(|_| SlotTable::with_capacity(shard_capacity)).collect(),
-            samples: BTreeMap::new(),
+            tables: KeyTables((0..SHARD_COUNT).map(|_| SlotTable::with_capacity(shard_capacity)).collect()),
+            samples: KeySamples::default(),
             previous_slots: PagedArray::default(),
         };
         let (mut samples, mut hashes) = (Vec::new(), Vec::new());
@@ -80,12 +87,12 @@ impl KeyIndex {
             if next_record.key <= record.key {
                 return None;
             }
-            index.set_previous(record.next, slot);
+            *index.previous_slots.get_element_mut(record.next) = slot;
             (slot, record) = (record.next, next_record);
             let hash = hash_key(record.key);
             hashes.push((hash, slot));
             if hashes.len() == INSERTION_BATCH_LENGTH || record.next == SENTINEL {
-                index.update_tables(&hashes, SlotTable::insert_slot);
+                index.tables.update_keys(&hashes, SlotTable::insert_slot);
                 hashes.clear();
             }
             if hash.is_sampled {
@@ -93,16 +100,16 @@ impl KeyIndex {
             }
         }
         // Bulk loading fills the B-tree's nodes; ascending insertion would leave them half empty.
-        index.samples = samples.into_iter().collect();
+        index.samples = KeySamples(samples.into_iter().collect());
         Some(index)
     }
 
     fn get_table(&self, hash: KeyHash) -> &SlotTable {
-        &self.shards[usize::from(hash.shard)]
+        &self.tables.0[usize::from(hash.shard)]
     }
 
     pub fn get_entry_count(&self) -> usize {
-        self.shards.iter().map(SlotTable::get_element_count).sum()
+        self.tables.0.iter().map(SlotTable::get_element_count).sum()
     }
 
     /// `hash` is the hash of `key`.
@@ -120,7 +127,7 @@ impl KeyIndex {
     }
 
     fn find_sample(&self, key: &OrderedKey) -> Slot {
-        self.samples.range(..key).next_back().map_or(SENTINEL, |(_, slot)| *slot)
+        self.samples.0.range(..key).next_back().map_or(SENTINEL, |(_, slot)| *slot)
     }
 
     /// Returns the slot of the greatest key below `key`, or the sentinel.
@@ -140,13 +147,13 @@ impl KeyIndex {
     /// Groups the ascending `keys` by the sample that precedes them.
     fn start_searches(&self, records: &RecordArray, keys: &[&[u8]]) -> Vec<Search> {
         let mut searches: Vec<Search> = Vec::new();
-        let (mut sample_slot, mut later_samples) = (SENTINEL, self.samples.range(..).peekable());
+        let (mut sample_slot, mut later_samples) = (SENTINEL, self.samples.0.range(..).peekable());
         for (index, key) in keys.iter().map(|key| OrderedKey::new(key)).enumerate() {
             let earlier_samples = std::iter::from_fn(|| later_samples.next_if(|(sample, _)| **sample < key));
             match earlier_samples.zip(1..).take(MAX_SAMPLE_STEPS).last() {
                 Some((_, MAX_SAMPLE_STEPS)) => {
                     sample_slot = self.find_sample(&key);
-                    later_samples = self.samples.range(key..).peekable();
+                    later_samples = self.samples.0.range(key..).peekable();
                 }
                 Some(((_, &slot), _)) => sample_slot = slot,
                 None => {}
@@ -198,33 +205,35 @@ impl KeyIndex {
     pub fn prefetch_previous(&self, slot: Slot) {
         self.previous_slots.prefetch_element(slot);
     }
+}
 
-    pub fn set_previous(&mut self, slot: Slot, previous: Slot) {
-        *self.previous_slots.get_element_mut(slot) = previous;
-    }
-
-    fn update_tables(&mut self, keys: &[(KeyHash, Slot)], update_table: impl Fn(&mut SlotTable, u32, Slot)) {
-        for (&(hash, slot), later_key) in iter_with_lookahead(keys) {
-            self.prefetch_bucket(later_key.0);
-            update_table(&mut self.shards[usize::from(hash.shard)], hash.fingerprint, slot);
+impl KeyTables {
+    pub fn update_keys(
+        &mut self,
+        keys: &[(KeyHash, Slot)],
+        update_table: impl Fn(&mut SlotTable, u32, Slot),
+    ) {
+        for (&(hash, slot), (later_hash, _)) in iter_with_lookahead(keys) {
+            self.0[usize::from(later_hash.shard)].prefetch_bucket(later_hash.fingerprint);
+            update_table(&mut self.0[usize::from(hash.shard)], hash.fingerprint, slot);
         }
     }
+}
 
-    /// Indexes `keys`, which `records` already hold.
+impl KeySamples {
+    /// Adds the sampled ones of `keys`, which `records` already hold.
     pub fn insert_keys(&mut self, records: &RecordArray, keys: &[(KeyHash, Slot)]) {
-        self.update_tables(keys, SlotTable::insert_slot);
         for &(_, slot) in keys.iter().filter(|(hash, _)| hash.is_sampled) {
-            self.samples.insert(OrderedKey::new(records.get_record(slot).key), slot);
+            self.0.insert(OrderedKey::new(records.get_record(slot).key), slot);
         }
     }
 
-    /// Removes `keys`, which `records` still hold.
+    /// Removes the sampled ones of `keys`, which `records` still hold.
     pub fn remove_keys(&mut self, records: &RecordArray, keys: &[(KeyHash, Slot)]) {
         let sampled_slots = keys.iter().filter(|(hash, _)| hash.is_sampled).map(|(_, slot)| *slot);
         records.prefetch_runs(sampled_slots.clone().map(|slot| slot..slot + 1));
         for slot in sampled_slots {
-            self.samples.remove(&OrderedKey::new(records.get_record(slot).key));
+            self.0.remove(&OrderedKey::new(records.get_record(slot).key));
         }
-        self.update_tables(keys, SlotTable::remove_slot);
     }
 }

@@ -12,7 +12,10 @@ mod delta;
 mod entry_cache;
 mod execution;
 mod index;
+mod key_order;
+mod leaves;
 mod pages;
+mod parallel;
 mod proof;
 mod record;
 mod restorer;
@@ -23,6 +26,7 @@ mod tree;
 
 pub use builder::{OverlayBuilder, Write};
 pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
+pub use parallel::start_helper_threads;
 pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use restorer::SnapshotRestorer;

@@ -38,13 +38,18 @@ pub(crate) fn get_record_length(bytes: &[u8]) -> usize {
     HEADER_BYTES + usize::from(bytes[0]) + usize::from(bytes[1])
 }
 
+/// Returns the first bytes of `key` as zero-padded big-endian words. Only equal words leave the order of two keys open.
+pub(crate) fn build_sort_prefix<const WORD_COUNT: usize>(key: &[u8]) -> [u64; WORD_COUNT] {
+    let mut padded = [[0; 8]; WORD_COUNT];
+    let prefix = &key[..key.len().min(8 * WORD_COUNT)];
+    padded.as_flattened_mut()[..prefix.len()].copy_from_slice(prefix);
+    padded.map(u64::from_be_bytes)
+}
+
 impl OrderedKey {
     /// A `key` longer than `MAX_KEY_BYTES` is truncated, but still compares correctly with stored keys.
     pub fn new(key: &[u8]) -> Self {
-        let mut padded = [[0; 8]; MAX_KEY_BYTES / 8];
-        let prefix = &key[..key.len().min(MAX_KEY_BYTES)];
-        padded.as_flattened_mut()[..prefix.len()].copy_from_slice(prefix);
-        Self { words: padded.map(u64::from_be_bytes), length: key.len() }
+        Self { words: build_sort_prefix(key), length: key.len() }
     }
 }
 

@@ -7,8 +7,11 @@ use jonquil_types::{BlockId, Certificate, Hash, Height};
 use crate::delta::Delta;
 use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
 use crate::index::{KeyIndex, hash_key};
+use crate::leaves::LeafBatch;
 use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray, iter_with_lookahead};
+use crate::parallel::run_both;
 use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
+use crate::slot_table::SlotTable;
 use crate::snapshot::SnapshotRegistry;
 use crate::tree::{Layout, Node, Tree, hash_leaves};
 
@@ -170,20 +173,29 @@ impl State {
     }
 
     fn write_delta(&mut self, delta: &Delta) {
-        self.snapshots.save_records(&self.records, &delta.changed_slots);
-        self.index.remove_keys(&self.records, &delta.deleted_keys);
-        for batch in delta.leaves.chunks(PREFETCH_BATCH_LENGTH) {
-            self.records.prefetch_runs(batch.iter().map(|(slots, _)| slots.clone()));
-            for (slots, range) in batch {
-                self.records.set_encoded_run(slots.clone(), &delta.leaf_bytes[range.clone()]);
+        let Self { records, index: KeyIndex { tables, samples, previous_slots }, tree, snapshots, .. } = self;
+        let write_records = || {
+            samples.remove_keys(records, &delta.deleted_keys);
+            for LeafBatch { changed_slots, leaves, bytes } in &delta.leaf_batches {
+                snapshots.save_records(records, changed_slots);
+                for group in leaves.chunks(PREFETCH_BATCH_LENGTH) {
+                    records.prefetch_runs(group.iter().map(|(slots, _)| slots.clone()));
+                    for (slots, range) in group {
+                        records.set_encoded_run(slots.clone(), &bytes[range.clone()]);
+                    }
+                }
             }
-        }
-        self.index.insert_keys(&self.records, &delta.inserted_keys);
-        for (link, later_link) in iter_with_lookahead(&delta.links) {
-            self.index.prefetch_previous(later_link.next);
-            self.index.set_previous(link.next, link.previous);
-        }
-        self.tree.write_nodes(&delta.nodes);
+            samples.insert_keys(records, &delta.inserted_keys);
+        };
+        let write_index = || {
+            tables.update_keys(&delta.deleted_keys, SlotTable::remove_slot);
+            tables.update_keys(&delta.inserted_keys, SlotTable::insert_slot);
+            for (link, later_link) in iter_with_lookahead(&delta.links) {
+                previous_slots.prefetch_element(later_link.next);
+                *previous_slots.get_element_mut(link.next) = link.previous;
+            }
+        };
+        run_both(write_records, || run_both(write_index, || tree.write_nodes(&delta.nodes)));
         (self.layout, self.root) = (delta.layout, delta.root);
     }
 }

@@ -11,6 +11,7 @@ use jonquil_types::{Hash, hash_messages, hash_value};
 use prefetch_index::prefetch_index;
 
 use crate::pages::{PAGE_SLOTS, PagedArray, RecordArray, iter_with_lookahead};
+use crate::parallel::map_parts;
 use crate::record::Slot;
 
 const ARITY: u32 = 4;
@@ -23,6 +24,8 @@ const _: () = assert!((CHUNK_SLOTS as usize).is_multiple_of(PAGE_SLOTS));
 
 /// Parents that are gathered and then hashed together; they fit in the first-level cache.
 const HASH_BATCH_LENGTH: usize = 64;
+/// Changed nodes of one level whose parents one thread computes together.
+const NODE_BATCH_LENGTH: usize = 1024;
 
 /// A node's index in its level, and its hash.
 pub(crate) type Node = (u32, Hash);
@@ -158,7 +161,9 @@ impl Tree {
     pub fn compute_changed_nodes(&self, layout: Layout, leaves: Vec<Node>) -> Vec<Vec<Node>> {
         let mut levels = vec![leaves];
         for level in 0..layout.get_top_level() {
-            levels.push(self.compute_parents(level, &levels[level]));
+            let are_siblings = |left: &Node, right: &Node| left.0 / ARITY == right.0 / ARITY;
+            let compute_parents = |nodes: &[Node]| self.compute_parents(level, nodes);
+            levels.push(map_parts(&levels[level], NODE_BATCH_LENGTH, are_siblings, compute_parents).concat());
         }
         levels
     }

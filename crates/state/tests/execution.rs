@@ -60,6 +60,26 @@ fn sweep_of_50_000_entries_frees_slots_for_reuse() {
     assert_eq!(chain.state.begin_snapshot().get_chunk_count(), chunk_count);
 }
 
+#[test]
+fn helper_threads_change_no_result() {
+    let run_blocks = |helper_count| {
+        jonquil_state::start_helper_threads(helper_count).unwrap();
+        let mut chain = Chain::new((0..30_000u16).map(|index| ((2 * index).to_be_bytes(), [1])));
+        let build_operation = |seed: (u32, u32)| match hash_value("operation", &seed).0 {
+            [first, second, 0..100, ..] => Operation::Delete(vec![first, second]),
+            [first, second, value, ..] => Operation::Put(vec![first, second], vec![value]),
+        };
+        let mut commit_block = |height| {
+            let operations: Vec<_> = (0..12_000).map(|index| build_operation((height, index))).collect();
+            chain.commit_operations(&operations).output.result
+        };
+        ([0, 1, 2].map(&mut commit_block), copy_entries(chain.state.iter_from(&[])))
+    };
+    let [expected, actual] =
+        [0, 3].map(|count| std::thread::spawn(move || run_blocks(count)).join().unwrap());
+    assert!(actual == expected);
+}
+
 /// Runs of hundreds of unchanged keys lie between the writes, and keys differ only in their last bytes.
 #[test]
 fn sparse_blocks_with_long_keys_match_the_model() {

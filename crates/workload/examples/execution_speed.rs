@@ -49,6 +49,9 @@ struct Arguments {
     /// Adds this many orders to each measured block, each of which crosses 50,000 of a million resting orders.
     #[arg(long, default_value_t = 0)]
     sweep_count: u64,
+    /// Threads that help with the roots and with `State::apply`.
+    #[arg(long, default_value_t = 0)]
+    helper_count: usize,
 }
 
 /// The exchange, with a record of the time at which it returned.
@@ -130,8 +133,9 @@ fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Res
 }
 
 fn main() -> Result<()> {
-    let Arguments { account_count, transaction_count, block_count, snapshot, sweep_count } =
+    let Arguments { account_count, transaction_count, block_count, snapshot, sweep_count, helper_count } =
         Arguments::parse();
+    jonquil_state::start_helper_threads(helper_count)?;
     let mut generator = Generator::new(GeneratorConfig {
         seed: 1,
         account_count,

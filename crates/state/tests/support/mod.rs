@@ -34,6 +34,9 @@ pub enum Operation {
         start: Vec<u8>,
         count: usize,
     },
+    ListPrefix(Vec<u8>),
+    /// Executes the operations after a savepoint, and rolls back to it.
+    RollBack(Vec<Operation>),
     /// Deletes `count` entries, and seeks from `start` again for each.
     Sweep {
         start: Vec<u8>,
@@ -78,10 +81,18 @@ fn execute_operation(overlay: &mut OverlayBuilder, operation: Operation, reads: 
         Operation::Put(key, value) => overlay.put_value(&key, &value),
         Operation::Insert(key, value) => overlay.insert_value(&key, &value),
         Operation::Delete(key) => overlay.delete_value(&key),
-        Operation::Scan { start, count } => reads.extend(copy_entries(overlay.iter_from(&start).take(count))),
+        Operation::Scan { start, count } => {
+            reads.extend(copy_entries(overlay.iter_prefix(&[], &start).take(count)))
+        }
+        Operation::ListPrefix(prefix) => reads.extend(copy_entries(overlay.iter_prefix(&prefix, &prefix))),
+        Operation::RollBack(operations) => {
+            overlay.begin_savepoint();
+            operations.into_iter().for_each(|operation| execute_operation(overlay, operation, reads));
+            overlay.roll_back_to_savepoint();
+        }
         Operation::Sweep { start, count } => {
             for _ in 0..count {
-                let Some(entry) = copy_entries(overlay.iter_from(&start).take(1)).pop() else { break };
+                let Some(entry) = copy_entries(overlay.iter_prefix(&[], &start).take(1)).pop() else { break };
                 overlay.delete_value(&entry.0);
                 reads.push(entry);
             }
@@ -98,6 +109,12 @@ pub fn execute_on_model(model: &mut Model, operations: &[Operation]) -> Entries 
             Operation::Put(key, value) | Operation::Insert(key, value) => drop(model.insert(key, value)),
             Operation::Delete(key) => drop(model.remove(&key)),
             Operation::Scan { start, count } => reads.extend(copy_entries(model.range(start..).take(count))),
+            Operation::ListPrefix(prefix) => {
+                reads.extend(copy_entries(model.iter().filter(|(key, _)| key.starts_with(&prefix))))
+            }
+            Operation::RollBack(operations) => {
+                reads.extend(execute_on_model(&mut model.clone(), &operations))
+            }
             Operation::Sweep { start, count } => {
                 reads.extend(model.extract_if(start.., |_, _| true).take(count))
             }
@@ -180,7 +197,11 @@ pub fn build_config(cases: u32) -> ProptestConfig {
 
 /// Keys from a small alphabet, so that repeats, prefixes and adjacent keys are frequent.
 pub fn generate_key(min_length: usize) -> impl Strategy<Value = Vec<u8>> {
-    prop::collection::vec(prop::sample::select(&[0, 1, 2, 0xff][..]), min_length..=4)
+    let generate_bytes = |lengths| prop::collection::vec(prop::sample::select(&[0, 1, 2, 0xff][..]), lengths);
+    prop_oneof![
+        generate_bytes(min_length..=4),
+        generate_bytes(0..=3).prop_map(|bytes| [vec![1; 3], bytes].concat())
+    ]
 }
 
 pub fn generate_value() -> impl Strategy<Value = Vec<u8>> {
@@ -198,7 +219,9 @@ pub fn generate_operations() -> impl Strategy<Value = Vec<Operation>> {
         10 => (generate_key(1), generate_value()).prop_map(|(key, value)| Operation::Put(key, value)),
         5 => generate_key(0).prop_map(Operation::Delete),
         3 => (generate_key(0), 0..20usize).prop_map(|(start, count)| Operation::Scan { start, count }),
+        5 => generate_key(0).prop_map(Operation::ListPrefix),
         1 => (generate_key(0), 0..12usize).prop_map(|(start, count)| Operation::Sweep { start, count }),
     ];
-    prop::collection::vec(operation, 0..60)
+    let roll_back = prop::collection::vec(operation.clone(), 0..8).prop_map(Operation::RollBack);
+    prop::collection::vec(prop_oneof![20 => operation, 1 => roll_back], 0..60)
 }

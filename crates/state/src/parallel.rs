@@ -1,0 +1,51 @@
+//! Fork-join helpers. They run on the caller's thread alone, unless it has called [`start_helper_threads`].
+//! No result depends on the number of threads; see `journal/execution-speed.md`.
+
+use rayon::prelude::*;
+use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
+
+/// Gives the calling thread `helper_count` threads, for the life of the process. They share the roots of the
+/// blocks that it executes and the writes of those that it applies. Call it at most once on a thread.
+pub fn start_helper_threads(helper_count: usize) -> Result<(), ThreadPoolBuildError> {
+    if helper_count > 0 {
+        let builder = ThreadPoolBuilder::new().num_threads(helper_count + 1).use_current_thread();
+        std::mem::forget(builder.thread_name(|_| "state-helper".to_owned()).build()?);
+    }
+    Ok(())
+}
+
+fn has_helpers() -> bool {
+    rayon::current_thread_index().is_some()
+}
+
+pub(crate) fn run_both<A: Send, B: Send>(
+    first: impl FnOnce() -> A + Send,
+    second: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    if has_helpers() { rayon::join(first, second) } else { (first(), second()) }
+}
+
+pub(crate) fn sort_items<T: Ord + Send>(items: &mut [T]) {
+    if has_helpers() { items.par_sort_unstable() } else { items.sort_unstable() }
+}
+
+/// Maps consecutive parts of `items`, in order. A part has about `part_length` items, and extends to the end of
+/// a run of items for which `is_same_group` holds.
+pub(crate) fn map_parts<T: Sync, R: Send>(
+    mut items: &[T],
+    part_length: usize,
+    is_same_group: impl Fn(&T, &T) -> bool,
+    map_part: impl Fn(&[T]) -> R + Sync,
+) -> Vec<R> {
+    let mut parts = Vec::new();
+    while !items.is_empty() {
+        let mut ends = part_length..items.len();
+        let end = ends.find(|&end| !is_same_group(&items[end - 1], &items[end])).unwrap_or(items.len());
+        parts.extend(items.split_off(..end));
+    }
+    if has_helpers() {
+        parts.into_par_iter().with_max_len(1).map(&map_part).collect()
+    } else {
+        parts.into_iter().map(map_part).collect()
+    }
+}
