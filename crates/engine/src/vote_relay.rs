@@ -19,6 +19,10 @@ const MAX_VOTE_DELAY: Duration = Duration::from_millis(60);
 const MIN_MEMBERS_PER_RELAY: usize = 3;
 /// Votes are relayed up to this many heights from the highest certificate, which bounds a liar's share.
 const HEIGHT_WINDOW: u64 = 4;
+/// A fallback adds one more set of relays for this many heights, up to `MAX_RELAY_SET_COUNT` sets. With a
+/// third lying, two relays both lie in one of 9 groups, and six in one of 729.
+const EXTRA_RELAY_HEIGHTS: u64 = 256;
+const MAX_RELAY_SET_COUNT: usize = 3;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct VoteRoute {
@@ -32,6 +36,8 @@ pub(crate) struct VoteRelay {
     own_index: ValidatorIndex,
     relay_count: usize,
     quorum: usize,
+    /// When each extra set of relays ends.
+    extra_set_end_heights: [Height; MAX_RELAY_SET_COUNT - 1],
     /// By signer: the position of its newest relayed vote. Only a later one is relayed.
     newest_positions: Vec<Option<(Height, Round, VoteKind)>>,
     vote_counts: BTreeMap<Vote, usize>,
@@ -58,6 +64,7 @@ impl VoteRelay {
             own_index,
             relay_count,
             quorum,
+            extra_set_end_heights: Default::default(),
             newest_positions,
             vote_counts,
             queue,
@@ -65,10 +72,16 @@ impl VoteRelay {
         }
     }
 
+    pub(crate) fn record_fallback(&mut self, height: Height) {
+        self.extra_set_end_heights.rotate_left(1);
+        self.extra_set_end_heights[MAX_RELAY_SET_COUNT - 2] = height + EXTRA_RELAY_HEIGHTS;
+    }
+
     /// Relays differ by height and kind, and are spread over the group. Senders that disagree about
     /// who is reachable choose different ones, which costs only time.
     pub(crate) fn route_vote(&self, vote: &Vote, reachable: &[bool]) -> VoteRoute {
         let mut route = VoteRoute::default();
+        let set_count = 1 + self.extra_set_end_heights.iter().filter(|end| vote.height < **end).count();
         for group in self.topology.get_groups() {
             let members: Vec<_> = group.iter().filter(|member| reachable[member.to_usize()]).collect();
             if !is_common_case(vote)
@@ -79,9 +92,9 @@ impl VoteRelay {
                 continue;
             }
             let step_number = vote.height.0.wrapping_mul(2) + vote.ballot.get_kind() as u64;
-            for relay_number in 0..self.relay_count {
-                let start = (step_number % group.len() as u64) as usize
-                    + relay_number * group.len() / self.relay_count;
+            let slot_count = self.relay_count * MAX_RELAY_SET_COUNT;
+            for slot in (0..slot_count).filter(|slot| slot % MAX_RELAY_SET_COUNT < set_count) {
+                let start = (step_number % group.len() as u64) as usize + slot * group.len() / slot_count;
                 let mut candidates = group.iter().cycle().skip(start).take(group.len());
                 let relay =
                     candidates.find(|member| reachable[member.to_usize()] && !route.relays.contains(member));
@@ -155,6 +168,20 @@ mod tests {
         for vote in [Vote { round: Round(1), ..PREVOTE }, Vote { ballot: Ballot::Prevote(None), ..PREVOTE }] {
             assert_eq!(build_relay(100).route_vote(&vote, &reachable).direct.len(), 99);
         }
+    }
+
+    #[test]
+    fn fallbacks_add_relays_to_the_usual_ones_for_a_while() {
+        let (mut relay, reachable) = (build_relay(100), [true; 100]);
+        let usual_relays = relay.route_vote(&PREVOTE, &reachable).relays;
+        for expected_count in [16, 24, 24] {
+            relay.record_fallback(PREVOTE.height);
+            let relays = relay.route_vote(&PREVOTE, &reachable).relays;
+            assert_eq!(relays.len(), expected_count);
+            assert!(usual_relays.iter().all(|usual| relays.contains(usual)));
+        }
+        let later_vote = Vote { height: PREVOTE.height + EXTRA_RELAY_HEIGHTS, ..PREVOTE };
+        assert_eq!(relay.route_vote(&later_vote, &reachable).relays.len(), 8);
     }
 
     #[test]

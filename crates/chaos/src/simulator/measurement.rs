@@ -346,6 +346,7 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         "gossip_relay_suspensions",
         "repaired_txs",
         "announcement_pulls",
+        "vote_relay_fallbacks",
     ];
     println!(
         "after warm-up: commit gap {}, propose to commit {}; upload {} Mbit/s; {}",

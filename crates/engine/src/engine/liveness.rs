@@ -99,6 +99,7 @@ impl Engine {
         let overdue = self.liveness.relayed_vote.take_if(|(_, sent_at)| now - *sent_at >= RELAY_TIMEOUT);
         if overdue.is_some_and(|(height, _)| height == progress.height) {
             self.increment_counter("vote_relay_fallbacks");
+            self.vote_relay.record_fallback(progress.height);
             self.resend_own_votes(self.peers.list_connected());
             let peers = self.peers.select_peers(CATCH_UP_PEER_COUNT, |_| true);
             self.send_message(peers, Message::CatchUpRequest(progress));
