@@ -62,3 +62,19 @@ validators or on one region were tried first; those runs did not end in time and
 tried against it yet. Late batches are pulled while they are still in flight, which adds traffic when there is least room.
 Candidates: pull delays that follow the measured lateness, more relays per tick for a busy region, and pacing of the bulk
 connections.
+
+## More relays after a fallback
+
+With 33 of 100 validators withholding votes, both relays of some group lie in 38% of the steps, and the step then waits
+250 ms for the direct votes. A fallback now adds two relays per group for 256 heights, up to six. `jonquil-chaos measure`,
+100 validators, 60 s, one seed, submit-to-commit p50 / p99 in ms:
+
+| Behaviour | Two relays | Up to six |
+|---|---|---|
+| `split-brain` | 1,083 / 2,084 | 892 / 1,779 |
+| `hidden-commit` | 569 / 988 | 569 / 796 |
+| `dropping-relay` | 491 / 844 | 473 / 809 |
+| `mixed` | 517 / 1,573 | 484 / 1,731 |
+
+`mixed` draws other lies when the timing changes, so its p99 is not comparable. What remains of `split-brain` is each
+liar's first turn, a gap of about 830 ms, before the complaints remove it.
