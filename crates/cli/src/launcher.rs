@@ -1,6 +1,7 @@
-//! A cluster of validator processes on loopback. No process outlives its [`Localnet`].
+//! A cluster of node processes on loopback. No process outlives its [`Localnet`].
 //!
-//! A method that takes a validator `index` panics if it is not below the number of validators.
+//! An `index` counts the validators first, and then the followers. The methods that control a validator
+//! also control a follower. They panic if `index` is not below the number of nodes.
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
@@ -18,8 +19,9 @@ use jonquil_workload::LoadOptions;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::layout::NetworkLayout;
 use crate::process::{NodeCommand, format_log_tail};
-use crate::testnet::{DEFAULT_BLOCK_INTERVAL, NetworkLayout, get_home_directory, write_network};
+use crate::testnet::{DEFAULT_BLOCK_INTERVAL, write_network, write_node_home};
 
 /// Below the ephemeral port ranges, also with 1,024 validators.
 const DEFAULT_BASE_PORT: u16 = 14000;
@@ -37,26 +39,29 @@ pub struct LocalnetOptions {
     /// Number of validators [default: 4]
     #[arg(long, value_name = "COUNT")]
     pub validators: Option<u16>,
+    /// Number of followers. With any, the load goes through them
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub followers: u16,
     /// Target time between blocks [default: 170ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
     /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// Validator I listens for peers on PORT + 2 I, and for RPC on the next port
+    /// Node I listens for peers on PORT + 2 I, and for RPC on the next port; the validators' feeds come last
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
     pub base_port: u16,
     /// Do not emulate the latency between the four regions
     #[arg(long)]
     pub no_latency: bool,
-    /// How long to wait until every validator is active
+    /// How long to wait until every node is active
     #[arg(long, value_name = "DURATION", default_value = "3m", value_parser = humantime::parse_duration)]
     pub start_timeout: Duration,
     #[command(flatten)]
     pub load: LoadOptions,
 }
 
-struct ValidatorProcess {
+struct NodeProcess {
     command: NodeCommand,
     child: Option<Child>,
 }
@@ -64,9 +69,10 @@ struct ValidatorProcess {
 pub struct Localnet {
     directory: PathBuf,
     genesis: Genesis,
+    layout: NetworkLayout,
     endpoints: Vec<String>,
     load_options: LoadOptions,
-    validators: Vec<ValidatorProcess>,
+    nodes: Vec<NodeProcess>,
     _temporary_directory: Option<TempDir>,
 }
 
@@ -118,11 +124,18 @@ impl Localnet {
         let resumed = genesis_path.exists().then(|| Genesis::read_file(&genesis_path)).transpose()?;
         let requested_count = options.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT).into();
         let count = resumed.as_ref().map_or(requested_count, |genesis| genesis.validators.get_count());
-        let hosts = vec![Ipv4Addr::LOCALHOST.to_string(); count];
-        let layout =
-            NetworkLayout::new(hosts, options.base_port, Ipv4Addr::LOCALHOST.into(), !options.no_latency)?;
+        let node_count = count + usize::from(options.followers);
+        let [hosts, followers] =
+            [count, options.followers.into()].map(|count| vec![Ipv4Addr::LOCALHOST.to_string(); count]);
+        let layout = NetworkLayout::new(
+            hosts,
+            followers,
+            options.base_port,
+            Ipv4Addr::LOCALHOST.into(),
+            !options.no_latency,
+        )?;
         // Without this check, the readiness probe and the load could reach another program.
-        for port in (options.base_port..=u16::MAX).take(2 * count) {
+        for port in layout.list_ports() {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port))
                 .with_context(|| format!("port {port} is not available; choose another --base-port"))?;
         }
@@ -132,8 +145,11 @@ impl Localnet {
             }
             None => create_chain(options, &directory, &layout, count)?,
         };
-        for index in 0..count {
-            let home = get_home_directory(&directory, index);
+        for index in count..node_count {
+            write_node_home(&directory, &genesis, &layout, 0, index)?;
+        }
+        for index in 0..node_count {
+            let home = layout.get_home(&directory, index);
             let mut config = load_config(&home)?;
             layout.update_config(&mut config, &genesis, index);
             // Under load the validators keep their default, so that the report measures that.
@@ -145,11 +161,10 @@ impl Localnet {
         Ok(Self {
             directory,
             genesis,
-            endpoints: (0..count).map(|index| layout.get_endpoint(index)).collect(),
+            endpoints: layout.list_endpoints(),
+            layout,
             load_options: LoadOptions { accounts, ..options.load.clone() },
-            validators: (0..count)
-                .map(|_| ValidatorProcess { command: command.clone(), child: None })
-                .collect(),
+            nodes: (0..node_count).map(|_| NodeProcess { command: command.clone(), child: None }).collect(),
             _temporary_directory: temporary_directory,
         })
     }
@@ -164,11 +179,24 @@ impl Localnet {
 
     /// Returns the RPC endpoints, indexed by validator.
     pub fn get_endpoints(&self) -> &[String] {
-        &self.endpoints
+        &self.endpoints[..self.genesis.validators.get_count()]
+    }
+
+    pub fn get_follower_endpoints(&self) -> &[String] {
+        &self.endpoints[self.genesis.validators.get_count()..]
+    }
+
+    /// Returns the endpoints of the followers, or those of the validators if there is none.
+    pub fn get_client_endpoints(&self) -> &[String] {
+        Some(self.get_follower_endpoints()).filter(|list| !list.is_empty()).unwrap_or(self.get_endpoints())
+    }
+
+    pub fn get_region(&self, index: usize) -> &str {
+        self.layout.get_region(&self.genesis, index)
     }
 
     pub fn get_home(&self, index: usize) -> PathBuf {
-        get_home_directory(&self.directory, index)
+        self.layout.get_home(&self.directory, index)
     }
 
     /// Returns the load options, with the number of accounts that the chain has.
@@ -177,28 +205,28 @@ impl Localnet {
     }
 
     pub fn get_process_id(&self, index: usize) -> Option<u32> {
-        self.validators[index].child.as_ref().map(Child::id)
+        self.nodes[index].child.as_ref().map(Child::id)
     }
 
     /// Takes effect at the next start of the validator.
     pub fn set_command(&mut self, index: usize, command: NodeCommand) {
-        self.validators[index].command = command;
+        self.nodes[index].command = command;
     }
 
     pub fn start_validator(&mut self, index: usize) -> Result<()> {
         let home = self.get_home(index);
-        let validator = &mut self.validators[index];
+        let validator = &mut self.nodes[index];
         ensure!(validator.child.is_none(), "validator {index} is already running");
         validator.child = Some(validator.command.spawn_child(&home)?);
         Ok(())
     }
 
     pub fn start_all(&mut self) -> Result<()> {
-        (0..self.validators.len()).try_for_each(|index| self.start_validator(index))
+        (0..self.nodes.len()).try_for_each(|index| self.start_validator(index))
     }
 
     pub fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
-        let child = self.validators[index].child.as_ref();
+        let child = self.nodes[index].child.as_ref();
         let child = child.with_context(|| format!("validator {index} is not running"))?;
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
@@ -213,7 +241,7 @@ impl Localnet {
 
     /// Sends SIGKILL if the validator is running, and waits for its exit.
     pub fn kill_validator(&mut self, index: usize) -> Result<()> {
-        if let Some(mut child) = self.validators[index].child.take() {
+        if let Some(mut child) = self.nodes[index].child.take() {
             child.kill()?;
             child.wait()?;
         }
@@ -222,8 +250,8 @@ impl Localnet {
 
     /// Sends SIGKILL to every validator before it waits for any.
     pub fn kill_all(&mut self) -> Result<()> {
-        self.validators.iter_mut().flat_map(|validator| &mut validator.child).try_for_each(Child::kill)?;
-        (0..self.validators.len()).try_for_each(|index| self.kill_validator(index))
+        self.nodes.iter_mut().flat_map(|validator| &mut validator.child).try_for_each(Child::kill)?;
+        (0..self.nodes.len()).try_for_each(|index| self.kill_validator(index))
     }
 
     pub fn restart_validator(&mut self, index: usize) -> Result<()> {
@@ -247,17 +275,20 @@ impl Localnet {
 
     /// Returns the validators that were started and are not known to have exited.
     pub fn list_running(&self) -> Vec<usize> {
-        (0..self.validators.len()).filter(|&index| self.validators[index].child.is_some()).collect()
+        (0..self.nodes.len()).filter(|&index| self.nodes[index].child.is_some()).collect()
     }
 
     /// Returns the status of a validator that this launcher did not kill, and a message with the end of
     /// its log. Each exit is returned once.
     pub fn poll_exit(&mut self) -> Result<Option<(ExitStatus, String)>> {
-        for (index, validator) in self.validators.iter_mut().enumerate() {
+        for (index, validator) in self.nodes.iter_mut().enumerate() {
             if let Some(status) = validator.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
                 validator.child = None;
-                let log_tail = format_log_tail(&get_home_directory(&self.directory, index));
-                return Ok(Some((status, format!("validator {index} exited ({status}); {log_tail}"))));
+                let log_tail = format_log_tail(&self.layout.get_home(&self.directory, index));
+                return Ok(Some((
+                    status,
+                    format!("{} exited ({status}); {log_tail}", self.layout.get_name(index)),
+                )));
             }
         }
         Ok(None)
@@ -280,7 +311,8 @@ impl Localnet {
                 }
                 ensure!(
                     start_time.elapsed() < timeout,
-                    "validator {index} is not active after {timeout:?}: {description}; {}",
+                    "{} is not active after {timeout:?}: {description}; {}",
+                    self.layout.get_name(index),
                     format_log_tail(&self.get_home(index))
                 );
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -6,6 +6,7 @@ mod height_store;
 mod init;
 mod keys;
 mod launcher;
+mod layout;
 mod localnet;
 mod node;
 mod output;
@@ -71,6 +72,11 @@ pub enum Command {
     #[command(after_help = "Example:\n  \
         jonquil load --genesis net/genesis.json --endpoints 127.0.0.1:14001 --accounts 10000 --duration 10s")]
     Load(LoadArguments),
+    /// Open many connections with verified streams and reads, and report what the nodes sustain
+    #[command(after_help = "Example:\n  \
+        jonquil read-load --genesis net/genesis.json --endpoints 127.0.0.1:14009 --accounts 10000 \\\n    \
+        --connections 1000 --account-streams 1000 --read-rate 2000")]
+    ReadLoad(jonquil_workload::ReadLoadArguments),
     /// Check client histories and the chains of the nodes against the promises
     #[command(after_help = "Example:\n  \
         jonquil check --history history.jsonl --home net/validator-0 net/validator-1")]
@@ -97,6 +103,10 @@ impl Command {
             Self::Keys(command) => keys::run_keys(command),
             Self::Load(arguments) => {
                 print_report(&run_async(run_load_command(&arguments))?, arguments.options.json)
+            }
+            Self::ReadLoad(arguments) => {
+                let report = run_async(jonquil_workload::run_read_load(&arguments))?;
+                output::print_output(arguments.json, &report, &report)
             }
             Self::Check(arguments) => {
                 let report = run_async(run_check(&arguments))?;

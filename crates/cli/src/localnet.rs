@@ -32,7 +32,7 @@ pub async fn run_localnet(options: LocalnetOptions) -> Result<()> {
         Some(report) => crate::print_report(&report, load.json)?,
         None => ensure!(!load.is_load_requested(), "interrupted before the load finished"),
     }
-    ensure!(crash_count == 0, "{crash_count} validators crashed");
+    ensure!(crash_count == 0, "{crash_count} nodes crashed");
     Ok(())
 }
 
@@ -42,11 +42,11 @@ async fn supervise_cluster(
     options: &LocalnetOptions,
     crash_count: &mut usize,
 ) -> Result<Report> {
-    eprintln!("Starting {} validators", localnet.get_endpoints().len());
+    eprintln!("Starting {} validators and {} followers", localnet.get_endpoints().len(), options.followers);
     localnet.start_all()?;
     localnet.wait_until_active(options.start_timeout).await?;
     print_cluster(localnet)?;
-    let (genesis, endpoints) = (localnet.get_genesis().clone(), localnet.get_endpoints().to_vec());
+    let (genesis, endpoints) = (localnet.get_genesis().clone(), localnet.get_client_endpoints().to_vec());
     let load_options = localnet.get_load_options().clone();
     let mut load = std::pin::pin!(run_load(&load_options, &genesis, &endpoints));
     loop {
@@ -66,30 +66,31 @@ async fn supervise_cluster(
 }
 
 fn print_cluster(localnet: &Localnet) -> Result<()> {
-    let (genesis, endpoints, options) =
-        (localnet.get_genesis(), localnet.get_endpoints(), localnet.get_load_options());
+    let (genesis, options) = (localnet.get_genesis(), localnet.get_load_options());
+    let endpoints = [localnet.get_endpoints(), localnet.get_follower_endpoints()].concat();
     let genesis_path = localnet.get_genesis_path().display().to_string();
     let homes: Vec<_> =
         (0..endpoints.len()).map(|index| localnet.get_home(index).display().to_string()).collect();
     let process_ids: Vec<_> =
         (0..endpoints.len()).map(|index| localnet.get_process_id(index).unwrap_or(0)).collect();
-    let rows = genesis.validators.as_slice().iter().enumerate().map(|(index, validator)| {
-        build_row![index, validator.region, endpoints[index], process_ids[index], homes[index]]
+    let rows = (0..endpoints.len()).map(|index| {
+        build_row![index, localnet.get_region(index), endpoints[index], process_ids[index], homes[index]]
     });
-    let table = format_table(["validator", "region", "endpoint", "pid", "home"], rows);
+    let table = format_table(["node", "region", "endpoint", "pid", "home"], rows);
     if options.is_load_requested() {
         // Standard output is reserved for the report.
         eprint!("{table}");
         return Ok(());
     }
     let text = format!(
-        "{table}\nAll validators are active, with {} funded accounts. Ctrl-C stops them. In another shell:\n  \
+        "{table}\nAll nodes are active, with {} funded accounts. Ctrl-C stops them. In another shell:\n  \
          export JONQUIL_GENESIS='{}' JONQUIL_ENDPOINTS={}\n  jonquil tx transfer --account 0 --to 1 --amount 100",
         options.accounts,
         genesis_path.replace('\'', r"'\''"),
-        endpoints[..endpoints.len().min(4)].join(","),
+        localnet.get_client_endpoints().chunks(4).next().unwrap_or_default().join(","),
     );
-    let value = json!({"chainId": genesis.compute_chain_id(), "genesis": genesis_path, "endpoints": endpoints,
+    let value = json!({"chainId": genesis.compute_chain_id(), "genesis": genesis_path, "endpoints": localnet.get_endpoints(),
+        "followerEndpoints": localnet.get_follower_endpoints(),
         "homes": homes, "processIds": process_ids, "accountCount": options.accounts});
     print_output(options.json, &value, text)
 }

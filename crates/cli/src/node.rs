@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
-use jonquil_node::{initialize_logging, load_home, report_failure, run_node};
+use jonquil_node::{initialize_logging, report_failure, run_node};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum LogFormat {
@@ -25,7 +25,7 @@ pub struct NodeArguments {
 /// A failure exits the process, so that it is reported once and in the format of the log.
 pub fn run_node_command(arguments: &NodeArguments) {
     initialize_logging(arguments.log_format == LogFormat::Json);
-    if let Err(error) = load_home(&arguments.home).and_then(run_node) {
+    if let Err(error) = run_node(&arguments.home) {
         std::process::exit(report_failure(&error));
     }
 }

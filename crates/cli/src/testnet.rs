@@ -1,22 +1,23 @@
-//! Writes the files of a test network: `genesis.json`, `genesis.state` and `validator-INDEX/`.
+//! Writes the files of a test network: `genesis.json`, `genesis.state`, `validator-INDEX/` and
+//! `follower-INDEX/`. A node index counts the validators first, and then the followers.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jonquil_node::{
-    DEFAULT_PEER_PORT, GENESIS_FILE_NAME, KEY_FILE_NAME, NodeConfig, create_home, mark_test_key_file,
-    write_genesis,
+    DEFAULT_PEER_PORT, GENESIS_FILE_NAME, KEY_FILE_NAME, NodeConfig, create_follower_home, create_home,
+    mark_test_key_file, write_genesis,
 };
-use jonquil_types::limits::MAX_VALIDATOR_COUNT;
 use jonquil_types::testing::{REGION_NAMES, build_genesis, derive_validator_key};
 use jonquil_types::{Genesis, Hash, ValidatorIndex};
 use jonquil_workload::Allocations;
 use serde_json::json;
 
+use crate::layout::NetworkLayout;
 use crate::output::{build_row, format_table, print_output, warn_about_test_keys};
 
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(170);
@@ -27,10 +28,13 @@ pub struct TestnetArguments {
     /// Host name or IP address of each validator, separated by commas; a host may repeat
     #[arg(long, value_name = "HOST", value_delimiter = ',', num_args = 1.., required = true)]
     hosts: Vec<String>,
+    /// Host of each follower, separated by commas. They fill the regions in equal consecutive runs
+    #[arg(long, value_name = "HOST", value_delimiter = ',', num_args = 1..)]
+    followers: Vec<String>,
     /// Directory for genesis.json and the homes. An existing home is never overwritten
     #[arg(long, value_name = "DIR", default_value = "testnet")]
     output_dir: PathBuf,
-    /// Write only the home of this validator, from 0
+    /// Write only the home of this node: the validators from 0, then the followers
     #[arg(long, value_name = "INDEX")]
     only: Option<u16>,
     /// Write no home, as on a client machine
@@ -65,74 +69,6 @@ pub struct TestnetArguments {
     json: bool,
 }
 
-/// Where the validators listen.
-pub struct NetworkLayout {
-    hosts: Vec<String>,
-    peer_ports: Vec<u16>,
-    rpc_listen: IpAddr,
-    emulate_latency: bool,
-}
-
-impl NetworkLayout {
-    pub fn new(
-        hosts: Vec<String>,
-        base_port: u16,
-        rpc_listen: IpAddr,
-        emulate_latency: bool,
-    ) -> Result<Self> {
-        let count = hosts.len();
-        ensure!(
-            (1..=MAX_VALIDATOR_COUNT).contains(&count),
-            "expected 1 to {MAX_VALIDATOR_COUNT} validators, found {count}"
-        );
-        let mut peer_ports = Vec::new();
-        for (index, host) in hosts.iter().enumerate() {
-            let is_name = !host.is_empty()
-                && host.chars().all(|letter| letter.is_ascii_alphanumeric() || "-._".contains(letter));
-            ensure!(
-                is_name || host.parse::<IpAddr>().is_ok(),
-                "host {host:?} is not a name or an IP address without a port"
-            );
-            let port =
-                usize::from(base_port) + 2 * hosts[..index].iter().filter(|other| *other == host).count();
-            ensure!(
-                base_port > 0 && port < u16::MAX.into(),
-                "--base-port {base_port} leaves no valid ports for validator {index}"
-            );
-            peer_ports.push(port as u16);
-        }
-        Ok(Self { hosts, peer_ports, rpc_listen, emulate_latency })
-    }
-
-    fn format_address(&self, index: usize, port: u16) -> String {
-        let host = &self.hosts[index];
-        host.parse().map_or_else(|_| format!("{host}:{port}"), |ip| SocketAddr::new(ip, port).to_string())
-    }
-
-    pub fn get_endpoint(&self, index: usize) -> String {
-        self.format_address(index, self.peer_ports[index] + 1)
-    }
-
-    /// Sets the addresses in the `config` of validator `index`.
-    pub fn update_config(&self, config: &mut NodeConfig, genesis: &Genesis, index: usize) {
-        let peer_listen = match self.hosts[index].parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        config.network.listen_address = SocketAddr::new(peer_listen, self.peer_ports[index]);
-        config.rpc.listen_address = SocketAddr::new(self.rpc_listen, self.peer_ports[index] + 1);
-        config.network.emulate_latency = self.emulate_latency;
-        let peers = genesis.validators.as_slice().iter().zip(&self.peer_ports).enumerate();
-        config.network.peers =
-            peers.map(|(index, (peer, &port))| (peer.public_key, self.format_address(index, port))).collect();
-    }
-}
-
-pub fn get_home_directory(directory: &Path, index: usize) -> PathBuf {
-    directory.join(format!("validator-{index}"))
-}
-
 /// Returns whether `directory` already has `genesis`. Another genesis is an error.
 pub fn has_genesis(directory: &Path, genesis: &Genesis) -> Result<bool> {
     let path = directory.join(GENESIS_FILE_NAME);
@@ -160,46 +96,71 @@ pub fn write_network(
     genesis.state_root = state.get_root();
     has_genesis(directory, genesis)?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let state_path = directory.join(STATE_FILE_NAME);
-    jonquil_workers::write_genesis_state(&state_path, &state)?;
+    jonquil_workers::write_genesis_state(&directory.join(STATE_FILE_NAME), &state)?;
     for &index in indexes {
-        let home = get_home_directory(directory, index);
-        if has_genesis(&home, genesis)? {
-            eprintln!("{} exists and is left unchanged", home.display());
-            continue;
+        if !write_node_home(directory, genesis, layout, seed, index)? {
+            eprintln!("{} exists and is left unchanged", layout.get_home(directory, index).display());
         }
-        let mut config = NodeConfig { genesis_state_file: STATE_FILE_NAME.into(), ..NodeConfig::default() };
-        layout.update_config(&mut config, genesis, index);
-        create_home(&home, &config, &derive_validator_key(seed, ValidatorIndex(index as u16)))?;
-        mark_test_key_file(&home.join(KEY_FILE_NAME))?;
-        // A hard link shares the disk blocks, and the home stays complete when it is copied elsewhere.
-        let link_path = home.join(STATE_FILE_NAME);
-        fs::hard_link(&state_path, &link_path)
-            .or_else(|_| fs::copy(&state_path, &link_path).map(drop))
-            .with_context(|| format!("cannot write {}", link_path.display()))?;
-        write_genesis(&home, genesis)?;
     }
     write_genesis(directory, genesis)
 }
 
+/// Returns false if the home exists. `directory` must have the genesis state.
+pub fn write_node_home(
+    directory: &Path,
+    genesis: &Genesis,
+    layout: &NetworkLayout,
+    seed: u64,
+    index: usize,
+) -> Result<bool> {
+    let home = layout.get_home(directory, index);
+    if has_genesis(&home, genesis)? {
+        return Ok(false);
+    }
+    let mut config = NodeConfig { genesis_state_file: STATE_FILE_NAME.into(), ..NodeConfig::default() };
+    layout.update_config(&mut config, genesis, index);
+    match config.follower {
+        Some(_) => create_follower_home(&home, &config)?,
+        None => {
+            create_home(&home, &config, &derive_validator_key(seed, ValidatorIndex(index as u16)))?;
+            mark_test_key_file(&home.join(KEY_FILE_NAME))?;
+        }
+    }
+    // A hard link shares the disk blocks, and the home stays complete when it is copied elsewhere.
+    let (state_path, link_path) = (directory.join(STATE_FILE_NAME), home.join(STATE_FILE_NAME));
+    fs::hard_link(&state_path, &link_path)
+        .or_else(|_| fs::copy(&state_path, &link_path).map(drop))
+        .with_context(|| format!("cannot write {}", link_path.display()))?;
+    write_genesis(&home, genesis)?;
+    Ok(true)
+}
+
 pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
-    let TestnetArguments { hosts, output_dir, regions, seed, .. } = arguments;
-    let count = hosts.len();
-    let layout =
-        NetworkLayout::new(hosts, arguments.base_port, arguments.rpc_listen, arguments.emulate_latency)?;
+    let TestnetArguments { hosts, followers, output_dir, regions, seed, .. } = arguments;
+    let (count, node_count) = (hosts.len(), hosts.len() + followers.len());
+    let layout = NetworkLayout::new(
+        hosts,
+        followers,
+        arguments.base_port,
+        arguments.rpc_listen,
+        arguments.emulate_latency,
+    )?;
     let indexes: Vec<usize> = match arguments.only {
         Some(index) => vec![index.into()],
         None if arguments.genesis_only => Vec::new(),
-        None => (0..count).collect(),
+        None => (0..node_count).collect(),
     };
-    ensure!(indexes.iter().all(|&index| index < count), "--only must be below the number of hosts, {count}");
+    ensure!(
+        indexes.iter().all(|&index| index < node_count),
+        "--only must be below the number of hosts, {node_count}"
+    );
     let block_interval = arguments.block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
     let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
     let mut validators = genesis.validators.as_slice().to_vec();
     for (index, validator) in validators.iter_mut().enumerate() {
         validator.region = regions[index * regions.len() / count].clone();
     }
-    genesis.validators = validators.clone().try_into()?;
+    genesis.validators = validators.try_into()?;
     let allocations = match &arguments.trace {
         Some(path) => Allocations::for_trace(path)?,
         None => Allocations::for_generator(arguments.accounts)?,
@@ -208,15 +169,15 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
 
     warn_about_test_keys();
     let (chain_id, genesis_path) = (genesis.compute_chain_id(), output_dir.join(GENESIS_FILE_NAME));
-    let endpoints: Vec<_> = (0..count).map(|index| layout.get_endpoint(index)).collect();
-    let homes: Vec<_> = indexes.iter().map(|&index| get_home_directory(&output_dir, index)).collect();
-    let rows = indexes
-        .iter()
-        .zip(&homes)
-        .map(|(&index, home)| build_row![index, validators[index].region, endpoints[index], home.display()]);
-    let table = format_table(["validator", "region", "endpoint", "home"], rows);
+    let endpoints = layout.list_endpoints();
+    let homes: Vec<_> = indexes.iter().map(|&index| layout.get_home(&output_dir, index)).collect();
+    let rows = indexes.iter().zip(&homes).map(|(&index, home)| {
+        build_row![index, layout.get_region(&genesis, index), endpoints[index], home.display()]
+    });
+    let table = format_table(["node", "region", "endpoint", "home"], rows);
     let text = format!("chain {chain_id}\ngenesis {}\n{table}", genesis_path.display());
-    let value = json!({"chainId": chain_id, "genesis": genesis_path.to_string_lossy(), "endpoints": endpoints,
+    let value = json!({"chainId": chain_id, "genesis": genesis_path.to_string_lossy(),
+        "endpoints": endpoints[..count], "followerEndpoints": endpoints[count..],
         "homes": homes.iter().map(|home| home.to_string_lossy()).collect::<Vec<_>>()});
     print_output(arguments.json, &value, text)
 }

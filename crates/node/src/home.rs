@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use jonquil_storage::{FileSystemDisk, VoteLog};
 use jonquil_types::{Genesis, SigningKey};
 
-use crate::{NodeConfig, read_key_file, write_key_file};
+use crate::{FollowerHome, NodeConfig, read_key_file, write_key_file};
 
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
@@ -51,6 +51,13 @@ pub fn create_identity(directory: &Path, new_key: &SigningKey) -> Result<()> {
     Ok(VoteLog::create_for_new_key(&FileSystemDisk::new(data_directory))?)
 }
 
+/// Writes `config.toml` in a new or existing directory. `config.follower` must be set.
+pub fn create_follower_home(directory: &Path, config: &NodeConfig) -> Result<()> {
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create the directory {}", directory.display()))?;
+    write_config(directory, config)
+}
+
 /// Writes or replaces `config.toml` in `directory`.
 pub fn write_config(directory: &Path, config: &NodeConfig) -> Result<()> {
     write_text_file(&directory.join(CONFIG_FILE_NAME), &toml::to_string_pretty(config)?)
@@ -80,11 +87,17 @@ pub fn load_config(directory: &Path) -> Result<NodeConfig> {
 }
 
 pub fn load_home(directory: &Path) -> Result<Home> {
+    let Home { directory, config, genesis, key: () } = load_follower_home(directory)?;
+    Ok(Home { key: read_key_file(&directory.join(KEY_FILE_NAME))?, directory, config, genesis })
+}
+
+/// Reads all but the key.
+pub fn load_follower_home(directory: &Path) -> Result<FollowerHome> {
     Ok(Home {
         directory: directory.to_owned(),
         config: load_config(directory)?,
         genesis: Genesis::read_file(&directory.join(GENESIS_FILE_NAME))?,
-        key: read_key_file(&directory.join(KEY_FILE_NAME))?,
+        key: (),
     })
 }
 

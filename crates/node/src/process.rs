@@ -1,6 +1,7 @@
 //! What belongs to the whole process: signals, the panic policy, resource limits and logging.
 
 use std::io::{self, IsTerminal};
+use std::path::Path;
 
 use anyhow::Result;
 use jonquil_engine::{Engine, HaltReason};
@@ -11,7 +12,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::{Home, Node, Protocol};
+use crate::{Home, Node, Protocol, load_follower_home, load_home};
 
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
@@ -20,20 +21,28 @@ const STATE_MISMATCH_EXIT_CODE: i32 = 3;
 /// The storage engine of the transaction index logs each of its steps at `info`.
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
 
-/// Runs a validator until SIGTERM or SIGINT (`Ok`) or a fatal error. A panic in any thread exits the
-/// process. Call it outside a Tokio runtime.
-pub fn run_node(home: Home) -> Result<()> {
-    run_wrapped_node(home, |engine| engine)
+/// Runs the validator or follower in `directory` until SIGTERM or SIGINT (`Ok`) or a fatal error. A panic in
+/// any thread exits the process. Call it outside a Tokio runtime.
+pub fn run_node(directory: &Path) -> Result<()> {
+    let home = load_follower_home(directory)?;
+    match home.config.follower {
+        Some(_) => run_process(&home, || Node::start_follower(&home)),
+        None => run_wrapped_node(load_home(directory)?, |engine| engine),
+    }
 }
 
-/// [`run_node`] with `wrap_engine(engine)` in place of the engine.
+/// [`run_node`] for a validator, with `wrap_engine(engine)` in place of the engine.
 pub fn run_wrapped_node<P: Protocol>(home: Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<()> {
+    run_process(&home, || Node::start(&home, wrap_engine))
+}
+
+fn run_process<Key>(home: &Home<Key>, start_node: impl FnOnce() -> Result<Node>) -> Result<()> {
     exit_on_panic();
     raise_file_limit();
     if parse_network_seed(&home.genesis.chain_name).is_some() {
         tracing::warn!("this is a test network: anyone can derive its keys from the public seed");
     }
-    Node::start(&home, wrap_engine)?.run_until(wait_for_signal())
+    start_node()?.run_until(wait_for_signal())
 }
 
 /// Logs the error that stopped a node, and returns the exit code for it.

@@ -46,7 +46,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     if let Some(behavior) = behavior {
         return run_lying_node(home, behavior, accomplices, seed);
     }
-    let Some(fault) = fault else { return jonquil_node::run_node(home) };
+    let Some(fault) = fault else { return jonquil_node::run_node(&home.directory) };
 
     let (share, validators) = (share.unwrap_or(fault.get_default_share()), home.genesis.validators.clone());
     ensure!((0.0..=1.0).contains(&share), "--share {share} is not between 0 and 1");

@@ -68,16 +68,20 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// Returns the first of 8 free ports, below the ephemeral range. One process never gets a range twice, and
-/// its process ID selects the start of the search, so that concurrent test runs rarely meet.
 pub fn find_base_port() -> u16 {
+    find_port_range(8)
+}
+
+/// Returns the first of `count` free ports, below the ephemeral range. One process never gets a range twice,
+/// and its process ID selects the start of the search, so that concurrent test runs rarely meet.
+pub fn find_port_range(count: u16) -> u16 {
     static NEXT_OFFSET: AtomicU32 = AtomicU32::new(0);
     let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
     let candidates = std::iter::repeat_with(|| {
-        let range_index = (std::process::id() * 8 + NEXT_OFFSET.fetch_add(1, Ordering::Relaxed)) % 375;
-        10_000 + range_index as u16 * 8
+        let offset = std::process::id() * 64 + NEXT_OFFSET.fetch_add(count.into(), Ordering::Relaxed);
+        10_000 + (offset % 3000) as u16
     });
-    candidates.take(100).find(|&base| (base..base + 8).all(is_free)).expect("a range of 8 ports is free")
+    candidates.take(100).find(|&base| (base..base + count).all(is_free)).expect("a range of ports is free")
 }
 
 /// Fields drop in order, so the processes end before their directory is removed.

@@ -161,3 +161,60 @@ impl UnconfirmedSet {
         overdue
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::sign_transaction;
+    use jonquil_types::{BlockPosition, ChainId};
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+
+    /// Upstream 0 drops each transaction with `drop_probability`, and upstream 1 drops none. Returns the
+    /// number of resends and whether upstream 0 was blamed.
+    fn simulate_forwarding(seed: u64, drop_probability: f64) -> (usize, bool) {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut set, mut mempool) = (UnconfirmedSet::new(2), Vec::new());
+        let (mut accepted_count, mut committed_count, mut resent_count, mut is_blamed) = (0, 0, 0, false);
+        for height in (1..40).map(Height) {
+            let time = Timestamp(0) + BLOCK_INTERVAL * (100 + height.0 as u32);
+            committed_count += mempool.len();
+            let position = BlockPosition { height, time, ..Default::default() };
+            let overdue =
+                set.record_block(&Block::new(position, Default::default(), mempool.split_off(0)), time);
+            assert!(overdue[1].transactions.is_empty() && !overdue[1].is_dropping);
+            assert!(overdue[0].transactions.is_sorted_by_key(Transaction::get_nonce));
+            is_blamed |= overdue[0].is_dropping;
+            for transaction in &overdue[0].transactions {
+                set.end_delivery(transaction, Some(1), height, time);
+                mempool.push(transaction.clone());
+                resent_count += 1;
+            }
+            for index in 0..if height.0 < 25 { random.random_range(0..20) } else { 0 } {
+                let transaction = sign_transaction(ChainId::default(), 0, height.0 * 100 + index, time, b"");
+                assert!(matches!(set.begin_delivery(&transaction), Tracking::Started));
+                let is_refused = random.random_bool(0.1);
+                // A duplicate during the delivery is acknowledged, and so must commit even after a refusal.
+                let is_duplicated = drop_probability > 0.0 && random.random_bool(0.2);
+                assert!(!is_duplicated || matches!(set.begin_delivery(&transaction), Tracking::InDelivery));
+                set.end_delivery(&transaction, (!is_refused).then_some(0), height, time);
+                accepted_count += usize::from(!is_refused || is_duplicated);
+                mempool.extend((!is_refused && !random.random_bool(drop_probability)).then_some(transaction));
+            }
+        }
+        assert_eq!(committed_count, accepted_count, "seed {seed}");
+        assert_eq!((set.entries.len(), set.schedule.len(), set.byte_count), (0, 0, 0), "seed {seed}");
+        (resent_count, is_blamed)
+    }
+
+    #[test]
+    fn each_acknowledged_transaction_commits_once_and_only_a_dropping_upstream_is_blamed() {
+        for seed in 0..10 {
+            assert_eq!(simulate_forwarding(seed, 0.0), (0, false));
+            assert!(matches!(simulate_forwarding(seed, 0.3), (1.., true)));
+            assert!(matches!(simulate_forwarding(seed, 1.0), (1.., true)));
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jonquil_exchange::{Exchange, compute_asset_totals};
-use jonquil_node::{Home, load_home};
+use jonquil_node::{FollowerHome, load_follower_home, load_home};
 use jonquil_state::{State, execute_block};
 use jonquil_storage::{BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk};
 use jonquil_types::{CertifiedBlock, Height};
@@ -18,7 +18,7 @@ use super::{BlockBody, NodeChain, Records, Replay};
 const ASSET_TOTALS_INTERVAL: u64 = 100;
 
 struct StoredNode {
-    home: Home,
+    home: FollowerHome,
     blocks: BlockReader,
 }
 
@@ -64,7 +64,11 @@ pub(super) fn read_homes(
 
 /// Fails for a running node, which holds the lock of its data directory.
 fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeChain)> {
-    let home = load_home(directory)?;
+    let home = load_follower_home(directory)?;
+    let validator = match home.config.follower {
+        Some(_) => None,
+        None => home.genesis.validators.find_index(load_home(directory)?.key.get_public_key()),
+    };
     let chain_id = home.genesis.compute_chain_id();
     ensure!(chain_id == records.committee.chain_id, "it belongs to another chain, {chain_id}");
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
@@ -72,7 +76,7 @@ fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeCha
     let heights = (1..=blocks.get_last_height().unwrap_or_default().0).map(Height);
     let chain = NodeChain {
         name: directory.display().to_string(),
-        validator: home.genesis.validators.find_index(home.key.get_public_key()),
+        validator,
         headers: heights.filter_map(|height| blocks.read_certified_header(height).ok()?).collect(),
         evidence: Some(EvidenceStore::open(disk)?.list_evidence()),
     };

@@ -130,7 +130,7 @@ fn count_cores() -> usize {
 
 async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[String]) -> Result<Report> {
     let chain_id = genesis.compute_chain_id();
-    let network_seed = find_network_seed(options, genesis)?;
+    let network_seed = find_network_seed(options.network_seed, genesis)?;
     let region_names = endpoints::list_regions(genesis);
     let part = Part { region_index: find_region(options, &region_names)?, shard: options.shard };
     let schedule = Schedule::new(options, genesis.block_interval, part, region_names.len())?;
@@ -198,9 +198,9 @@ fn compute_node_figures(nodes: &[NodeObservation], window: RunWindow, surge: Opt
     figures
 }
 
-fn find_network_seed(options: &LoadOptions, genesis: &Genesis) -> Result<u64> {
+pub(crate) fn find_network_seed(network_seed: Option<u64>, genesis: &Genesis) -> Result<u64> {
     let chain_seed = || jonquil_types::testing::parse_network_seed(&genesis.chain_name);
-    options.network_seed.or_else(chain_seed).with_context(|| {
+    network_seed.or_else(chain_seed).with_context(|| {
         format!("chain_name {:?} is not insecure-testnet-SEED; pass --network-seed", genesis.chain_name)
     })
 }
