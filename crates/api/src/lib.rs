@@ -10,6 +10,7 @@ pub mod limits;
 mod parameters;
 mod results;
 mod streams;
+mod validators;
 
 pub use accounts::*;
 pub use encoding::{Base64, DecodeError, Encoded};
@@ -17,6 +18,7 @@ pub use error::{ErrorData, ErrorKind, RetryHint, RpcError};
 pub use parameters::*;
 pub use results::*;
 pub use streams::*;
+pub use validators::*;
 
 /// Method names.
 pub mod methods {
@@ -32,6 +34,8 @@ pub mod methods {
     pub const GET_STATUS: &str = "getStatus";
     pub const GET_BLOCK_TIMELINES: &str = "getBlockTimelines";
     pub const GET_EVIDENCE: &str = "getEvidence";
+    pub const GET_VALIDATOR_CHANGES: &str = "getValidatorChanges";
+    pub const SEND_VALIDATOR_CHANGE: &str = "sendValidatorChange";
     pub const DISCOVER: &str = "rpc.discover";
 
     /// The three method names of one subscription.

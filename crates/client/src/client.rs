@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use jonquil_types::{ChainId, Genesis, Height};
+use jonquil_types::{ChainId, Committee, Genesis, Height};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -49,13 +49,16 @@ pub(crate) struct ChainCache {
 
 static CHAIN_CACHES: Mutex<BTreeMap<ChainId, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
 
-fn get_chain_cache(genesis: &Genesis) -> Arc<ChainCache> {
+/// Clients with different roots of trust share nothing.
+fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
     let mut caches = CHAIN_CACHES.lock();
     caches.retain(|_, cache| cache.strong_count() > 0);
-    let entry = caches.entry(genesis.compute_chain_id()).or_default();
+    let entry = caches.entry(trusted.epoch_id).or_default();
     entry.upgrade().unwrap_or_else(|| {
-        let cache =
-            Arc::new(ChainCache { verifier: Verifier::new(genesis), id_lists: IdListCache::default() });
+        let cache = Arc::new(ChainCache {
+            verifier: Verifier::from_checkpoint(trusted),
+            id_lists: IdListCache::default(),
+        });
         *entry = Arc::downgrade(&cache);
         cache
     })
@@ -74,7 +77,11 @@ impl Client {
         if endpoints.is_empty() {
             return Err(ClientError::NoEndpoints);
         }
-        let chain = get_chain_cache(genesis);
+        let trusted = config.trusted_checkpoint.clone().unwrap_or_else(|| genesis.to_committee());
+        if trusted.chain_id != genesis.compute_chain_id() {
+            return Err(ClientError::ForeignCheckpoint);
+        }
+        let chain = get_chain_cache(trusted);
         // A transaction that misses a block or two must not look dropped on a chain with slower blocks.
         let interval_ratio = genesis.block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0);
         let config = ClientConfig { resend_timeout: config.resend_timeout.mul_f64(interval_ratio), ..config };

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use jonquil_types::Committee;
+
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
     /// For the TCP and WebSocket handshakes together.
@@ -25,6 +27,10 @@ pub struct ClientConfig {
     pub expiry_timeout: Duration,
     /// Time in which no endpoint serves a stream, after which `receive_update` fails.
     pub stream_timeout: Duration,
+    /// Time in which a submitted validator set change must be committed.
+    pub change_timeout: Duration,
+    /// Replaces the validators of the genesis file as the root of trust. Earlier heights cannot be read.
+    pub trusted_checkpoint: Option<Committee>,
 }
 
 impl Default for ClientConfig {
@@ -39,6 +45,8 @@ impl Default for ClientConfig {
             max_read_attempt_count: 4,
             expiry_timeout: Duration::from_secs(30),
             stream_timeout: Duration::from_secs(30),
+            change_timeout: Duration::from_secs(30),
+            trusted_checkpoint: None,
         }
     }
 }

@@ -115,7 +115,7 @@ pub(crate) async fn receive_confirmations(
 ) {
     while let Some(Ok(batch)) = subscription.next().await {
         let Some(endpoint) = endpoint.upgrade() else { return };
-        match endpoint.context.chain.verifier.verify_confirmations(&batch) {
+        match endpoint.verify_answer(|verifier| verifier.verify_confirmations(&batch)).await {
             Ok(confirmations) => {
                 endpoint.context.raise_highest_height(batch.height);
                 endpoint.context.waiters.deliver_confirmations(confirmations);

@@ -251,9 +251,8 @@ impl Endpoint {
                     Err(ClientError::Rpc { endpoint: self.name.clone(), error })
                 }
                 SubmissionResult::Result(result) => {
-                    let lookup =
-                        self.context.chain.verifier.verify_transaction(item.transaction.get_id(), &result);
-                    lookup.map_err(|error| self.reject_answer(error))
+                    let id = item.transaction.get_id();
+                    self.verify_answer(|verifier| verifier.verify_transaction(id, &result)).await
                 }
             });
         }

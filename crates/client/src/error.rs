@@ -26,6 +26,10 @@ pub enum ClientError {
     Verification { endpoint: String, error: VerificationError },
     #[error("neither inclusion nor expiry could be verified within expiry_timeout")]
     ExpiryTimeout,
+    #[error("the change was not committed within change_timeout; it may still be")]
+    ChangeTimeout,
+    #[error("the trusted checkpoint belongs to another chain than the genesis file")]
+    ForeignCheckpoint,
 }
 
 impl ClientError {

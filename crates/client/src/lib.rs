@@ -20,6 +20,7 @@ mod signing;
 mod stream;
 mod submission;
 mod topics;
+mod validators;
 pub mod verification;
 
 pub use book::{BookStream, BookUpdate};

@@ -31,9 +31,19 @@ impl Client {
         {
             tried.push(index);
             let endpoint = &self.endpoints[index];
-            let answer = endpoint.call_method(method, &parameters).await;
-            attempt_count += usize::from(!matches!(answer, Err(ClientError::Unreachable { .. })));
-            match answer.and_then(|answer| verify(answer).map_err(|error| endpoint.reject_answer(error))) {
+            let result = loop {
+                let epoch = self.get_verifier().get_epoch();
+                let error = match endpoint.call_method(method, &parameters).await.map(&mut verify) {
+                    Ok(Ok(value)) => break Ok(value),
+                    Ok(Err(error)) => error,
+                    Err(error) => break Err(error),
+                };
+                if let Err(error) = endpoint.follow_changes(epoch, error).await {
+                    break Err(error);
+                }
+            };
+            attempt_count += usize::from(!matches!(result, Err(ClientError::Unreachable { .. })));
+            match result {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => {}
                 // Failover must not hide a fork.

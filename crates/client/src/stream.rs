@@ -178,7 +178,15 @@ impl<T> Stream<T> {
             Ok(None) => return Err(build_error("the subscription has ended".into())),
             Err(_) => return Err(build_error(format!("no notification within {timeout:?}"))),
         };
-        self.verify_notification(&notification).map(Some).map_err(|error| endpoint.reject_answer(error))
+        let epoch = self.client.get_verifier().get_epoch();
+        match self.verify_notification(&notification) {
+            Ok(update) => Ok(Some(update)),
+            Err(error) => {
+                // The next call subscribes again, so a cancellation during the fetch loses no update.
+                self.source = None;
+                endpoint.follow_changes(epoch, error).await.map(|()| None)
+            }
+        }
     }
 
     fn verify_notification(&self, notification: &Notification) -> Result<Verified<T>, VerificationError> {

@@ -1,4 +1,5 @@
-//! Checks the answers of untrusted nodes against the genesis file. No clock, socket or thread.
+//! Checks the answers of untrusted nodes against the validator sets that follow from the genesis file or a
+//! trusted checkpoint. No clock, socket or thread.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use jonquil_api::{
 use jonquil_exchange::{Query, QueryError, Receipt};
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
-    Block, BlockId, CertificateError, CertifiedHeader, ChainId, Committee, Evidence, ExecutionResult,
-    Genesis, Header, Height, Receipts, SignedVote, TransactionId, hash_fragment, hash_fragment_list,
-    hash_receipt, merkle,
+    Block, BlockId, CertificateError, CertifiedHeader, ChainId, ChangeError, ChangeProof, Committee, Epoch,
+    Evidence, ExecutionResult, Genesis, Header, Height, Receipts, SignedVote, TransactionId,
+    ValidatorHistory, hash_fragment, hash_fragment_list, hash_receipt, merkle,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -24,7 +25,9 @@ const VERIFICATION_LOCK_COUNT: usize = 8;
 
 /// Verifies each certificate once, however many threads and connections present it.
 pub struct Verifier {
-    committee: Committee,
+    chain_id: ChainId,
+    /// Read-locked while a header is verified and cached, so that a change evicts all that it must.
+    history: RwLock<Arc<ValidatorHistory>>,
     headers: RwLock<BTreeMap<Height, Arc<VerifiedHeader>>>,
     /// Selected by height, so that the second caller waits for the result of the first.
     verification_locks: [Mutex<()>; VERIFICATION_LOCK_COUNT],
@@ -79,6 +82,8 @@ pub enum VerificationError {
     Decode(#[from] DecodeError),
     #[error("{0}; the node is faulty or belongs to another chain than the genesis file")]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Change(ChangeError),
     #[error("the answer lacks the member {0}")]
     MissingMember(&'static str),
     #[error("expected height {expected}, found height {found}")]
@@ -132,15 +137,43 @@ impl Confirmation {
 
 impl Verifier {
     pub fn new(genesis: &Genesis) -> Self {
+        Self::from_checkpoint(genesis.to_committee())
+    }
+
+    pub fn from_checkpoint(trusted: Committee) -> Self {
         Self {
-            committee: genesis.to_committee(),
+            chain_id: trusted.chain_id,
+            history: RwLock::new(Arc::new(ValidatorHistory::from_committee(trusted))),
             headers: RwLock::default(),
             verification_locks: Default::default(),
         }
     }
 
     pub fn get_chain_id(&self) -> ChainId {
-        self.committee.chain_id
+        self.chain_id
+    }
+
+    pub fn get_history(&self) -> Arc<ValidatorHistory> {
+        self.history.read().clone()
+    }
+
+    /// Returns the latest known epoch.
+    pub fn get_epoch(&self) -> Epoch {
+        self.history.read().get_epoch()
+    }
+
+    /// Verifies `proof`, which must end a known epoch. The retired set can then certify no later height.
+    pub fn add_change_proof(&self, proof: &ChangeProof) -> Result<(), VerificationError> {
+        let (mut history, height) = (self.history.write(), proof.header.height);
+        match Arc::make_mut(&mut history).add_proof(proof) {
+            Ok(true) => drop(self.headers.write().split_off(&(height + 1))),
+            Ok(false) => {}
+            Err(ChangeError::ConflictingProofs(_)) => {
+                return Err(VerificationError::ConflictingCertificates(height));
+            }
+            Err(error) => return Err(VerificationError::Change(error)),
+        }
+        Ok(())
     }
 
     pub fn get_cached_header(&self, height: Height) -> Option<Arc<VerifiedHeader>> {
@@ -163,13 +196,14 @@ impl Verifier {
     ) -> Result<Arc<VerifiedHeader>, VerificationError> {
         let height = certified.header.height;
         let _guard = self.verification_locks[height.0 as usize % VERIFICATION_LOCK_COUNT].lock();
+        let history = self.history.read();
         let cached = self.get_cached_header(height);
         if let Some(cached) = &cached
             && (&cached.header, cached.result) == (&certified.header, certified.result)
         {
             return Ok(cached.clone());
         }
-        certified.verify_commit(&self.committee)?;
+        history.verify_header(&certified)?;
         if cached.is_some() {
             return Err(VerificationError::ConflictingCertificates(height));
         }
@@ -303,8 +337,12 @@ impl Verifier {
 
     pub fn verify_evidence(&self, result: &EvidenceResult) -> Result<Evidence, VerificationError> {
         let evidence @ Evidence { first, second } = result.votes.decode_value()?;
+        let committee = self.get_history().get_committee(first.vote.height).cloned();
         let is_signed = |vote: SignedVote| {
-            vote.build_signature_check(&self.committee).is_some_and(|check| check.is_valid())
+            committee
+                .as_ref()
+                .and_then(|it| vote.build_signature_check(it))
+                .is_some_and(|check| check.is_valid())
         };
         let is_conflict = first.signer == second.signer
             && first.vote.get_position() == second.vote.get_position()

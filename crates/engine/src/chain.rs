@@ -1,4 +1,5 @@
-//! The newest committed blocks, and the rules that they set for the next ones.
+//! The newest committed blocks, and the rules that they set for the next ones. Each epoch starts as the
+//! chain does, with no reputation and no grandparent certificate, because both name validators by index.
 
 use std::time::Duration;
 
@@ -17,29 +18,37 @@ pub(crate) const MIN_BLOCK_TIME_STEP: Duration = Duration::from_micros(1);
 pub(crate) struct Chain {
     rotation: Rotation,
     genesis_id: BlockId,
+    /// Of the latest epoch, which the chain may not have reached.
+    first_height: Height,
     /// The last two committed blocks, ascending. Their certificates gain late precommits.
     recent_blocks: Vec<CertifiedBlock>,
-    /// For the next height and the one after it.
+    /// For the next height of the latest epoch and the one after it.
     schedules: [Schedule; 2],
 }
 
 impl Chain {
     pub(crate) fn new(committee: &Committee, recent_blocks: Vec<CertifiedBlock>) -> Self {
         let rotation = Rotation::new(&committee.validators);
-        let schedules = [1, 2].map(|height| rotation.build_schedule(Height(height), &[]));
-        let genesis_id = committee.chain_id.to_genesis_block_id();
-        let mut chain = Self { rotation, genesis_id, recent_blocks: Vec::new(), schedules };
+        let (genesis_id, first_height) = (committee.chain_id.to_genesis_block_id(), committee.first_height);
+        let schedules = [0, 1].map(|offset| rotation.build_schedule(first_height + offset, &[]));
+        let mut chain = Self { rotation, genesis_id, first_height, recent_blocks: Vec::new(), schedules };
         recent_blocks.into_iter().for_each(|certified| chain.append_block(certified));
         chain
+    }
+
+    pub(crate) fn enter_epoch(&mut self, committee: &Committee) {
+        *self = Self::new(committee, std::mem::take(&mut self.recent_blocks));
     }
 
     /// After a jump in height, the schedules are right again once two blocks are appended.
     pub(crate) fn append_block(&mut self, certified: CertifiedBlock) {
         let block = &certified.block;
-        self.schedules.swap(0, 1);
-        self.schedules[1] =
-            self.rotation.build_schedule(block.get_height() + 2, &block.get_metadata().reputation);
-        self.schedules[1].set_fallback_proposer(block.get_header().proposer);
+        if block.get_height() >= self.first_height {
+            self.schedules.swap(0, 1);
+            self.schedules[1] =
+                self.rotation.build_schedule(block.get_height() + 2, &block.get_metadata().reputation);
+            self.schedules[1].set_fallback_proposer(block.get_header().proposer);
+        }
         self.recent_blocks.push(certified);
         self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(2));
     }
@@ -61,9 +70,11 @@ impl Chain {
         self.get_committed_height() + 1
     }
 
-    /// Returns `None` unless `height` is the next height or the one after it.
+    /// Returns `None` unless `height` is the next height or the one after it, and the chain has reached
+    /// the latest epoch.
     pub(crate) fn get_schedule(&self, height: Height) -> Option<&Schedule> {
-        self.schedules.get(usize::try_from(height.0.checked_sub(self.get_next_height().0)?).ok()?)
+        let next_height = Some(self.get_next_height()).filter(|next| *next >= self.first_height)?;
+        self.schedules.get(usize::try_from(height.0.checked_sub(next_height.0)?).ok()?)
     }
 
     pub(crate) fn get_next_schedule(&self) -> &Schedule {
@@ -72,7 +83,7 @@ impl Chain {
 
     fn get_grandparent_certificate(&self, height: Height) -> Option<&Certificate> {
         let mut certificates = self.recent_blocks.iter().map(|certified| &certified.certificate);
-        certificates.find(|certificate| certificate.vote.height + 2 == height)
+        certificates.find(|it| it.vote.height + 2 == height && it.vote.height >= self.first_height)
     }
 
     /// Adds a precommit that came after the quorum, so that the election sees its signer as present.
@@ -107,7 +118,7 @@ impl Chain {
         let height = parent.map_or(Height(0), Block::get_height) + 1;
         let certificate = self.get_grandparent_certificate(height);
         let reputation = update_reputation(
-            get_reputation(parent),
+            self.get_reputation(parent),
             self.get_schedule(height)?,
             round,
             certificate,
@@ -117,13 +128,13 @@ impl Chain {
     }
 
     /// Whether the header and metadata of `block` follow from the tip. The signatures of the included
-    /// certificate are verified separately.
+    /// certificate and validator change are verified separately.
     pub(crate) fn is_valid_child(&self, block: &Block) -> bool {
         let (header, metadata, schedule) =
             (block.get_header(), block.get_metadata(), self.get_next_schedule());
         let get_subject = |certificate: &Certificate| (certificate.vote.height, certificate.get_decision());
         let (certificate, parent_reputation) =
-            (metadata.certificate.as_ref(), get_reputation(self.get_tip()));
+            (metadata.certificate.as_ref(), self.get_reputation(self.get_tip()));
         let is_accused = |validator| has_complaint(parent_reputation, &metadata.reputation, validator);
         header.height == self.get_next_height()
             && header.parent_id == self.get_tip_id()
@@ -146,8 +157,9 @@ impl Chain {
     fn get_tip_time(&self) -> Timestamp {
         self.get_tip().map_or(Timestamp(0), |tip| tip.get_header().time)
     }
-}
 
-fn get_reputation(block: Option<&Block>) -> &[ReputationEntry] {
-    block.map_or(&[], |block| &block.get_metadata().reputation)
+    fn get_reputation<'a>(&self, block: Option<&'a Block>) -> &'a [ReputationEntry] {
+        let block = block.filter(|block| block.get_height() >= self.first_height);
+        block.map_or(&[], |block| &block.get_metadata().reputation)
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, Topology, ValidatorIndex};
+use jonquil_types::{MonotonicTime, ValidatorIndex};
 
 use crate::SyncRequest;
 use crate::peers::{RateLimit, RateLimiter};
@@ -57,11 +57,11 @@ pub(crate) struct Downloader {
 }
 
 impl Downloader {
-    pub(crate) fn new(topology: &Topology, own_index: ValidatorIndex) -> Self {
+    pub(crate) fn new(peer_count: usize, own_group: &[ValidatorIndex], own_index: ValidatorIndex) -> Self {
         let (blocked_until, limiter) = Default::default();
         let source = Source { latency: INITIAL_REMOTE_LATENCY, penalized_at: None, blocked_until, limiter };
-        let mut sources = vec![source; topology.get_validator_count()];
-        for member in topology.get_group(own_index) {
+        let mut sources = vec![source; peer_count];
+        for member in own_group {
             sources[member.to_usize()].latency = INITIAL_GROUP_LATENCY;
         }
         Self { own_index, sources, pending: Vec::new() }
@@ -155,16 +155,15 @@ impl Downloader {
 
 #[cfg(test)]
 mod tests {
-    use jonquil_types::testing::build_genesis;
-    use jonquil_types::{Hash, Height};
+    use jonquil_types::Height;
 
     use super::*;
 
     /// A manifest with a false chunk count makes the chunks of every honest peer invalid.
     #[test]
     fn penalized_honest_peer_is_asked_again_while_others_stall() {
-        let topology = Topology::new(&build_genesis(0, 100, Duration::ZERO, Hash::default()).validators);
-        let (mut downloader, reachable) = (Downloader::new(&topology, ValidatorIndex(0)), [true; 100]);
+        let own_group: Vec<_> = (0..25).map(ValidatorIndex).collect();
+        let (mut downloader, reachable) = (Downloader::new(100, &own_group, ValidatorIndex(0)), [true; 100]);
         let honest_peers = 34..100;
         let mut now = MonotonicTime(0);
         honest_peers.clone().for_each(|peer| downloader.record_invalid_answer(ValidatorIndex(peer), now));

@@ -1,19 +1,23 @@
 //! The contract between the engine and its driver: events in, actions out.
 //!
-//! The driver performs the actions of one kind in order. Different kinds may run concurrently.
+//! The driver performs the actions of one kind in order. Different kinds may run concurrently. Peers
+//! are named by their index in the newest [`PeerTable`].
 
 use std::sync::Arc;
 
 use jonquil_mempool::{AdmissionError, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Evidence, ExecutionOutput, Hash,
-    Height, SigningState, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+    Height, PublicKey, SignedChange, SigningState, Transaction, TransactionId, ValidatorHistory,
+    ValidatorIndex, VerifiedTransaction,
 };
 
-use crate::{Message, SnapshotManifest, SyncRequest, VerifiedMessage};
+use crate::{Message, PeerTable, SnapshotManifest, SyncRequest, VerifiedMessage};
 
 /// What a node recovered from its disk. The application state is at the last of `recent_blocks`.
 pub struct BootState {
+    /// From the genesis. It has every change of the committed blocks, and may have later ones.
+    pub history: Arc<ValidatorHistory>,
     /// `None` if the vote log is missing, or damaged before its tail.
     pub signing_state: Option<SigningState>,
     /// The last two committed blocks in ascending order; fewer only below height 2.
@@ -22,6 +26,14 @@ pub struct BootState {
     pub undecided_blocks: Vec<Arc<Block>>,
     /// Empty of transactions, with the replay set of the committed chain.
     pub mempool: Mempool,
+}
+
+impl BootState {
+    /// Returns the table with which an engine for `own_key` starts.
+    pub fn build_peer_table(&self, own_key: PublicKey) -> PeerTable {
+        let height = self.recent_blocks.last().map_or(Height(0), |tip| tip.block.get_height());
+        PeerTable::new(self.history.clone(), own_key, height)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +55,8 @@ pub enum Event {
         token: u64,
         transactions: Vec<VerifiedTransaction>,
     },
+    /// A change whose approvals the driver has verified. It is ignored unless it ends the current epoch.
+    SubmitChange(Arc<SignedChange>),
     /// Answers `Action::VerifyTransactions` with the output of `jonquil_types::verify_transactions`.
     TransactionsVerified {
         source: TransactionSource,
@@ -110,6 +124,8 @@ pub enum Action {
         height: Height,
         results: Vec<Result<Inserted, SubmissionError>>,
     },
+    /// Applies to all later actions and events. The driver also passes its history to the `Verifier`.
+    SetPeers(Arc<PeerTable>),
     RecordTimeline(BlockTimeline),
     StoreEvidence(Evidence),
     /// The node must stop. The engine ignores all later events.

@@ -12,13 +12,15 @@ mod engine;
 mod future_messages;
 mod interface;
 mod message;
+mod peer_table;
 mod peers;
 mod signer;
 mod verifier;
 mod vote_relay;
 
 pub use config::*;
-pub use engine::{Engine, NotAValidator};
+pub use engine::Engine;
 pub use interface::*;
 pub use message::*;
+pub use peer_table::{MeshPeer, PeerTable};
 pub use verifier::*;

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_mempool::GossipMessage;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
-    Certificate, CertifiedBlock, CertifiedHeader, Channel, Hash, Header, Height, Round, SignedProposal,
-    SignedVote,
+    Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header, Height, Round,
+    SignedChange, SignedProposal, SignedVote,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -29,11 +29,14 @@ pub enum Message {
     Propagation(PropagationMessage),
     /// The sender's own vote, for the receiver to forward to its group.
     RelayVote(SignedVote),
+    /// An authorized change that a client submitted to the sender.
+    ValidatorChange(Arc<SignedChange>),
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
+    pub epoch: Epoch,
     /// The lowest height without a known commit certificate.
     pub height: Height,
     pub round: Round,
@@ -61,6 +64,8 @@ pub enum SyncRequest {
         height: Height,
         index: u32,
     },
+    /// One page of the proofs that end this epoch and later ones.
+    ChangeProofs(Epoch),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -79,6 +84,8 @@ pub enum SyncResponse {
         index: u32,
         bytes: Option<Vec<u8>>,
     },
+    /// Of consecutive epochs. Validators also send it unrequested, to a peer in an earlier epoch.
+    ChangeProofs(Vec<ChangeProof>),
 }
 
 /// Describes a checkpoint, and the blocks that a node needs with it to rebuild the replay set.
@@ -104,6 +111,8 @@ impl Message {
 
     pub fn get_channel(&self) -> Channel {
         match self {
+            // It must precede the votes that only it makes verifiable.
+            Self::SyncResponse(SyncResponse::ChangeProofs(_)) => Channel::Consensus,
             Self::SyncResponse(_) => Channel::Bulk,
             Self::Gossip(message) => message.get_channel(),
             Self::Propagation(message) => message.get_channel(),

@@ -1,4 +1,4 @@
-//! What the engine knows about each other validator.
+//! What the engine knows about each peer. The removed validators follow the current ones in index.
 
 use std::time::Duration;
 
@@ -44,6 +44,7 @@ pub(crate) struct Peer {
     /// For the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
+    pub(crate) proof_limiter: RateLimiter,
     /// For the requests of blocks for which `has_committed` is true.
     pub(crate) redundant_sync_limiter: RateLimiter,
     /// When `newest_vote` arrived, if that was during the current connection.
@@ -60,9 +61,11 @@ impl Peer {
 
 pub(crate) struct Peers {
     own_index: ValidatorIndex,
+    validator_count: usize,
     peers: Vec<Peer>,
     /// By validator index: connected and recently heard. True for this validator.
     reachable: Vec<bool>,
+    /// Counts only the current validators.
     reachable_count: usize,
     /// All validators, with neighbours far apart in index, so that a selection spans several groups.
     order: Vec<ValidatorIndex>,
@@ -71,12 +74,14 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(validator_count: usize, own_index: ValidatorIndex) -> Self {
-        let reachable = (0..validator_count).map(|index| index == own_index.to_usize()).collect();
-        let peers = vec![Peer::default(); validator_count];
-        let mut order: Vec<_> = (0..validator_count as u16).map(ValidatorIndex).collect();
+    pub(crate) fn new(peer_count: usize, validator_count: usize, own_index: ValidatorIndex) -> Self {
+        let cursor = own_index.to_usize();
+        let reachable = (0..peer_count).map(|index| index == cursor).collect();
+        let (peers, reachable_count) =
+            (vec![Peer::default(); peer_count], usize::from(cursor < validator_count));
+        let mut order: Vec<_> = (0..peer_count as u16).map(ValidatorIndex).collect();
         order.sort_by_key(|index| index.0.reverse_bits());
-        Self { own_index, peers, reachable, reachable_count: 1, order, cursor: own_index.to_usize() }
+        Self { own_index, validator_count, peers, reachable, reachable_count, order, cursor }
     }
 
     pub(crate) fn get_peer_mut(&mut self, index: ValidatorIndex) -> &mut Peer {
@@ -87,7 +92,12 @@ impl Peers {
         self.peers[index.to_usize()].is_connected
     }
 
+    /// Covers the current validators.
     pub(crate) fn get_reachable(&self) -> &[bool] {
+        &self.reachable[..self.validator_count]
+    }
+
+    pub(crate) fn get_all_reachable(&self) -> &[bool] {
         &self.reachable
     }
 
@@ -97,7 +107,10 @@ impl Peers {
 
     fn set_reachable(&mut self, index: usize, is_reachable: bool) {
         let was_reachable = std::mem::replace(&mut self.reachable[index], is_reachable);
-        self.reachable_count = self.reachable_count + usize::from(is_reachable) - usize::from(was_reachable);
+        if index < self.validator_count {
+            self.reachable_count =
+                self.reachable_count + usize::from(is_reachable) - usize::from(was_reachable);
+        }
     }
 
     pub(crate) fn set_connected(&mut self, index: ValidatorIndex, is_connected: bool, now: MonotonicTime) {
@@ -134,7 +147,8 @@ impl Peers {
         }
         let peer = self.get_peer_mut(signed.signer);
         if vote.height > peer.progress.height {
-            peer.progress = Progress { height: vote.height, ..Progress::default() };
+            peer.progress =
+                Progress { epoch: peer.progress.epoch, height: vote.height, ..Progress::default() };
         }
         if vote.height == peer.progress.height {
             peer.progress.round = peer.progress.round.max(vote.round);
@@ -151,6 +165,13 @@ impl Peers {
 
     /// Includes silent peers: a peer that this validator cannot hear may still hear it.
     pub(crate) fn list_connected(&self) -> Vec<ValidatorIndex> {
+        let mut peers = self.list_all_connected();
+        peers.retain(|peer| peer.to_usize() < self.validator_count);
+        peers
+    }
+
+    /// Also includes the removed validators.
+    pub(crate) fn list_all_connected(&self) -> Vec<ValidatorIndex> {
         let peers = (0..).map(ValidatorIndex).zip(&self.peers);
         peers.filter(|(_, peer)| peer.is_connected).map(|(index, _)| index).collect()
     }
@@ -181,7 +202,7 @@ mod tests {
     #[test]
     fn vote_shows_committed_blocks_until_it_is_old_or_the_peer_reconnects() {
         let (mut peers, signer, now) =
-            (Peers::new(2, ValidatorIndex(0)), ValidatorIndex(1), MonotonicTime(0));
+            (Peers::new(2, 2, ValidatorIndex(0)), ValidatorIndex(1), MonotonicTime(0));
         let vote = Vote { height: Height(5), round: Round(0), ballot: Ballot::Prevote(None) };
         let signed = SignedVote { vote, signer, signature: Signature([0; 64]) };
         peers.record_vote(signed, now);

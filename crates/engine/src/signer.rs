@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use jonquil_propagation::EncodedAnnouncement;
 use jonquil_types::{
-    Ballot, Block, BlockId, Certificate, ChainId, Height, Proposal, Round, SignedProposal, SignedVote,
-    SigningKey, SigningState, ValidatorIndex, Vote,
+    Ballot, Block, BlockId, Certificate, ChainId, Committee, Epoch, Height, Proposal, Round, SignedProposal,
+    SignedVote, SigningKey, SigningState, ValidatorHistory, ValidatorIndex, Vote,
 };
 
 use crate::Action;
@@ -35,7 +35,8 @@ struct WaitingWrite {
 pub(crate) struct Signer {
     key: SigningKey,
     own_index: ValidatorIndex,
-    chain_id: ChainId,
+    epoch: Epoch,
+    epoch_id: ChainId,
     /// Includes what is not durable yet.
     state: SigningState,
     is_stopped: bool,
@@ -56,13 +57,15 @@ impl Signer {
     pub(crate) fn new(
         key: SigningKey,
         own_index: ValidatorIndex,
-        chain_id: ChainId,
+        history: &ValidatorHistory,
         state: SigningState,
     ) -> Self {
-        Self {
+        let Committee { epoch, epoch_id, .. } = **history.get_latest();
+        let mut signer = Self {
             key,
             own_index,
-            chain_id,
+            epoch,
+            epoch_id,
             released_votes: state.votes.clone(),
             state,
             is_stopped: false,
@@ -70,6 +73,19 @@ impl Signer {
             awaiting_vote_log: VecDeque::new(),
             vote_log_sequence: 0,
             synced_vote_log_sequence: 0,
+        };
+        signer.enter_epoch(own_index, history);
+        signer
+    }
+
+    /// A quorum bounds only the heights of its own epoch. If its bounds reach past the end of that epoch,
+    /// this key may have signed at any later height, and the latest set must be asked.
+    pub(crate) fn enter_epoch(&mut self, own_index: ValidatorIndex, history: &ValidatorHistory) {
+        let latest = history.get_latest();
+        (self.own_index, self.epoch, self.epoch_id) = (own_index, latest.epoch, latest.epoch_id);
+        let ending_proof = history.get_proofs_from(self.state.bound_epoch).first();
+        if ending_proof.is_some_and(|proof| self.state.vote_bound > proof.header.height) {
+            self.record_rollback();
         }
     }
 
@@ -141,7 +157,7 @@ impl Signer {
             }
             self.state.locked_decision = Some(decision);
         }
-        let signed = vote.sign_as(self.own_index, &self.key, self.chain_id);
+        let signed = vote.sign_as(self.own_index, &self.key, self.epoch_id);
         replace_newest_vote(&mut self.state.votes, signed);
         self.state.lock = lock.or(self.state.lock.take()).filter(|lock| lock.vote.height == vote.height);
         self.queue_write(block_log_sequence, Some(SignedMessage::Vote(signed)));
@@ -159,7 +175,7 @@ impl Signer {
         if !self.can_propose(height, round, parent_id) {
             return;
         }
-        let signed = proposal.sign_as(self.own_index, &self.key, self.chain_id);
+        let signed = proposal.sign_as(self.own_index, &self.key, self.epoch_id);
         let is_superseded =
             |old: &Proposal| old.height + 1 < height || old.height == height && old.round < round;
         self.state.proposals.retain(|old| !is_superseded(&old.proposal));
@@ -172,7 +188,7 @@ impl Signer {
     pub(crate) fn raise_bounds(&mut self, certified_height: Height) {
         self.state.vote_bound = self.state.vote_bound.max(certified_height + 2);
         self.state.proposal_bound = self.state.proposal_bound.max(certified_height + 3);
-        self.state.is_rolled_back = false;
+        (self.state.is_rolled_back, self.state.bound_epoch) = (false, self.epoch);
         self.queue_write(0, None);
     }
 

@@ -1,13 +1,16 @@
 //! Verifies the vote, proposal and certificate signatures of peer messages, off the engine thread.
+//!
+//! It follows validator set changes by itself, so that it can verify the message after a change proof.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::limits::{MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW};
 use jonquil_types::{
-    Certificate, Committee, Height, SignatureCheck, SignedProposal, SignedVote, ValidatorIndex,
-    verify_signatures,
+    Certificate, ChangeError, ChangeProof, Committee, Epoch, Height, SignatureCheck, SignedChange,
+    SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex, verify_signatures,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{Event, Message, SnapshotManifest, SyncResponse};
 
@@ -18,9 +21,13 @@ const CACHED_STATEMENTS_PER_VALIDATOR: usize = 8;
 const MAX_CHUNK_COUNT: u32 = 1 << 20;
 
 /// A message in which every vote, proposal and certificate is authentic and every certificate matches
-/// its subject. Transaction signatures are not covered.
+/// its subject. So is every change proof and approval. Transaction signatures are not covered.
 #[derive(Clone, Debug)]
-pub struct VerifiedMessage(Message);
+pub struct VerifiedMessage {
+    message: Message,
+    /// The highest signed height, and the epoch that the verifier assumed for it.
+    signed_at: Option<(Height, Epoch)>,
+}
 
 /// What the verification of one message cost. A signature that a batch repeats is new only once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,15 +39,21 @@ pub struct VerificationWork {
 /// Shared by any number of threads. It caches valid signatures, so that a certificate of votes seen
 /// earlier, or a proposal repeated in every shard, costs only lookups.
 pub struct Verifier {
-    committee: Committee,
+    history: RwLock<Arc<ValidatorHistory>>,
     /// The current and the previous generation.
     cache: Mutex<[HashSet<Statement>; 2]>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Statement {
+enum Signed {
     Vote(SignedVote),
     Proposal(SignedProposal),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Statement {
+    signed: Signed,
+    epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -49,19 +62,65 @@ struct Verdicts {
     uncached: HashSet<Statement>,
 }
 
+impl Signed {
+    fn get_height(&self) -> Height {
+        match self {
+            Self::Vote(signed) => signed.vote.height,
+            Self::Proposal(signed) => signed.proposal.height,
+        }
+    }
+
+    fn to_statement(self, history: &ValidatorHistory) -> Option<Statement> {
+        Some(Statement { signed: self, epoch: history.get_committee(self.get_height())?.epoch })
+    }
+}
+
+impl Statement {
+    fn build_signature_check(&self, history: &ValidatorHistory) -> Option<SignatureCheck> {
+        let committee = history.find_committee(self.epoch)?;
+        match self.signed {
+            Signed::Vote(vote) => vote.build_signature_check(committee),
+            Signed::Proposal(proposal) => proposal.build_signature_check(committee),
+        }
+    }
+}
+
 impl VerifiedMessage {
     pub fn as_message(&self) -> &Message {
-        &self.0
+        &self.message
     }
 
     pub fn into_message(self) -> Message {
-        self.0
+        self.message
+    }
+
+    /// Whether `history` assigns the same validator sets to the signatures. It does not if either it or
+    /// the verifier has missed a change: the message is then too early, or signed by a retired set.
+    pub fn is_verified_under(&self, history: &ValidatorHistory) -> bool {
+        self.signed_at
+            .is_none_or(|(height, epoch)| history.get_committee(height).is_some_and(|it| it.epoch == epoch))
     }
 }
 
 impl Verifier {
     pub fn new(committee: Committee) -> Self {
-        Self { committee, cache: Mutex::default() }
+        Self::from_history(Arc::new(ValidatorHistory::from_committee(committee)))
+    }
+
+    pub fn from_history(history: Arc<ValidatorHistory>) -> Self {
+        Self { history: RwLock::new(history), cache: Mutex::default() }
+    }
+
+    pub fn get_history(&self) -> Arc<ValidatorHistory> {
+        self.history.read().clone()
+    }
+
+    /// Adopts `history` if it knows more changes.
+    pub fn update_history(&self, history: &Arc<ValidatorHistory>) {
+        let mut own_history = self.history.write();
+        if history.get_epoch() > own_history.get_epoch() {
+            *own_history = history.clone();
+        }
     }
 
     /// Verifies `messages` as one signature batch. Returns `Event::Message` or `Event::InvalidMessage`
@@ -73,75 +132,103 @@ impl Verifier {
     /// Like `verify_messages`, and also returns the work that each message caused.
     pub fn verify_metered_messages(
         &self,
-        messages: Vec<(ValidatorIndex, Message)>,
+        mut messages: Vec<(ValidatorIndex, Message)>,
     ) -> Vec<(Event, VerificationWork)> {
-        let statements: Vec<_> =
-            messages.iter().map(|(_, message)| self.collect_statements(message)).collect();
-        let Verdicts { forged, mut uncached } =
-            self.verify_statements(statements.iter().flatten().flatten().copied());
-        let build_event = |((from, message), statements): (_, Option<Vec<Statement>>)| {
+        let mut history = self.get_history();
+        let prepare_message = |(_, message): &mut (_, Message)| {
             let mut work = VerificationWork::default();
-            for statement in statements.iter().flatten() {
-                match uncached.remove(statement) {
-                    true => work.new_signature_count += 1,
-                    false => work.cached_signature_count += 1,
-                }
-            }
-            if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
-                (Event::Message { from, message: VerifiedMessage(message) }, work)
-            } else {
-                (Event::InvalidMessage(from), work)
-            }
+            let is_valid = self.verify_changes(message, &mut history, &mut work).is_some();
+            (collect_statements(message, &history).filter(|_| is_valid), work)
         };
+        let statements: Vec<_> = messages.iter_mut().map(prepare_message).collect();
+        let all_statements = statements.iter().flat_map(|(list, _)| list.iter().flatten().copied());
+        let Verdicts { forged, mut uncached } = self.verify_statements(all_statements, &history);
+        let build_event =
+            |((from, message), (statements, mut work)): (_, (Option<Vec<Statement>>, VerificationWork))| {
+                let signed_at =
+                    statements.iter().flatten().map(|it| (it.signed.get_height(), it.epoch)).max();
+                for statement in statements.iter().flatten() {
+                    match uncached.remove(statement) {
+                        true => work.new_signature_count += 1,
+                        false => work.cached_signature_count += 1,
+                    }
+                }
+                if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
+                    (Event::Message { from, message: VerifiedMessage { message, signed_at } }, work)
+                } else {
+                    (Event::InvalidMessage(from), work)
+                }
+            };
         messages.into_iter().zip(statements).map(build_event).collect()
     }
 
     pub fn is_valid_certificate(&self, certificate: &Certificate) -> bool {
-        certificate.check_signers(&self.committee).is_ok()
-            && self.verify_statements(certificate.iter_votes().map(Statement::Vote)).forged.is_empty()
+        let history = self.get_history();
+        history.get_committee(certificate.vote.height).is_some_and(|committee| {
+            let build_statement = |vote| Statement { signed: Signed::Vote(vote), epoch: committee.epoch };
+            certificate.check_signers(committee).is_ok()
+                && self
+                    .verify_statements(certificate.iter_votes().map(build_statement), &history)
+                    .forged
+                    .is_empty()
+        })
     }
 
-    /// Returns the signed statements of `message`, or `None` if its structure is invalid.
-    fn collect_statements(&self, message: &Message) -> Option<Vec<Statement>> {
-        let mut statements = Vec::new();
-        let mut certificates = Vec::new();
+    /// Verifies the approvals or the change proofs of `message`, and advances `history` by the proofs.
+    fn verify_changes(
+        &self,
+        message: &mut Message,
+        history: &mut Arc<ValidatorHistory>,
+        work: &mut VerificationWork,
+    ) -> Option<()> {
         match message {
-            Message::Votes(votes) if votes.len() > 2 * self.committee.validators.get_count() => return None,
-            Message::Votes(_) | Message::RelayVote(_) => {
-                statements.extend(message.get_votes().iter().copied().map(Statement::Vote))
+            Message::ValidatorChange(signed) => {
+                let SignedChange { change, approvals } = &**signed;
+                let committee = history.find_committee(change.epoch)?;
+                work.new_signature_count = approvals.len().min(committee.validators.get_count()) as u32;
+                signed.verify_approvals(committee).ok()
             }
-            Message::Certificate(certificate) => certificates.push(certificate),
-            Message::ChallengeAnswer(answer) => {
-                statements.extend(answer.vote.map(Statement::Vote));
-                statements.extend(answer.proposal.map(Statement::Proposal));
-                certificates.extend(&answer.certificate);
+            Message::SyncResponse(SyncResponse::Block(certified)) => match ChangeProof::from_block(certified)
+            {
+                Some(proof) => self.add_proof(&proof, history, work).ok(),
+                None => Some(()),
+            },
+            Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) => {
+                (proofs.len() <= MAX_PROOFS_PER_PAGE).then_some(())?;
+                // Proofs after a gap are no fault: the sender does not know what this node lacks.
+                let first_epoch = proofs.first().map_or(history.get_epoch(), |proof| proof.change.epoch);
+                if first_epoch <= history.get_epoch() {
+                    proofs.iter().try_for_each(|proof| self.add_proof(proof, history, work)).ok()?;
+                }
+                // The own copies, because a known proof is not verified again.
+                let own_proofs = history.get_proofs_from(first_epoch).iter().take(proofs.len());
+                *proofs = own_proofs.map(|proof| ChangeProof::clone(proof)).collect();
+                Some(())
             }
-            Message::SyncResponse(SyncResponse::Block(certified)) => {
-                certified.certificate.commits_header(certified.block.get_header()).then_some(())?;
-                certificates.push(&certified.certificate);
-            }
-            Message::SyncResponse(SyncResponse::Manifest(Some(manifest))) => {
-                is_consistent_manifest(manifest).then_some(())?;
-                certificates.extend([&manifest.checkpoint.certificate, &manifest.history_certificate]);
-            }
-            Message::Propagation(message) => {
-                statements.extend(message.get_proposal().copied().map(Statement::Proposal));
-            }
-            Message::Status(_)
-            | Message::CatchUpRequest(_)
-            | Message::Challenge(_)
-            | Message::SyncRequest(_)
-            | Message::SyncResponse(_)
-            | Message::Gossip(_) => {}
+            _ => Some(()),
         }
-        for certificate in certificates {
-            certificate.check_signers(&self.committee).ok()?;
-            statements.extend(certificate.iter_votes().map(Statement::Vote));
-        }
-        Some(statements)
     }
 
-    fn verify_statements(&self, statements: impl Iterator<Item = Statement>) -> Verdicts {
+    fn add_proof(
+        &self,
+        proof: &ChangeProof,
+        history: &mut Arc<ValidatorHistory>,
+        work: &mut VerificationWork,
+    ) -> Result<(), ChangeError> {
+        let known = history.get_proofs_from(proof.change.epoch).first();
+        if known.is_none_or(|known| known.header != proof.header) {
+            work.new_signature_count += proof.certificate.signatures.len().min(MAX_VALIDATOR_COUNT) as u32;
+            Arc::make_mut(history).add_proof(proof)?;
+            self.update_history(history);
+        }
+        Ok(())
+    }
+
+    fn verify_statements(
+        &self,
+        statements: impl Iterator<Item = Statement>,
+        history: &ValidatorHistory,
+    ) -> Verdicts {
         let mut statements = statements.peekable();
         let mut forged = HashSet::new();
         if statements.peek().is_none() {
@@ -150,7 +237,7 @@ impl Verifier {
         let mut pending = HashMap::new();
         let cache = self.cache.lock();
         for statement in statements.filter(|item| !cache.iter().any(|generation| generation.contains(item))) {
-            match self.build_signature_check(&statement) {
+            match statement.build_signature_check(history) {
                 Some(check) => drop(pending.insert(statement, check)),
                 None => drop(forged.insert(statement)),
             }
@@ -158,7 +245,7 @@ impl Verifier {
         drop(cache);
         let (statements, checks): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
         let verdicts = verify_signatures(&checks);
-        let generation_size = CACHED_STATEMENTS_PER_VALIDATOR * self.committee.validators.get_count();
+        let generation_size = CACHED_STATEMENTS_PER_VALIDATOR * history.get_latest().validators.get_count();
         let mut cache = self.cache.lock();
         for (statement, is_valid) in statements.iter().copied().zip(verdicts) {
             if cache[0].len() >= generation_size {
@@ -169,13 +256,53 @@ impl Verifier {
         }
         Verdicts { forged, uncached: statements.into_iter().collect() }
     }
+}
 
-    fn build_signature_check(&self, statement: &Statement) -> Option<SignatureCheck> {
-        match statement {
-            Statement::Vote(vote) => vote.build_signature_check(&self.committee),
-            Statement::Proposal(proposal) => proposal.build_signature_check(&self.committee),
+/// Returns the signed statements of `message`, or `None` if its structure is invalid.
+fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<Vec<Statement>> {
+    let mut statements = Vec::new();
+    let mut certificates = Vec::new();
+    match message {
+        Message::Votes(votes) if !is_plausible_batch(votes, history) => return None,
+        Message::Votes(_) | Message::RelayVote(_) => {
+            statements.extend(message.get_votes().iter().copied().map(Signed::Vote))
         }
+        Message::Certificate(certificate) => certificates.push(certificate),
+        Message::ChallengeAnswer(answer) => {
+            statements.extend(answer.vote.map(Signed::Vote));
+            statements.extend(answer.proposal.map(Signed::Proposal));
+            certificates.extend(&answer.certificate);
+        }
+        Message::SyncResponse(SyncResponse::Block(certified)) => {
+            certified.certificate.commits_header(certified.block.get_header()).then_some(())?;
+            certificates.push(&certified.certificate);
+        }
+        Message::SyncResponse(SyncResponse::Manifest(Some(manifest))) => {
+            is_consistent_manifest(manifest).then_some(())?;
+            certificates.extend([&manifest.checkpoint.certificate, &manifest.history_certificate]);
+        }
+        Message::Propagation(message) => {
+            statements.extend(message.get_proposal().copied().map(Signed::Proposal));
+        }
+        Message::Status(_)
+        | Message::CatchUpRequest(_)
+        | Message::Challenge(_)
+        | Message::SyncRequest(_)
+        | Message::SyncResponse(_)
+        | Message::ValidatorChange(_)
+        | Message::Gossip(_) => {}
     }
+    for certificate in certificates {
+        certificate.check_signers(history.get_committee(certificate.vote.height)?).ok()?;
+        statements.extend(certificate.iter_votes().map(Signed::Vote));
+    }
+    statements.into_iter().map(|signed| signed.to_statement(history)).collect()
+}
+
+/// A batch has at most a prevote and a precommit of each validator.
+fn is_plausible_batch(votes: &[SignedVote], history: &ValidatorHistory) -> bool {
+    let committee = votes.first().and_then(|signed| history.get_committee(signed.vote.height));
+    votes.len() <= committee.map_or(0, |committee| 2 * committee.validators.get_count())
 }
 
 fn is_consistent_manifest(manifest: &SnapshotManifest) -> bool {

@@ -11,7 +11,8 @@ use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedHeader, Committee, Decision,
-    ExecutionResult, Hash, Height, MonotonicTime, Now, Priority, Round, ValidatorIndex, Vote,
+    ExecutionResult, Hash, Height, MonotonicTime, Now, Priority, Round, ValidatorHistory, ValidatorIndex,
+    Vote,
 };
 
 /// Validator 0, connected to all others.
@@ -24,14 +25,14 @@ impl Fixture {
     fn new(validator_count: usize) -> Self {
         let genesis = build_genesis(0, validator_count, Duration::from_millis(200), Hash::default());
         let boot = BootState {
+            history: Arc::new(ValidatorHistory::from_genesis(&genesis)),
             signing_state: Some(Default::default()),
             recent_blocks: Vec::new(),
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
         };
         let key = derive_validator_key(0, ValidatorIndex(0));
-        let mut engine =
-            Engine::new(EngineConfig::default(), &genesis, key, boot, 0, Now::default()).unwrap();
+        let mut engine = Engine::new(EngineConfig::default(), &genesis, key, boot, 0, Now::default());
         for peer in genesis.validators.iter_indexes().skip(1) {
             engine.handle_event(Event::PeerConnected(peer), Now::default());
         }

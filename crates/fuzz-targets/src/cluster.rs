@@ -51,7 +51,7 @@ impl Cluster {
             let parameters = BootParameters { disk: disk.to_shared(), genesis, storage, mempool, seed };
             let (boot_state, workers) = boot(parameters, || Ok(GENESIS_STATE.clone())).ok()?;
             let key = derive_validator_key(0, index);
-            let engine = Engine::new(config.engine.clone(), genesis, key, boot_state, seed, now).ok()?;
+            let engine = Engine::new(config.engine.clone(), genesis, key, boot_state, seed, now);
             Some(Node { engine, workers, disk, is_halted: false })
         };
         let mut cluster = Self {

@@ -78,6 +78,7 @@ fn read_number(path: impl Into<PathBuf>, index: usize) -> u64 {
 
 fn measure_hub(validator_count: usize, is_delayed: bool) {
     let build_peer = |index: usize| Peer {
+        index: ValidatorIndex(index as u16),
         public_key: derive_validator_key(0, ValidatorIndex(index as u16)).get_public_key(),
         address: Some(build_address(index).to_string()),
         emulated_delay: Duration::from_millis(if is_delayed { DELAYS_MS[index % 4] } else { 0 }),

@@ -1,24 +1,26 @@
 //! The life cycle of sessions: one task per peer establishes a session, gives its connections to
 //! the event loops, reports it, and replaces it when either connection fails.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use jonquil_types::{Channel, ValidatorIndex};
+use jonquil_types::{ChainId, Channel, PublicKey, ValidatorIndex};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::handshake::{AcceptedConnection, Acceptor, Dialer, Stream, confirm_session};
 use crate::mailbox::{Command, Mailbox};
-use crate::tls::TlsIdentity;
-use crate::{NetworkConfig, NetworkCounters, PeerEvent};
+use crate::tls::{PinnedKeys, TlsIdentity};
+use crate::{NetworkConfig, NetworkCounters, Peer, PeerEvent};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(400);
@@ -26,7 +28,7 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_millis(400);
 const STABLE_SESSION_DURATION: Duration = Duration::from_secs(1);
 /// Bounds the rate of `PeerEvent`s that a reconnecting peer can cause.
 const MIN_INBOUND_SESSION_GAP: Duration = Duration::from_millis(50);
-/// Pending handshakes allowed beyond two per validator. At the limit the oldest is closed, so
+/// Pending handshakes allowed beyond two per dialing peer. At the limit the oldest is closed, so
 /// connections that stay silent cannot lock validators out.
 const SPARE_PENDING_HANDSHAKES: usize = 128;
 /// Per peer. A further authenticated connection is closed.
@@ -51,12 +53,32 @@ struct SharedState {
 struct PeerSessions {
     peer: ValidatorIndex,
     emulated_delay: Duration,
+    /// Whether the last event was `PeerEvent::Connected`.
+    is_connected: AtomicBool,
     shared: Arc<SharedState>,
+}
+
+struct PeerTask {
+    peer: Peer,
+    sessions: Arc<PeerSessions>,
+    handle: JoinHandle<()>,
+}
+
+/// Keeps one task running for each peer of the current membership.
+struct Supervisor {
+    chain_id: ChainId,
+    own_key: PublicKey,
+    identity: TlsIdentity,
+    client_keys: Arc<PinnedKeys>,
+    router: Arc<InboundRouter>,
+    shared: Arc<SharedState>,
+    tasks: BTreeMap<ValidatorIndex, PeerTask>,
 }
 
 impl Connector {
     pub(crate) fn bind(
         config: NetworkConfig,
+        peers: watch::Receiver<Vec<Peer>>,
         mailboxes: [Arc<Mailbox>; 2],
         counters: Arc<NetworkCounters>,
         handle_peer_event: PeerEventHandler,
@@ -67,7 +89,7 @@ impl Connector {
             .enable_all()
             .build()?;
         let shared = Arc::new(SharedState { mailboxes, counters, handle_peer_event });
-        runtime.block_on(async { spawn_tasks(config, shared) })?;
+        runtime.block_on(spawn_tasks(config, peers, shared))?;
         Ok(Self { runtime })
     }
 
@@ -78,38 +100,80 @@ impl Connector {
     }
 }
 
-fn spawn_tasks(config: NetworkConfig, shared: Arc<SharedState>) -> io::Result<()> {
+async fn spawn_tasks(
+    config: NetworkConfig,
+    mut peers: watch::Receiver<Vec<Peer>>,
+    shared: Arc<SharedState>,
+) -> io::Result<()> {
     let listener = bind_listener(config.listen_address).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen_address))
     })?;
-    let own_key = config.key.get_public_key();
-    let own_index = config.peers.iter().position(|peer| peer.public_key == own_key);
-    let own_index = own_index.ok_or_else(|| io::Error::other(format!("{own_key} is not a validator key")))?;
+    let (chain_id, own_key) = (config.chain_id, config.key.get_public_key());
     let identity = TlsIdentity::new(&config.key).map_err(io::Error::other)?;
-    let max_pending_count = 2 * config.peers.len() + SPARE_PENDING_HANDSHAKES;
-
-    let (mut client_keys, mut accepted_senders) = (Vec::new(), Vec::new());
-    for (index, peer) in (0..).map(ValidatorIndex).zip(config.peers) {
-        let sessions =
-            PeerSessions { peer: index, emulated_delay: peer.emulated_delay, shared: shared.clone() };
-        if index.to_usize() < own_index {
-            let (sender, receiver) = mpsc::channel(MAX_ACCEPTED_CONNECTIONS);
-            client_keys.push((peer.public_key, index));
-            accepted_senders.push(sender);
-            tokio::spawn(sessions.accept_sessions(receiver));
-        } else if index.to_usize() > own_index {
-            let Some(address) = peer.address else {
-                tracing::warn!(peer = %index, "cannot dial {}: no address is configured", peer.public_key);
-                continue;
-            };
-            let dialer = Dialer::new(&identity, config.chain_id, (peer.public_key, index), address)?;
-            tokio::spawn(sessions.dial_sessions(dialer));
+    let client_keys = identity.pin_keys([]);
+    let acceptor = Acceptor::new(&identity, chain_id, client_keys.clone())?;
+    let router = Arc::new(InboundRouter {
+        acceptor,
+        accepted_senders: Mutex::default(),
+        counters: shared.counters.clone(),
+    });
+    tokio::spawn(router.clone().accept_connections(listener));
+    let mut supervisor =
+        Supervisor { chain_id, own_key, identity, client_keys, router, shared, tasks: BTreeMap::new() };
+    supervisor.set_peers(config.peers).await?;
+    tokio::spawn(async move {
+        while peers.changed().await.is_ok() {
+            let new_peers = peers.borrow_and_update().clone();
+            if let Err(error) = supervisor.set_peers(new_peers).await {
+                tracing::error!("cannot change the peers: {error}");
+            }
         }
-    }
-    let acceptor = Acceptor::new(&identity, config.chain_id, identity.pin_keys(client_keys))?;
-    let inbound = InboundRouter { acceptor, accepted_senders, counters: shared.counters.clone() };
-    tokio::spawn(Arc::new(inbound).accept_connections(listener, max_pending_count));
+    });
     Ok(())
+}
+
+impl Supervisor {
+    async fn set_peers(&mut self, peers: Vec<Peer>) -> io::Result<()> {
+        let own_index = peers.iter().find(|peer| peer.public_key == self.own_key).map(|peer| peer.index);
+        let own_index =
+            own_index.ok_or_else(|| io::Error::other(format!("the peers lack {}", self.own_key)))?;
+        let clients = peers.iter().filter(|peer| peer.index < own_index);
+        self.client_keys.set_keys(clients.map(|peer| (peer.public_key, peer.index)));
+        let obsolete: Vec<_> = self.tasks.extract_if(.., |_, task| !peers.contains(&task.peer)).collect();
+        for (index, task) in obsolete {
+            task.handle.abort();
+            // Only then can it no longer report a session.
+            let _ = task.handle.await;
+            self.router.accepted_senders.lock().remove(&index);
+            task.sessions.set_connections([None, None]);
+            task.sessions.report_disconnection("the validator set has changed");
+        }
+        for peer in peers {
+            if peer.index != own_index && !self.tasks.contains_key(&peer.index) {
+                self.spawn_peer_task(peer, own_index)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn_peer_task(&mut self, peer: Peer, own_index: ValidatorIndex) -> io::Result<()> {
+        let Peer { index, public_key, emulated_delay, .. } = peer;
+        let (is_connected, shared) = (AtomicBool::new(false), self.shared.clone());
+        let sessions = Arc::new(PeerSessions { peer: index, emulated_delay, is_connected, shared });
+        let handle = if index < own_index {
+            let (sender, receiver) = mpsc::channel(MAX_ACCEPTED_CONNECTIONS);
+            self.router.accepted_senders.lock().insert(index, sender);
+            tokio::spawn(sessions.clone().accept_sessions(receiver))
+        } else if let Some(address) = peer.address.clone() {
+            let dialer = Dialer::new(&self.identity, self.chain_id, (public_key, index), address)?;
+            tokio::spawn(sessions.clone().dial_sessions(dialer))
+        } else {
+            tracing::warn!(peer = %index, "cannot dial {public_key}: no address is configured");
+            return Ok(());
+        };
+        self.tasks.insert(index, PeerTask { peer, sessions, handle });
+        Ok(())
+    }
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -122,13 +186,13 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// Authenticates inbound connections and passes each to the task of its peer.
 struct InboundRouter {
     acceptor: Acceptor,
-    /// By validator index, for the validators that dial this one.
-    accepted_senders: Vec<mpsc::Sender<AcceptedConnection>>,
+    /// For the peers that dial this node.
+    accepted_senders: Mutex<BTreeMap<ValidatorIndex, mpsc::Sender<AcceptedConnection>>>,
     counters: Arc<NetworkCounters>,
 }
 
 impl InboundRouter {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener, max_pending_count: usize) {
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
         let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
         loop {
             let (socket, address) = match listener.accept().await {
@@ -140,7 +204,7 @@ impl InboundRouter {
                 }
             };
             handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() >= max_pending_count
+            if handshakes.len() >= 2 * self.accepted_senders.lock().len() + SPARE_PENDING_HANDSHAKES
                 && let Some(oldest) = handshakes.pop_front()
             {
                 oldest.abort();
@@ -150,7 +214,9 @@ impl InboundRouter {
             handshakes.push_back(tokio::spawn(async move {
                 match router.acceptor.accept_connection(socket).await {
                     Ok(accepted) => {
-                        drop(router.accepted_senders[accepted.peer.to_usize()].try_send(accepted))
+                        if let Some(sender) = router.accepted_senders.lock().get(&accepted.peer) {
+                            drop(sender.try_send(accepted));
+                        }
                     }
                     Err(error) => {
                         tracing::debug!(%address, "rejected a peer connection: {error}");
@@ -163,7 +229,7 @@ impl InboundRouter {
 }
 
 impl PeerSessions {
-    async fn dial_sessions(self, dialer: Dialer) {
+    async fn dial_sessions(self: Arc<Self>, dialer: Dialer) {
         let mut redial_delay = MIN_REDIAL_DELAY;
         let mut reported_error_kind = None;
         loop {
@@ -187,7 +253,7 @@ impl PeerSessions {
         }
     }
 
-    async fn accept_sessions(self, mut accepted: mpsc::Receiver<AcceptedConnection>) {
+    async fn accept_sessions(self: Arc<Self>, mut accepted: mpsc::Receiver<AcceptedConnection>) {
         let mut unpaired = None;
         let mut replacement = None;
         loop {
@@ -217,6 +283,7 @@ impl PeerSessions {
             }
         }
         tracing::info!(%peer, "connected");
+        self.is_connected.store(true, Ordering::Relaxed);
         (self.shared.handle_peer_event)(PeerEvent::Connected(peer));
 
         let (reason, output) = tokio::select! {
@@ -229,15 +296,25 @@ impl PeerSessions {
             // On a real link the reset is in flight for as long as a frame.
             sleep(self.emulated_delay).await;
         }
-        tracing::info!(%peer, "disconnected: {reason}");
-        (self.shared.handle_peer_event)(PeerEvent::Disconnected(peer));
+        self.report_disconnection(&reason);
         output
+    }
+
+    fn report_disconnection(&self, reason: &str) {
+        if self.is_connected.swap(false, Ordering::Relaxed) {
+            tracing::info!(peer = %self.peer, "disconnected: {reason}");
+            (self.shared.handle_peer_event)(PeerEvent::Disconnected(self.peer));
+        }
     }
 
     fn set_connections(&self, connections: [Option<Box<Connection>>; 2]) {
         // Bulk first, so that the answer to the first consensus frame finds its connection.
         for (mailbox, connection) in self.shared.mailboxes.iter().zip(connections).rev() {
-            mailbox.post_command(Command::SetConnection { peer: self.peer, connection });
+            mailbox.post_command(Command::SetConnection {
+                peer: self.peer,
+                connection,
+                emulated_delay: self.emulated_delay,
+            });
         }
     }
 }

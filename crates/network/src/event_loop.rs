@@ -41,7 +41,9 @@ pub(crate) struct EventLoop<Handler> {
     mailbox: Arc<Mailbox>,
     handler: Handler,
     counters: Arc<NetworkCounters>,
+    /// By peer index, up to the highest that has had a session.
     slots: Vec<PeerSlot>,
+    quota_bytes: usize,
     /// Each schedule holds a peer at most once.
     read_schedule: Vec<usize>,
     /// Due time, `scheduled_write_count` and peer: a frame is written in the order of its recipients.
@@ -75,15 +77,9 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         };
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKER_TOKEN)?));
-        let slots = (0..).zip(&config.peers).map(|(index, peer)| PeerSlot {
-            connection: None,
-            quota: Arc::new(InboundQuota::new(ValidatorIndex(index), quota_bytes, mailbox.clone())),
-            emulated_delay: peer.emulated_delay.saturating_sub(TIMER_ROUNDING),
-            is_read_scheduled: false,
-            is_write_scheduled: false,
-        });
         Ok(Self {
-            slots: slots.collect(),
+            slots: Vec::new(),
+            quota_bytes,
             poll,
             mailbox,
             handler,
@@ -121,7 +117,8 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
                         to.iter()
                             .for_each(|peer| self.queue_frame(peer.to_usize(), frame.clone(), queued_at));
                     }
-                    Command::SetConnection { peer, connection } => {
+                    Command::SetConnection { peer, connection, emulated_delay } => {
+                        self.prepare_slot(peer, emulated_delay);
                         self.set_connection(peer.to_usize(), connection)
                     }
                     Command::ResumeReading(peer) => self.schedule_read(peer.to_usize()),
@@ -156,6 +153,17 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         connection.is_writable |= event.is_writable();
         self.schedule_read(index);
         self.schedule_write(index, now);
+    }
+
+    fn prepare_slot(&mut self, peer: ValidatorIndex, emulated_delay: Duration) {
+        self.slots.extend((self.slots.len() as u16..=peer.0).map(ValidatorIndex).map(|index| PeerSlot {
+            connection: None,
+            quota: Arc::new(InboundQuota::new(index, self.quota_bytes, self.mailbox.clone())),
+            emulated_delay: Duration::ZERO,
+            is_read_scheduled: false,
+            is_write_scheduled: false,
+        }));
+        self.slots[peer.to_usize()].emulated_delay = emulated_delay.saturating_sub(TIMER_ROUNDING);
     }
 
     fn set_connection(&mut self, index: usize, connection: Option<Box<Connection>>) {

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use jonquil_types::{ChainId, Channel, PublicKey, SigningKey, ValidatorIndex};
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::connector::Connector;
 pub use crate::counters::NetworkCounters;
@@ -84,8 +84,10 @@ impl TransportConfig {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
+    /// Names the peer in frames and events. All nodes agree on it, and no other key ever gets it.
+    pub index: ValidatorIndex,
     pub public_key: PublicKey,
     /// `host:port`, resolved on each dial. Of each pair, the validator with the lower index dials.
     pub address: Option<String>,
@@ -97,7 +99,7 @@ pub struct NetworkConfig {
     pub chain_id: ChainId,
     pub key: SigningKey,
     pub listen_address: SocketAddr,
-    /// All validators by index, including this one.
+    /// The nodes of the mesh, including this one.
     pub peers: Vec<Peer>,
     pub transport: TransportConfig,
 }
@@ -124,8 +126,20 @@ pub trait FrameHandler: Send + 'static {
 pub struct Network {
     mailboxes: [Arc<Mailbox>; 2],
     counters: Arc<NetworkCounters>,
+    membership: Membership,
     stop_connector: Option<oneshot::Sender<()>>,
     threads: Vec<JoinHandle<()>>,
+}
+
+/// Changes the nodes of a running mesh.
+#[derive(Clone)]
+pub struct Membership(watch::Sender<Vec<Peer>>);
+
+impl Membership {
+    /// Replaces `NetworkConfig::peers`. The sessions with unchanged peers continue; the others end.
+    pub fn set_peers(&self, peers: Vec<Peer>) {
+        self.0.send_replace(peers);
+    }
 }
 
 impl Network {
@@ -141,12 +155,18 @@ impl Network {
             |channel| EventLoop::new(channel, &config, build_handler(channel), counters.clone());
         let event_loops = [build_loop(Channel::Consensus)?, build_loop(Channel::Bulk)?];
         let mailboxes = event_loops.each_ref().map(EventLoop::get_mailbox);
+        let (peer_sender, peers) = watch::channel(config.peers.clone());
         let connector =
-            Connector::bind(config, mailboxes.clone(), counters.clone(), Box::new(handle_peer_event))?;
+            Connector::bind(config, peers, mailboxes.clone(), counters.clone(), Box::new(handle_peer_event))?;
 
         let (stop_connector, stop_signal) = oneshot::channel();
-        let mut network =
-            Self { mailboxes, counters, stop_connector: Some(stop_connector), threads: Vec::new() };
+        let mut network = Self {
+            mailboxes,
+            counters,
+            membership: Membership(peer_sender),
+            stop_connector: Some(stop_connector),
+            threads: Vec::new(),
+        };
         for (name, event_loop) in ["net-consensus", "net-bulk"].into_iter().zip(event_loops) {
             network.spawn_thread(name, move || event_loop.run_until_stopped())?;
         }
@@ -161,6 +181,10 @@ impl Network {
 
     pub fn create_sender(&self) -> FrameSender {
         FrameSender::new(self.mailboxes.clone(), self.counters.clone())
+    }
+
+    pub fn get_membership(&self) -> Membership {
+        self.membership.clone()
     }
 
     pub fn get_counters(&self) -> Arc<NetworkCounters> {

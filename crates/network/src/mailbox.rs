@@ -1,7 +1,7 @@
 //! The hand-off to an event loop: one lock and at most one wake-up per batch of commands.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
@@ -24,6 +24,7 @@ pub(crate) enum Command {
     SetConnection {
         peer: ValidatorIndex,
         connection: Option<Box<Connection>>,
+        emulated_delay: Duration,
     },
     /// The inbound quota of the peer has capacity again.
     ResumeReading(ValidatorIndex),

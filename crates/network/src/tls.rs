@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use jonquil_types::{PublicKey, SigningKey, ValidatorIndex};
+use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
@@ -33,7 +34,7 @@ pub(crate) struct TlsIdentity {
 #[derive(Debug)]
 pub(crate) struct PinnedKeys {
     provider: Arc<CryptoProvider>,
-    indexes: HashMap<PublicKey, ValidatorIndex>,
+    indexes: RwLock<HashMap<PublicKey, ValidatorIndex>>,
 }
 
 impl TlsIdentity {
@@ -54,7 +55,10 @@ impl TlsIdentity {
         &self,
         keys: impl IntoIterator<Item = (PublicKey, ValidatorIndex)>,
     ) -> Arc<PinnedKeys> {
-        Arc::new(PinnedKeys { provider: self.provider.clone(), indexes: keys.into_iter().collect() })
+        Arc::new(PinnedKeys {
+            provider: self.provider.clone(),
+            indexes: RwLock::new(keys.into_iter().collect()),
+        })
     }
 
     pub(crate) fn build_client_config(
@@ -90,10 +94,14 @@ impl TlsIdentity {
 }
 
 impl PinnedKeys {
+    pub(crate) fn set_keys(&self, keys: impl IntoIterator<Item = (PublicKey, ValidatorIndex)>) {
+        *self.indexes.write() = keys.into_iter().collect();
+    }
+
     pub(crate) fn find_validator(&self, raw_key: &CertificateDer<'_>) -> Result<ValidatorIndex, Error> {
         let public_key = raw_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
         let public_key = PublicKey(public_key.ok_or(CertificateError::BadEncoding)?);
-        let index = self.indexes.get(&public_key).copied();
+        let index = self.indexes.read().get(&public_key).copied();
         index.ok_or_else(|| Error::General(format!("the peer presented the unexpected key {public_key}")))
     }
 }

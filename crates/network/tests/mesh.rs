@@ -56,6 +56,7 @@ fn allocate_addresses(count: usize) -> Vec<SocketAddr> {
 
 fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkConfig {
     let peers = (0..).zip(addresses).map(|(index, address)| Peer {
+        index: ValidatorIndex(index),
         public_key: derive_validator_key(0, ValidatorIndex(index)).get_public_key(),
         address: Some(format!("localhost:{}", address.port())),
         emulated_delay: Duration::ZERO,
@@ -277,4 +278,25 @@ fn silent_session_times_out_and_a_newer_one_replaces_it() {
     }
     listener.send_frame(&[FIRST], Channel::Bulk, "frame");
     assert_eq!(dialer.receive_frame(Channel::Bulk), (SECOND, b"frame".to_vec()));
+}
+
+#[test]
+fn added_peer_joins_and_removed_peer_is_refused() {
+    let addresses = allocate_addresses(3);
+    let all_peers = build_config(&addresses, ValidatorIndex(0)).peers;
+    let select_peers = |indexes: [usize; 2]| indexes.map(|index| all_peers[index].clone()).to_vec();
+    let start_node = |index, peers| {
+        TestNode::start(NetworkConfig { peers, ..build_config(&addresses, ValidatorIndex(index)) })
+    };
+    let (removed, node) = (start_node(0, select_peers([0, 1])), start_node(1, select_peers([0, 1])));
+    let added = start_node(2, select_peers([1, 2]));
+    assert_eq!(node.receive_event(), Connected(ValidatorIndex(0)));
+
+    node.network.get_membership().set_peers(select_peers([1, 2]));
+    assert_eq!(node.receive_event(), Disconnected(ValidatorIndex(0)));
+    assert_eq!(node.receive_event(), Connected(ValidatorIndex(2)));
+    assert_eq!(added.receive_event(), Connected(ValidatorIndex(1)));
+    wait_until("the removed peer is refused", || node.get_counter("network_rejected_handshakes") > 0);
+    assert!(node.events.is_empty());
+    drop(removed);
 }

@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use jonquil_engine::SubmissionError;
+use jonquil_engine::{Event, SubmissionError, Verifier};
 use jonquil_mempool::Inserted;
 use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, Height, NodePhase, Transaction,
-    TransactionId, VerifiedTransaction,
+    CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, Height, NodePhase, PublicKey,
+    SignedChange, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 use jonquil_workers::SharedState;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
 use crate::admission::AdmissionVerifier;
+use crate::inbox::Inbox;
 
 /// Where client transactions go: to the own mempool, or to an upstream node.
 pub(crate) trait SubmissionSink: Send + Sync {
@@ -33,6 +34,9 @@ pub(crate) struct NodeBackend {
     pub(crate) committed_state: SharedState,
     pub(crate) block_reader: BlockReader,
     pub(crate) evidence: EvidenceStore,
+    pub(crate) verifier: Arc<Verifier>,
+    /// The key and the engine's input queue; `None` on a follower.
+    pub(crate) validator_port: Option<(PublicKey, Arc<Inbox>)>,
 }
 
 /// A submission whose authentic transactions are with the engine.
@@ -99,6 +103,20 @@ impl Backend for NodeBackend {
 
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
         Ok(self.block_reader.read_certified_header(height)?)
+    }
+
+    fn get_validator_history(&self) -> Arc<ValidatorHistory> {
+        self.verifier.get_history()
+    }
+
+    fn get_validator_index(&self) -> Option<ValidatorIndex> {
+        self.verifier.get_history().get_latest().validators.find_index(self.validator_port.as_ref()?.0)
+    }
+
+    fn submit_validator_change(&self, signed: Arc<SignedChange>) {
+        if let Some((_, inbox)) = &self.validator_port {
+            inbox.push_event(Event::SubmitChange(signed));
+        }
     }
 
     fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError> {

@@ -1,10 +1,11 @@
 //! Bounds the CPU time that each peer's consensus messages cost. A peer over its quota is not read for a
 //! while, so nothing is dropped and TCP slows that peer alone.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use jonquil_engine::VerificationWork;
-use jonquil_types::{Genesis, TokenBucket, Topology, ValidatorIndex};
+use jonquil_engine::{PeerTable, VerificationWork};
+use jonquil_types::{Height, TokenBucket, Topology, ValidatorHistory, ValidatorIndex};
 
 /// Estimates, including the engine's work. They are not measured, so a busy machine throttles nobody.
 const MESSAGE_COST: Duration = Duration::from_micros(5);
@@ -28,36 +29,47 @@ struct Bucket {
 
 #[derive(Clone)]
 pub(crate) struct CpuQuota {
+    table: Arc<PeerTable>,
+    block_interval: Duration,
     burst_cost: Duration,
-    /// By validator.
+    /// By index in `table`.
     buckets: Vec<Bucket>,
 }
 
 impl CpuQuota {
-    pub(crate) fn new(genesis: &Genesis, own_index: ValidatorIndex, now: Instant) -> Self {
-        let (topology, count) = (Topology::new(&genesis.validators), genesis.validators.get_count());
-        let (group, certificate_cost) = (topology.get_group(own_index), NEW_SIGNATURE_COST * count as u32);
-        let vote_fraction =
-            (certificate_cost * 2).div_duration_f64(genesis.block_interval.max(MIN_BLOCK_INTERVAL));
-        let mut buckets =
-            vec![
-                Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, tokens: TokenBucket::new(now) };
-                count
-            ];
+    pub(crate) fn new(table: Arc<PeerTable>, block_interval: Duration, now: Instant) -> Self {
+        let (validators, own_index) = (&table.get_committee().validators, table.get_own_index());
+        let (topology, count) = (Topology::new(validators), validators.get_count());
+        let group = if table.is_validator(own_index) { topology.get_group(own_index) } else { &[] };
+        let certificate_cost = NEW_SIGNATURE_COST * count as u32;
+        let vote_fraction = (certificate_cost * 2).div_duration_f64(block_interval.max(MIN_BLOCK_INTERVAL));
+        let bucket =
+            Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, tokens: TokenBucket::new(now) };
+        let mut buckets = vec![bucket; table.get_peer_count()];
         for member in group {
             buckets[member.to_usize()].core_fraction +=
                 vote_fraction * RELAY_SHARE_MULTIPLIER / group.len() as f64;
         }
-        Self { burst_cost: certificate_cost * BURST_CERTIFICATE_COUNT, buckets }
+        Self { table, block_interval, burst_cost: certificate_cost * BURST_CERTIFICATE_COUNT, buckets }
     }
 
-    /// Returns how long `peer` must not be read.
+    /// Starts again with the shares of the latest set, if it has changed.
+    pub(crate) fn follow_history(&mut self, history: Arc<ValidatorHistory>, now: Instant) {
+        if history.get_epoch() > self.table.get_committee().epoch {
+            let table = PeerTable::new(history, self.table.get_own_peer().public_key, Height(0));
+            *self = Self::new(Arc::new(table), self.block_interval, now);
+        }
+    }
+
+    /// Returns how long the peer with the mesh index `peer` must not be read.
     pub(crate) fn charge_message(
         &mut self,
         peer: ValidatorIndex,
         work: VerificationWork,
         now: Instant,
     ) -> Duration {
+        // The session of any other peer is being closed.
+        let Some(peer) = self.table.find_index(peer) else { return Duration::ZERO };
         let cost = MESSAGE_COST
             + CACHED_SIGNATURE_COST * work.cached_signature_count
             + NEW_SIGNATURE_COST * work.new_signature_count;
@@ -76,7 +88,9 @@ mod tests {
     fn build_quota(validator_count: u32, interval_ms: u64, now: Instant) -> CpuQuota {
         let interval = Duration::from_millis(interval_ms);
         let genesis = build_genesis(0, validator_count as usize, interval, Default::default());
-        CpuQuota::new(&genesis, ValidatorIndex(0), now)
+        let (history, own_key) =
+            (ValidatorHistory::from_genesis(&genesis), genesis.validators.as_slice()[0].public_key);
+        CpuQuota::new(Arc::new(PeerTable::new(Arc::new(history), own_key, Height(0))), interval, now)
     }
 
     fn build_work(new_signature_count: u32, cached_signature_count: u32) -> VerificationWork {

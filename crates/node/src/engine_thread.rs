@@ -18,6 +18,7 @@ use crate::Protocol;
 use crate::admission::AdmissionVerifier;
 use crate::backend::PendingSubmission;
 use crate::inbox::{Inbox, Input, Lane};
+use crate::mesh::Mesh;
 use crate::monitoring::Monitor;
 use crate::workers::WorkerQueues;
 
@@ -32,6 +33,7 @@ pub(crate) struct Clock {
 
 /// The queues that the engine thread reads and writes.
 pub(crate) struct EnginePorts {
+    pub(crate) mesh: Mesh,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) frame_sender: FrameSender,
     pub(crate) workers: WorkerQueues,
@@ -123,7 +125,9 @@ impl<P: Protocol> EngineThread<P> {
 
     fn handle_input(&mut self, input: Input) -> Result<()> {
         match input {
-            Input::Event(event, _permit) => self.handle_event(event),
+            Input::Event(event, _permit) => {
+                self.ports.mesh.table.convert_event(event).map_or(Ok(()), |event| self.handle_event(event))
+            }
             Input::Submission { results, reply } => {
                 let (submission, transactions) = PendingSubmission::new(results, reply);
                 let token = self.next_token;
@@ -150,7 +154,14 @@ impl<P: Protocol> EngineThread<P> {
     fn dispatch_action(&mut self, action: Action) -> Result<()> {
         let workers = &self.ports.workers;
         match action {
-            Action::Send { to, message } => _ = queue_message(&mut self.ports.frame_sender, to, &message),
+            Action::Send { to, message } => {
+                queue_message(
+                    &mut self.ports.frame_sender,
+                    self.ports.mesh.table.convert_recipients(to),
+                    &message,
+                );
+            }
+            Action::SetPeers(table) => self.ports.mesh.set_table(table),
             Action::VerifyTransactions { source: TransactionSource::Gossip { origin }, transactions } => {
                 self.gossip_jobs.push((origin, transactions));
             }
@@ -169,6 +180,7 @@ impl<P: Protocol> EngineThread<P> {
                 _ = workers.execution.send(job);
             }
             Action::Serve { to, request } => {
+                let Some(to) = self.ports.mesh.table.get_mesh_index(to) else { return Ok(()) };
                 self.dropped_job_count += u64::from(workers.sync_requests.try_send((to, request)).is_err());
             }
             Action::StoreEvidence(evidence) => {

@@ -91,8 +91,9 @@ impl Node {
 
         let follower_feed = FeedService::new(home, tip, &workers.serving, ThreadPriority::Normal)?;
         let (handle, publisher) = (follower_feed.runtime.handle().clone(), follower_feed.publisher.clone());
-        let verifier = Arc::new(Verifier::new(home.genesis.to_committee()));
-        let (upstreams, pushes) = Upstreams::start_sessions(&config.upstreams, chain_id, verifier, &handle);
+        let verifier = Arc::new(Verifier::from_history(boot_state.history.clone()));
+        let (upstreams, pushes) =
+            Upstreams::start_sessions(&config.upstreams, chain_id, verifier.clone(), &handle);
         let transaction_verifier = CachingVerifier::new(chain_id, home.config.transaction_verifier);
         let forwarder = Forwarder::new(upstreams.clone(), transaction_verifier, publisher.clone());
         let status = Arc::new(RwLock::default());
@@ -108,6 +109,8 @@ impl Node {
             committed_state: workers.committed_state.clone(),
             block_reader: workers.block_reader.clone(),
             evidence: workers.evidence.clone(),
+            verifier,
+            validator_port: None,
         });
         follower_feed.start_listening(backend.clone())?;
         let (runtime, rpc_server) = start_rpc_server(home, None, &config.region, backend)?;

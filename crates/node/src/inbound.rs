@@ -60,6 +60,7 @@ impl FrameHandler for MessageDecoder {
     fn finish_batch(&mut self) {
         let results = self.verifier.verify_metered_messages(std::mem::take(&mut self.messages));
         let now = Instant::now();
+        self.cpu_quota.follow_history(self.verifier.get_history(), now);
         let events = results.into_iter().zip(self.permits.drain(..)).map(|((event, work), permit)| {
             if let Event::Message { from, .. } | Event::InvalidMessage(from) = event
                 && self.channel == Channel::Consensus

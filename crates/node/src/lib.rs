@@ -17,6 +17,7 @@ mod follower;
 mod home;
 mod inbound;
 mod inbox;
+mod mesh;
 mod monitoring;
 mod node;
 mod process;

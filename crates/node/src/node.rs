@@ -2,16 +2,15 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use jonquil_engine::{BootState, Engine, Event, Verifier};
 use jonquil_exchange::Exchange;
-use jonquil_network::{Network, NetworkConfig, Peer, PeerEvent};
+use jonquil_network::{Network, NetworkConfig, PeerEvent};
 use jonquil_rpc::{RpcConfig, RpcServer};
 use jonquil_storage::{Disk, FileSystemDisk};
-use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
-use jonquil_types::{CachingVerifier, Validator, ValidatorIndex};
+use jonquil_types::{CachingVerifier, ValidatorIndex};
 use jonquil_workers::{BootParameters, Workers, boot, read_genesis_state};
 use parking_lot::RwLock;
 use tokio::runtime::Runtime;
@@ -23,6 +22,7 @@ use crate::engine_thread::{Clock, EnginePorts, EngineThread};
 use crate::follower::FeedService;
 use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
+use crate::mesh::{Mesh, build_network_config, log_membership};
 use crate::monitoring::MonitoringServer;
 use crate::threads::{ThreadPriority, ThreadSet};
 use crate::workers::{WorkerContext, spawn_workers};
@@ -51,27 +51,26 @@ impl Node {
     /// Recovers the chain from the disk, then joins the network and serves RPC. The engine thread
     /// drives `wrap_engine(engine)`.
     pub fn start<P: Protocol>(home: &Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<Self> {
-        let (committee, public_key) = (home.genesis.to_committee(), home.key.get_public_key());
-        let (chain_id, validator_count) = (committee.chain_id, committee.validators.get_count());
-        let own_index = committee.validators.find_index(public_key);
-        let own_index =
-            own_index.with_context(|| format!("the genesis file has no validator {public_key}"))?;
-        let network_config = build_network_config(home, own_index)?;
         let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
         let monitoring = MonitoringServer::start(home)?;
         let monitor = monitoring.monitor.clone();
         let (boot_state, workers) = recover_chain(home, monitor.wrap_disk(disk.clone()))?;
 
-        let (inbox, verifier) = (Arc::new(Inbox::default()), Arc::new(Verifier::new(committee)));
+        let table = Arc::new(boot_state.build_peer_table(home.key.get_public_key()));
+        let (chain_id, own_index) = (table.get_committee().chain_id, table.get_own_index());
+        let network_config = build_network_config(home, &table)?;
+        log_membership(&table);
+        let inbox = Arc::new(Inbox::default());
+        let verifier = Arc::new(Verifier::from_history(boot_state.history.clone()));
         let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
         let verification_thread_count = home.config.threads.get_verification_count();
         let admission = Arc::new(AdmissionVerifier::new(
             transaction_verifier.clone(),
-            validator_count,
+            table.get_committee().validators.get_count(),
             verification_thread_count,
             inbox.clone(),
         ));
-        let cpu_quota = CpuQuota::new(&home.genesis, own_index, Instant::now());
+        let cpu_quota = CpuQuota::new(table.clone(), home.genesis.block_interval, Instant::now());
         let network = start_network(network_config, &cpu_quota, &verifier, &inbox)?;
         let status = Arc::new(RwLock::default());
         let tip = boot_state.recent_blocks.last();
@@ -89,14 +88,18 @@ impl Node {
             committed_state: workers.committed_state.clone(),
             block_reader: workers.block_reader.clone(),
             evidence: workers.evidence.clone(),
+            verifier: verifier.clone(),
+            validator_port: Some((home.key.get_public_key(), inbox.clone())),
         });
         follower_feed.start_listening(backend.clone())?;
-        let region = &home.genesis.validators.as_slice()[own_index.to_usize()].region;
+        let region = &table.get_own_peer().region;
         let (runtime, rpc_server) = start_rpc_server(home, Some(own_index), region, backend)?;
         let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());
         monitor.attach_feed(feed.clone());
         let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
         let queues = (inbox.clone(), admission.clone());
+        let (section, membership) = (home.config.network.clone(), network.get_membership());
+        let mesh = Mesh { table, section, membership, verifier: verifier.clone() };
         // From here an error drops `node`, which stops the threads that have started.
         let mut node = Self {
             close_queues: Box::new(move || {
@@ -121,7 +124,7 @@ impl Node {
             boot_state,
             rand::random(),
             clock.read_now(),
-        )?;
+        );
         let protocol = wrap_engine(engine);
         let context = WorkerContext {
             transaction_verifier,
@@ -134,10 +137,10 @@ impl Node {
             response_filter: protocol.create_response_filter(),
         };
         let workers = spawn_workers(&mut node.threads, workers, context)?;
-        let ports = EnginePorts { inbox, frame_sender, workers, admission, feed, monitor, status };
+        let ports = EnginePorts { mesh, inbox, frame_sender, workers, admission, feed, monitor, status };
         let engine_thread = EngineThread::new(protocol, clock, ports);
         node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
-        tracing::info!(validator = %own_index, %chain_id, %rpc_address, "started");
+        tracing::info!(%chain_id, %rpc_address, "started");
         Ok(node)
     }
 
@@ -201,32 +204,6 @@ pub(crate) fn recover_chain<Key>(
     };
     boot(parameters, || read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root))
         .with_context(|| format!("cannot recover from {}", home.get_data_directory().display()))
-}
-
-fn build_network_config(home: &Home, own_index: ValidatorIndex) -> Result<NetworkConfig> {
-    let (section, validators) = (&home.config.network, &home.genesis.validators);
-    if let Some(public_key) = section.peers.keys().find(|key| validators.find_index(**key).is_none()) {
-        bail!("network.peers lists {public_key}, which is not a validator in the genesis file");
-    }
-    let own_region = &validators.as_slice()[own_index.to_usize()].region;
-    let build_peer = |Validator { public_key, region, .. }: &Validator| {
-        let delay = if section.emulate_latency {
-            get_reference_delay(own_region, region)
-        } else {
-            Some(Duration::ZERO)
-        };
-        let emulated_delay = delay.with_context(|| {
-            format!("network.emulate_latency needs the regions {REGION_NAMES:?}, found {own_region:?} and {region:?}")
-        })?;
-        Ok(Peer { public_key: *public_key, address: section.peers.get(public_key).cloned(), emulated_delay })
-    };
-    Ok(NetworkConfig {
-        chain_id: home.genesis.compute_chain_id(),
-        key: home.key.clone(),
-        listen_address: section.listen_address,
-        peers: validators.as_slice().iter().map(build_peer).collect::<Result<_>>()?,
-        transport: section.transport.clone(),
-    })
 }
 
 fn start_network(

@@ -8,7 +8,7 @@ use jonquil_state::State;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
     Block, Certificate, CertifiedHeader, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    Transaction,
+    SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use tokio::sync::oneshot;
 
@@ -48,6 +48,15 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Returns `None` if the block log has no commit with an output at `height`. May block.
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError>;
+
+    /// Has the validator set of every height that this node has committed.
+    fn get_validator_history(&self) -> Arc<ValidatorHistory>;
+
+    /// Returns the index of this node in the latest set, if it is a validator.
+    fn get_validator_index(&self) -> Option<ValidatorIndex>;
+
+    /// Offers a change with verified approvals to the proposers. Called only on a validator.
+    fn submit_validator_change(&self, signed: Arc<SignedChange>);
 
     /// May block.
     fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError>;

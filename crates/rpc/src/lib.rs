@@ -20,6 +20,7 @@ mod streams;
 mod submission;
 mod topics;
 mod tracker;
+mod validators;
 
 pub use backend::*;
 pub use feed::Feed;

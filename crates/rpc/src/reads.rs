@@ -199,7 +199,7 @@ impl Service {
             engine,
             connection_count: self.quotas.get_connection_count(),
             chain_id: self.config.chain_id,
-            validator_index: self.config.validator_index,
+            validator_index: self.backend.get_validator_index(),
             region: self.config.region.clone(),
             earliest_height: self.backend.get_earliest_height(),
             time: Timestamp::read_system_clock(),

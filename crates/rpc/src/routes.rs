@@ -137,6 +137,12 @@ pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
     });
     add_method(table, methods::GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
     add_method(table, methods::DISCOVER, |_, NoParameters {}, _| async { Ok(&**OPENRPC_DOCUMENT) });
+    add_method(table, methods::GET_VALIDATOR_CHANGES, |service, parameters, _| {
+        service.get_validator_changes(parameters)
+    });
+    add_method(table, methods::SEND_VALIDATOR_CHANGE, |service, parameters, _| {
+        service.send_validator_change(parameters)
+    });
     add_confirmations(table);
     add_stream(table, methods::BLOCKS, StreamRequest::for_blocks);
     add_stream(table, methods::ACCOUNT, StreamRequest::for_account);

@@ -1,4 +1,4 @@
-//! The files of a node: vote log, block log, checkpoints and evidence, over a swappable [`Disk`].
+//! The files of a node: vote log, block log, checkpoints, change proofs and evidence, over a swappable [`Disk`].
 //!
 //! Every file is append-only, carries a format version and consists of checksummed frames. A failed
 //! write or fsync is an error after which the caller must stop; opening the files again recovers.
@@ -6,6 +6,7 @@
 
 mod block_log;
 mod chain_marker;
+mod change_proofs;
 mod checkpoint;
 mod disk;
 mod error;
@@ -17,6 +18,7 @@ mod vote_log;
 
 pub use block_log::{BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, StoredCommit};
 pub use chain_marker::bind_chain;
+pub use change_proofs::ChangeProofStore;
 pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, CheckpointWriter};
 pub use disk::{Disk, DiskFile, FileSystemDisk};
 pub use error::{StorageError, StorageResult, discard_damage};

@@ -20,7 +20,5 @@ pub const MAX_GROUP_SIZE: usize = 25;
 pub const MAX_CHANGED_VALIDATORS: usize = 16;
 /// Validator set changes of one chain. All keys that a chain ever has then fit a `ValidatorIndex`.
 pub const MAX_EPOCH: u32 = 4000;
-/// Size limit of the name, the region and the peer address of an added validator.
-pub const MAX_VALIDATOR_TEXT_BYTES: usize = 260;
 /// Change proofs in one peer message or RPC answer.
 pub const MAX_PROOFS_PER_PAGE: usize = 16;

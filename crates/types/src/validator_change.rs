@@ -1,15 +1,14 @@
 //! A change of the validator set, its approval by the operators, and the proof that it was committed.
 
-use std::num::NonZeroU16;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_CHANGED_VALIDATORS, MAX_EPOCH, MAX_VALIDATOR_TEXT_BYTES};
+use crate::limits::{MAX_CHANGED_VALIDATORS, MAX_EPOCH};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, ChainId, Committee, Epoch, Hash, Header, Height,
     PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Validator, ValidatorIndex,
-    ValidatorSet, ValidatorSetError, build_signed_bytes, encode_value, hash_value, verify_signatures,
+    ValidatorRecord, ValidatorSet, ValidatorSetError, build_signed_bytes, check_label, check_peer_address,
+    encode_value, hash_value, verify_signatures,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -65,10 +64,8 @@ pub enum ChangeError {
     InvalidKeyCount(usize),
     #[error("the removed key {0} is listed twice or is not a validator")]
     UnknownKey(PublicKey),
-    #[error("the {0} of {1} must have 1 to {MAX_VALIDATOR_TEXT_BYTES} bytes and no control character")]
-    InvalidText(&'static str, PublicKey),
-    #[error("the peer_address of {0} is not host:port")]
-    InvalidAddress(PublicKey),
+    #[error("added validator {0}: {1}")]
+    InvalidField(PublicKey, String),
     #[error("the next validator set is invalid: {0}")]
     InvalidSet(#[from] ValidatorSetError),
     #[error("the change has {signer_count} approvals, but needs {quorum}: more than 2/3 of the validators")]
@@ -81,28 +78,24 @@ pub enum ChangeError {
     ConflictingProofs(Epoch),
 }
 
-pub fn is_host_and_port(address: &str) -> bool {
-    address
-        .rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok())
-}
-
 /// Returns `Header::metadata_hash` of a block that has `change`.
 pub(crate) fn hash_change_metadata(change: &ValidatorChange, remainder_hash: Hash) -> Hash {
     hash_value("change metadata", &(change, remainder_hash))
 }
 
+impl From<ValidatorRecord> for AddedValidator {
+    fn from(ValidatorRecord { name, public_key, region, peer_address, .. }: ValidatorRecord) -> Self {
+        Self { name, public_key, region, peer_address }
+    }
+}
+
 impl AddedValidator {
     fn to_validator(&self) -> Result<Validator, ChangeError> {
         let Self { name, public_key, region, peer_address } = self;
-        for (field, text) in [("name", name), ("region", region), ("peer_address", peer_address)] {
-            if !(1..=MAX_VALIDATOR_TEXT_BYTES).contains(&text.len()) || text.contains(char::is_control) {
-                return Err(ChangeError::InvalidText(field, *public_key));
-            }
-        }
-        if !is_host_and_port(peer_address) {
-            return Err(ChangeError::InvalidAddress(*public_key));
-        }
+        check_label("name", name)
+            .and(check_label("region", region))
+            .and(check_peer_address(peer_address))
+            .map_err(|error| ChangeError::InvalidField(*public_key, error.to_string()))?;
         Ok(Validator { name: name.clone(), public_key: *public_key, region: region.clone() })
     }
 }

@@ -50,6 +50,10 @@ impl ValidatorHistory {
         self.committees[..count].last()
     }
 
+    pub fn find_committee(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
+        self.committees.get(epoch.0.checked_sub(self.committees[0].epoch.0)? as usize)
+    }
+
     /// Returns the proofs that end `first_epoch` and later epochs.
     pub fn get_proofs_from(&self, first_epoch: Epoch) -> &[Arc<ChangeProof>] {
         &self.proofs[self.proofs.partition_point(|proof| proof.change.epoch < first_epoch)..]

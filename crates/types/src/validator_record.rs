@@ -11,6 +11,8 @@ use crate::{
 };
 
 const MAX_LABEL_BYTES: usize = 64;
+/// The longest DNS name with a port.
+const MAX_ADDRESS_BYTES: usize = 259;
 /// A record precedes the genesis from which the chain ID is derived.
 const RECORD_CHAIN_ID: ChainId = ChainId([0; 32]);
 
@@ -48,6 +50,7 @@ pub fn check_peer_address(address: &str) -> Result<(), RecordError> {
         let is_name = !host.is_empty() && host.chars().all(is_name_character);
         port.parse::<NonZeroU16>().is_ok() && (is_name || address.parse::<std::net::SocketAddr>().is_ok())
     });
+    let is_valid = is_valid && address.len() <= MAX_ADDRESS_BYTES;
     if is_valid { Ok(()) } else { Err(RecordError::InvalidAddress(address.to_owned())) }
 }
 

@@ -58,9 +58,11 @@ fn malformed_changes_are_refused() {
     for (removed, added, expected) in cases {
         assert!(get_error(build_change(&committee, removed, added)).contains(expected), "{expected}");
     }
-    for (address, expected) in [("host", "not host:port"), ("a\nb:1", "control character")] {
+    for (name, address, expected) in
+        [("a", "host", "expected host:port"), ("a\nb", "host:1", "control character")]
+    {
         let mut change = build_change(&committee, &[], &[4]);
-        change.added[0].peer_address = address.into();
+        (change.added[0].name, change.added[0].peer_address) = (name.into(), address.into());
         assert!(get_error(change).contains(expected), "{expected}");
     }
 }

@@ -13,10 +13,12 @@ use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_state::{Application, State};
 use jonquil_storage::{
-    BlockLog, BlockReader, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult, VoteLog,
-    VoteLogContent, bind_chain, discard_damage,
+    BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult,
+    VoteLog, VoteLogContent, bind_chain, discard_damage,
 };
-use jonquil_types::{Block, BlockId, CertifiedBlock, Genesis, Height, SigningState};
+use jonquil_types::{
+    Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Height, SigningState, ValidatorHistory,
+};
 
 use crate::state_file::load_state;
 use crate::{
@@ -61,6 +63,8 @@ struct ChainCursor {
     /// Unknown at the start of a checkpoint's history.
     parent_id: Option<BlockId>,
     recent_blocks: VecDeque<CertifiedBlock>,
+    /// Of the blocks that were read.
+    change_proofs: Vec<ChangeProof>,
     mempool: Mempool,
 }
 
@@ -71,7 +75,14 @@ impl ChainCursor {
         parent_id: Option<BlockId>,
     ) -> Self {
         let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed);
-        Self { history_start, next_height: history_start, parent_id, recent_blocks: VecDeque::new(), mempool }
+        Self {
+            history_start,
+            next_height: history_start,
+            parent_id,
+            recent_blocks: VecDeque::new(),
+            change_proofs: Vec::new(),
+            mempool,
+        }
     }
 
     fn is_next_block(&self, block: &Block) -> bool {
@@ -89,6 +100,7 @@ impl ChainCursor {
             return Ok(None);
         };
         self.mempool.commit_block(&certified.block);
+        self.change_proofs.extend(ChangeProof::from_block(&certified));
         (self.next_height, self.parent_id) = (self.next_height + 1, Some(certified.block.get_id()));
         if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
             self.recent_blocks.pop_front();
@@ -109,18 +121,24 @@ pub fn boot<A: Application>(
     bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
     let (vote_log, vote_log_content) = VoteLog::open(disk.clone())?;
     let evidence = EvidenceStore::open(disk.clone())?;
+    let change_proofs = ChangeProofStore::open(disk.clone(), parameters.genesis)?;
     let mut block_log = BlockLog::open(disk.clone(), config.segment_bytes)?;
     let block_reader = block_log.get_reader().clone();
 
-    let (committed, mut cursor) = match load_newest_checkpoint::<A>(&parameters, &checkpoints, &block_reader)?
-    {
+    let (committed, mut cursor) = match load_newest_checkpoint::<A>(
+        &parameters,
+        &checkpoints,
+        &block_reader,
+        &change_proofs.get_history(),
+    )? {
         Some(loaded) => loaded,
         None => start_from_genesis::<A>(&parameters, load_genesis_state()?)?,
     };
     let checkpoint_height = committed.state.get_height();
     let mut execution = ExecutionWorker::new(committed, config.checkpoint_interval);
     replay_blocks(&mut execution, &mut cursor, &block_reader)?;
-    let height = cursor.next_height - 1;
+    change_proofs.insert_proofs(&cursor.change_proofs)?;
+    let (height, history) = (cursor.next_height - 1, change_proofs.get_history());
     tracing::info!(%height, %checkpoint_height, "recovered the chain from the disk");
     discard_unusable_data(&checkpoints, checkpoint_height, &mut block_log, height)?;
 
@@ -133,9 +151,9 @@ pub fn boot<A: Application>(
     let committed_state = execution.get_shared_state().clone();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        block_log: BlockLogWorker(block_log),
+        block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
-        serving: ServingWorker::new(block_reader.clone(), checkpoints.clone()),
+        serving: ServingWorker::new(block_reader.clone(), checkpoints.clone(), change_proofs),
         checkpoint: CheckpointWorker::new(
             config.clone(),
             committed_state.clone(),
@@ -147,7 +165,10 @@ pub fn boot<A: Application>(
         committed_state,
         block_reader,
     };
-    Ok((BootState { signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool }, workers))
+    Ok((
+        BootState { history, signing_state, recent_blocks: recent_blocks.into(), undecided_blocks, mempool },
+        workers,
+    ))
 }
 
 /// Runs both at once. A restart is bound by one core otherwise. Both only read the disk, so the results do
@@ -196,11 +217,12 @@ fn load_newest_checkpoint<A: Application>(
     parameters: &BootParameters,
     checkpoints: &CheckpointStore,
     blocks: &BlockReader,
+    history: &ValidatorHistory,
 ) -> StorageResult<Option<(CommittedState, ChainCursor)>> {
     for height in checkpoints.list_heights() {
         let result = checkpoints
             .open_checkpoint(height)
-            .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks));
+            .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks, history));
         match discard_damage(result)?.flatten() {
             Some(loaded) => return Ok(Some(loaded)),
             None => {
@@ -216,10 +238,11 @@ fn load_checkpoint<A: Application>(
     parameters: &BootParameters,
     checkpoint: &Checkpoint,
     blocks: &BlockReader,
+    history: &ValidatorHistory,
 ) -> StorageResult<Option<(CommittedState, ChainCursor)>> {
     let metadata = checkpoint.get_metadata();
     let Some(certified) = &metadata.certified else { return Ok(None) };
-    let verdict = certified.verify_commit(&parameters.genesis.to_committee());
+    let verdict = history.verify_header(certified);
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
     let mut cursor = ChainCursor::new::<A>(parameters, metadata.history_start, None);
     let (state, history_result) = run_concurrently(

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use jonquil_engine::Event;
-use jonquil_storage::{BlockLog, StorageResult, VoteLog};
+use jonquil_storage::{BlockLog, ChangeProofStore, StorageResult, VoteLog};
 use jonquil_types::{BlockRecord, SigningState};
 
 /// Bounds the delay of the first acknowledgement of a long queue.
@@ -11,7 +11,10 @@ const MAX_BATCH_RECORDS: usize = 32;
 
 pub struct VoteLogWorker(pub(crate) VoteLog);
 
-pub struct BlockLogWorker(pub(crate) BlockLog);
+pub struct BlockLogWorker {
+    pub(crate) log: BlockLog,
+    pub(crate) change_proofs: ChangeProofStore,
+}
 
 impl VoteLogWorker {
     /// Writes the last of the queued `(sequence, state)` pairs, which replaces the others. Returns
@@ -39,10 +42,16 @@ impl BlockLogWorker {
             else {
                 break;
             };
-            self.0.append_record(&record)?;
+            // First, so that a start finds the validator set of each stored commit.
+            match &record {
+                BlockRecord::Body(_) => {}
+                BlockRecord::Commit { certified, .. } => self.change_proofs.insert_block(certified)?,
+                BlockRecord::ChangeProof(proof) => self.change_proofs.insert_proofs([&**proof])?,
+            }
+            self.log.append_record(&record)?;
             (last_sequence, has_commit) = (Some(sequence), is_commit(&record));
         }
-        self.0.sync_records()?;
+        self.log.sync_records()?;
         Ok(last_sequence.map(Event::BlockLogSynced))
     }
 }

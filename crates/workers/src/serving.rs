@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
-use jonquil_storage::{BlockReader, Checkpoint, CheckpointStore, StorageError, StorageResult};
+use jonquil_storage::{
+    BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, StorageError, StorageResult,
+};
 use jonquil_types::Height;
 
 /// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
@@ -14,6 +16,7 @@ const MAX_OPEN_CHECKPOINTS: usize = 3;
 pub struct ServingWorker {
     blocks: BlockReader,
     checkpoints: CheckpointStore,
+    change_proofs: ChangeProofStore,
     open_checkpoints: BTreeMap<Height, Checkpoint>,
     /// Stored checkpoints with a damaged chunk, which are no longer offered.
     damaged_heights: BTreeSet<Height>,
@@ -24,13 +27,23 @@ fn log_error<T>(result: StorageResult<T>) -> Option<T> {
 }
 
 impl ServingWorker {
-    pub(crate) fn new(blocks: BlockReader, checkpoints: CheckpointStore) -> Self {
-        Self { blocks, checkpoints, open_checkpoints: BTreeMap::new(), damaged_heights: BTreeSet::new() }
+    pub(crate) fn new(
+        blocks: BlockReader,
+        checkpoints: CheckpointStore,
+        change_proofs: ChangeProofStore,
+    ) -> Self {
+        Self {
+            blocks,
+            checkpoints,
+            change_proofs,
+            open_checkpoints: BTreeMap::new(),
+            damaged_heights: BTreeSet::new(),
+        }
     }
 
     /// Returns an independent worker on the same files.
     pub fn create_copy(&self) -> Self {
-        Self::new(self.blocks.clone(), self.checkpoints.clone())
+        Self::new(self.blocks.clone(), self.checkpoints.clone(), self.change_proofs.clone())
     }
 
     /// Returns the content of the `Message::SyncResponse` for the requester.
@@ -49,6 +62,9 @@ impl ServingWorker {
                 SyncResponse::Manifest(
                     heights.into_iter().find_map(|height| self.build_manifest(height)).map(Arc::new),
                 )
+            }
+            SyncRequest::ChangeProofs(first_epoch) => {
+                SyncResponse::ChangeProofs(self.change_proofs.get_history().list_proofs(first_epoch))
             }
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }

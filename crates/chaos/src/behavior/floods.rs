@@ -45,9 +45,9 @@ impl LyingEngine {
                 0 if behavior == Behavior::ForgedFlood => Message::Certificate(self.forge_certificate(vote)),
                 1 => {
                     let proposal = self.generate_proposal(height, round);
-                    wrap_proposal(proposal.sign_as(signer, &self.key, self.committee.chain_id))
+                    wrap_proposal(proposal.sign_as(signer, &self.key, self.committee.epoch_id))
                 }
-                _ => Message::Votes(vec![vote.sign_as(signer, &self.key, self.committee.chain_id)]),
+                _ => Message::Votes(vec![vote.sign_as(signer, &self.key, self.committee.epoch_id)]),
             };
             self.inject_broadcast(message);
         }
@@ -112,9 +112,9 @@ impl LyingEngine {
         let validator_count = self.topology.get_validator_count();
         let height = Height(self.choose_boundary(self.get_next_height().0));
         let (round, index) = (Round(self.choose_boundary(1) as u32), self.choose_boundary(1) as u32);
-        let progress = Progress { height, round, valid_round: Some(round) };
+        let progress = Progress { epoch: self.committee.epoch, height, round, valid_round: Some(round) };
         let vote = Vote { height, round, ballot: Ballot::Precommit(None) };
-        let signed = vote.sign_as(self.choose_boundary_validator(), &self.key, self.committee.chain_id);
+        let signed = vote.sign_as(self.choose_boundary_validator(), &self.key, self.committee.epoch_id);
         let signatures = vec![(signed.signer, signed.signature); self.choose_length(validator_count)];
         let votes = vec![signed; self.choose_length(2 * validator_count)];
         self.choose_item([

@@ -130,11 +130,11 @@ pub(super) fn corrupt_bytes(bytes: &mut [u8]) {
 
 impl LyingEngine {
     pub(super) fn sign_vote(&self, vote: Vote) -> SignedVote {
-        vote.sign_as(self.own_index, &self.key, self.committee.chain_id)
+        vote.sign_as(self.own_index, &self.key, self.committee.epoch_id)
     }
 
     pub(super) fn sign_proposal(&self, proposal: Proposal) -> SignedProposal {
-        proposal.sign_as(self.own_index, &self.key, self.committee.chain_id)
+        proposal.sign_as(self.own_index, &self.key, self.committee.epoch_id)
     }
 
     /// Differs after a restart, although the random sequence repeats.

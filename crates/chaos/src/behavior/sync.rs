@@ -94,7 +94,12 @@ impl LyingEngine {
             Behavior::StalledSync => self.get_next_height() + 2,
             _ => return None,
         };
-        Some(Progress { height, round: Round(u32::MAX), valid_round: Some(Round(u32::MAX)) })
+        Some(Progress {
+            epoch: self.committee.epoch,
+            height,
+            round: Round(u32::MAX),
+            valid_round: Some(Round(u32::MAX)),
+        })
     }
 
     pub(super) fn claim_height(&mut self, behavior: Behavior) {

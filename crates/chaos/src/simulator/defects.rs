@@ -77,7 +77,7 @@ impl DefectiveEngine {
             Ballot::Prevote(None) => {
                 let proposed = self.proposals.get(&(height, round)).filter(|_| self.locked_height == height);
                 let vote = Vote { height, round, ballot: Ballot::Prevote(proposed.copied()) };
-                let replacement = vote.sign_as(signed.signer, &self.key, self.committee.chain_id);
+                let replacement = vote.sign_as(signed.signer, &self.key, self.committee.epoch_id);
                 *signed = *self.prevotes.entry((height, round)).or_insert(replacement);
             }
             _ => {}

@@ -163,7 +163,7 @@ impl Simulation<'_> {
                 return self.send_message(node, &[to], &Message::SyncResponse(response));
             }
             Action::Admitted { results, .. } => self.count_admissions(&results),
-            Action::RecordTimeline(_) => {}
+            Action::RecordTimeline(_) | Action::SetPeers(_) => {}
             Action::StoreEvidence(evidence) => {
                 if let Err(error) = self.get_process_mut(node).workers.evidence.insert_evidence(evidence) {
                     return self.handle_worker_error(node, error.into());

@@ -214,8 +214,7 @@ impl Simulation<'_> {
         };
         let (config, seed) = (self.plan.engine.clone(), self.scheduler.rng.random());
         let now = self.read_clock(index, started_at);
-        let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now)
-            .expect("the key is in the genesis");
+        let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now);
         let protocol = match (self.nodes[index].role, self.options.defect) {
             (Role::Liar(behavior), _) => {
                 let liars = self.nodes.iter().filter(|node| matches!(node.role, Role::Liar(_)));

@@ -96,7 +96,8 @@ fn unknown_peer_cannot_join_the_mesh() {
     let genesis = jonquil_types::Genesis::read_file(&workspace.get_path("net/genesis.json")).unwrap();
     let key = jonquil_node::read_key_file(&workspace.get_path("unknown/validator.key")).unwrap();
     let target_key = get_text(&workspace.run_json("keys show v1/validator.key")["address"]).parse().unwrap();
-    let build_peer = |public_key, address| jonquil_network::Peer {
+    let build_peer = |index, public_key, address| jonquil_network::Peer {
+        index: jonquil_types::ValidatorIndex(index),
         public_key,
         address,
         emulated_delay: Default::default(),
@@ -105,8 +106,8 @@ fn unknown_peer_cannot_join_the_mesh() {
         chain_id: genesis.compute_chain_id(),
         listen_address: ([127, 0, 0, 1], unknown.peer_port).into(),
         peers: vec![
-            build_peer(key.get_public_key(), None),
-            build_peer(target_key, Some(format!("127.0.0.1:{}", target.peer_port))),
+            build_peer(0, key.get_public_key(), None),
+            build_peer(1, target_key, Some(format!("127.0.0.1:{}", target.peer_port))),
         ],
         key,
         transport: Default::default(),

@@ -46,12 +46,12 @@ impl Progress {
 
 impl Engine {
     fn get_progress(&self) -> Progress {
-        let height = self.get_certified_height() + 1;
+        let (epoch, height) = (self.committee.epoch, self.get_certified_height() + 1);
         let machine = &self.current.machine;
         if height == self.chain.get_next_height() {
-            Progress { height, round: machine.get_round(), valid_round: machine.get_valid_round() }
+            Progress { epoch, height, round: machine.get_round(), valid_round: machine.get_valid_round() }
         } else {
-            Progress { height, ..Progress::default() }
+            Progress { epoch, height, ..Progress::default() }
         }
     }
 
@@ -131,7 +131,7 @@ impl Engine {
         }
         if is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL {
             self.liveness.last_broadcast_at = now;
-            self.send_message(self.peers.list_connected(), Message::Status(progress));
+            self.send_message(self.peers.list_all_connected(), Message::Status(progress));
         }
         self.bypass_silent_relays(progress);
         let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;
@@ -146,6 +146,9 @@ impl Engine {
     }
 
     pub(super) fn answer_catch_up_request(&mut self, from: ValidatorIndex, theirs: Progress) {
+        if self.serve_change_proofs(from, theirs.epoch) {
+            return;
+        }
         let (ours, peer) = (self.get_progress(), self.peers.get_peer_mut(from));
         peer.progress = theirs;
         if !ours.is_ahead_of(&theirs)

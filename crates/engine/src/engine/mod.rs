@@ -1,6 +1,7 @@
 //! The engine's state, and the loop that turns one event into actions. Each submodule adds the
 //! methods of one part of the protocol.
 
+mod epochs;
 mod liveness;
 mod proposals;
 mod proposing;
@@ -20,10 +21,11 @@ use jonquil_mempool::{Gossip, Mempool};
 use jonquil_propagation::{PropagationAction, Propagator};
 use jonquil_types::{
     Block, BlockId, BlockRecord, Certificate, Committee, Counters, EngineStatus, Genesis, Height,
-    MonotonicTime, NodePhase, Now, PublicKey, Round, SignedProposal, SignedVote, SigningKey, SigningState,
-    Topology, ValidatorIndex,
+    MonotonicTime, NodePhase, Now, Round, SignedProposal, SignedVote, SigningKey, SigningState,
+    ValidatorIndex,
 };
 
+use self::epochs::{EpochComponents, PendingChange};
 use self::liveness::Liveness;
 use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
@@ -37,7 +39,7 @@ use crate::future_messages::FutureMessages;
 use crate::peers::Peers;
 use crate::signer::Signer;
 use crate::vote_relay::VoteRelay;
-use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message};
+use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message, PeerTable};
 
 /// Period of the checks that need no precise timer: silence, retransmission, sync and recovery.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,7 +50,7 @@ const STALL_INTERVAL_COUNT: u32 = 4;
 const MAX_ACTIVE_LAG: u64 = 4;
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-const COUNTER_NAMES: [&str; 9] = [
+const COUNTER_NAMES: [&str; 10] = [
     "discarded_overlays",
     "equivocations",
     "failed_rounds",
@@ -57,12 +59,9 @@ const COUNTER_NAMES: [&str; 9] = [
     "restored_snapshots",
     "rollbacks_detected",
     "synced_blocks",
+    "validator_changes",
     "vote_relay_fallbacks",
 ];
-
-#[derive(Debug, thiserror::Error)]
-#[error("key {0} is not in the validator set of the genesis file")]
-pub struct NotAValidator(pub PublicKey);
 
 /// Work that one component produced for another while an event is handled.
 enum Task {
@@ -101,7 +100,11 @@ struct BlockLogProgress {
 
 pub struct Engine {
     config: EngineConfig,
-    committee: Committee,
+    peer_table: Arc<PeerTable>,
+    /// Of the latest known epoch.
+    committee: Arc<Committee>,
+    pending_change: Option<PendingChange>,
+    seed: u64,
     block_interval: Duration,
     own_index: ValidatorIndex,
     now: Now,
@@ -137,6 +140,8 @@ pub struct Engine {
     gossip: Gossip,
     propagator: Propagator,
     counters: BTreeMap<&'static str, u64>,
+    /// Of the components of earlier epochs.
+    past_counters: Counters,
 }
 
 impl HeightState {
@@ -157,6 +162,7 @@ impl HeightState {
 
 impl Engine {
     /// `seed` must be unpredictable and differ on each start: it yields the handshake's challenge.
+    /// While `key` is not in the validator set, the engine only syncs and serves.
     pub fn new(
         config: EngineConfig,
         genesis: &Genesis,
@@ -164,20 +170,21 @@ impl Engine {
         boot: BootState,
         seed: u64,
         now: Now,
-    ) -> Result<Self, NotAValidator> {
-        let committee = genesis.to_committee();
-        let public_key = key.get_public_key();
-        let own_index = committee.validators.find_index(public_key).ok_or(NotAValidator(public_key))?;
-        let topology = Arc::new(Topology::new(&committee.validators));
-        let BootState { signing_state, recent_blocks, undecided_blocks, mut mempool } = boot;
+    ) -> Self {
+        let peer_table = Arc::new(boot.build_peer_table(key.get_public_key()));
+        let (committee, own_index) = (peer_table.get_committee().clone(), peer_table.get_own_index());
+        let EpochComponents { complaints, peers, vote_relay, downloader, gossip, mut propagator } =
+            EpochComponents::new(&config, &peer_table, seed, now);
+        let BootState { history, signing_state, recent_blocks, undecided_blocks, mut mempool } = boot;
         mempool.set_local_origin(own_index, config.gossip.tick);
         let recovery = Recovery::new(seed, now.monotonic);
         let signing_state =
             signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });
-        let signer = Signer::new(key, own_index, committee.chain_id, signing_state);
-        let mut propagator = Propagator::new(config.propagation.clone(), topology.clone(), own_index, seed);
+        let signer = Signer::new(key, own_index, &history, signing_state);
         recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
-        let highest_certificate = recent_blocks.last().map(|certified| certified.certificate.clone());
+        let certificates = (history.get_proofs().iter().map(|proof| &proof.certificate))
+            .chain(recent_blocks.iter().map(|certified| &certified.certificate));
+        let highest_certificate = certificates.max_by_key(|certificate| certificate.vote.height).cloned();
         let chain = Chain::new(&committee, recent_blocks);
         let machine = RoundMachine::new(chain.get_next_height(), &committee.validators, signer.get_state());
         let mut engine = Self {
@@ -199,32 +206,31 @@ impl Engine {
             block_budget: BlockBudget::new(
                 config.consensus.block_work_limit.max(genesis.block_interval * 3 / 4),
             ),
-            complaints: Complaints::new(committee.validators.get_count(), config.mempool.min_age, seed),
+            complaints,
             signer,
             last_vote_height: Height(0),
-            peers: Peers::new(committee.validators.get_count(), own_index),
+            peers,
             future_messages: FutureMessages::default(),
             liveness: Liveness::default(),
-            vote_relay: VoteRelay::new(
-                topology.clone(),
-                own_index,
-                config.consensus.vote_relay_count.into(),
-                committee.validators.get_quorum(),
-            ),
+            vote_relay,
             recovery,
-            downloader: Downloader::new(&topology, own_index),
+            downloader,
             block_sync: BlockSync::default(),
             snapshot_sync: SnapshotSync::default(),
             mempool,
-            gossip: Gossip::new(config.gossip.clone(), topology, own_index, seed, now),
+            gossip,
             propagator,
             counters: COUNTER_NAMES.map(|name| (name, 0)).into(),
+            past_counters: Counters::new(),
+            peer_table,
             committee,
+            pending_change: None,
+            seed,
             config,
         };
         engine.resume_height();
         undecided_blocks.into_iter().for_each(|block| engine.restore_undecided_block(block));
-        Ok(engine)
+        engine
     }
 
     pub fn handle_event(&mut self, event: Event, now: Now) {
@@ -241,10 +247,15 @@ impl Engine {
             }
             Event::Message { from, message } => {
                 self.peers.record_message(from, now.monotonic);
-                self.handle_message(from, message.into_message());
+                if message.is_verified_under(self.get_history())
+                    && self.accepts_message(from, message.as_message())
+                {
+                    self.handle_message(from, message.into_message());
+                }
             }
             Event::InvalidMessage(_) => self.increment_counter("invalid_messages"),
             Event::Submit { token, transactions } => self.admit_submissions(token, transactions),
+            Event::SubmitChange(signed) => self.submit_change(signed),
             Event::TransactionsVerified { source, results } => {
                 self.handle_verified_transactions(source, results)
             }
@@ -284,13 +295,17 @@ impl Engine {
         match message {
             Message::Votes(votes) => votes.into_iter().for_each(|vote| self.handle_vote(from, vote)),
             Message::RelayVote(vote) => {
-                if vote.signer == from {
+                if vote.signer == from && self.is_in_epoch(vote.vote.height) {
                     self.relay_vote(vote);
                 }
                 self.handle_vote(from, vote);
             }
             Message::Certificate(certificate) => self.handle_certificate(certificate),
-            Message::Status(progress) => self.peers.get_peer_mut(from).progress = progress,
+            Message::Status(progress) => {
+                self.peers.get_peer_mut(from).progress = progress;
+                self.serve_change_proofs(from, progress.epoch);
+            }
+            Message::ValidatorChange(signed) => self.set_pending_change(signed),
             Message::CatchUpRequest(progress) => self.answer_catch_up_request(from, progress),
             Message::Challenge(challenge) => self.answer_challenge(from, challenge),
             Message::ChallengeAnswer(answer) => self.handle_challenge_answer(from, *answer),
@@ -316,7 +331,8 @@ impl Engine {
             self.next_tick_at = now + TICK_INTERVAL;
             self.maintain_liveness();
             self.advance_recovery();
-            self.downloader.expire_requests(self.peers.get_reachable(), now);
+            self.downloader.expire_requests(self.peers.get_all_reachable(), now);
+            self.drop_removed_peers();
             self.advance_sync();
         }
         self.check_round_timeouts();
@@ -348,6 +364,10 @@ impl Engine {
 
     pub fn get_own_index(&self) -> ValidatorIndex {
         self.own_index
+    }
+
+    pub fn get_peer_table(&self) -> &Arc<PeerTable> {
+        &self.peer_table
     }
 
     /// Returns the newest committed block or a complete undecided block, if it has `block_id`.
@@ -386,10 +406,8 @@ impl Engine {
     }
 
     pub fn get_status(&self) -> EngineStatus {
-        let mut counters: Counters =
-            self.counters.iter().map(|(name, count)| (name.to_string(), *count)).collect();
-        self.gossip.add_counters(&mut counters);
-        self.propagator.add_counters(&mut counters);
+        let mut counters = self.collect_component_counters();
+        counters.extend(self.counters.iter().map(|(name, count)| (name.to_string(), *count)));
         EngineStatus {
             phase: self.get_phase(),
             height: self.executed_height,

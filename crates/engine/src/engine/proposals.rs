@@ -16,6 +16,9 @@ const MAX_FUTURE_HEIGHTS: u64 = 4;
 
 impl Engine {
     pub(super) fn call_propagator(&mut self, call: impl FnOnce(&mut Propagator, &mut Context<'_>)) {
+        if !self.is_participating() {
+            return;
+        }
         let mut actions = Vec::new();
         let reachable = self.peers.get_reachable();
         let mut context =
@@ -33,12 +36,18 @@ impl Engine {
     }
 
     pub(super) fn handle_propagation_message(&mut self, from: ValidatorIndex, message: PropagationMessage) {
+        let height = message.get_height();
+        if !self
+            .is_in_epoch(message.get_proposal().map_or(height, |signed| signed.proposal.height.min(height)))
+        {
+            return;
+        }
         if let Some(signed) = message.get_proposal() {
             self.record_proposal(signed);
         }
-        let height = message.get_height();
-        if height > self.chain.get_next_height() + 1 {
-            return self.defer_message(from, height - 1, Message::Propagation(message));
+        let due_height = self.committee.first_height.max(height - 1);
+        if due_height > self.chain.get_next_height() {
+            return self.defer_message(from, due_height, Message::Propagation(message));
         }
         if let Some(signed) = message.get_proposal().filter(|signed| self.register_proposal(signed)) {
             self.call_propagator(|propagator, context| propagator.admit_proposal(signed, context));

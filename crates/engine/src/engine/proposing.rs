@@ -88,7 +88,9 @@ impl Engine {
             return None;
         }
         let parent = self.candidates.get(&(height - 1, parent_id))?;
-        let undecided_parent = Some(parent.block.clone()?);
+        // After a change, the next set elects the proposer.
+        let undecided_parent =
+            Some(parent.block.clone().filter(|block| block.get_metadata().validator_change.is_none())?);
         Some(ProposalSlot {
             height,
             round,
@@ -110,7 +112,8 @@ impl Engine {
         let uncommitted_parent = slot.undecided_parent.as_deref();
         let parent = uncommitted_parent.or(self.chain.get_tip());
         let has_complaint = |validator| self.complaints.has_complaint(validator, slot.height);
-        let metadata = self.chain.build_metadata(parent, slot.round, has_complaint)?;
+        let mut metadata = self.chain.build_metadata(parent, slot.round, has_complaint)?;
+        metadata.validator_change = self.pending_change.as_ref().map(|pending| pending.signed.clone());
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);
         let time = self.now.wall.max(earliest_time.unwrap_or_default());
         let request = SelectionRequest {

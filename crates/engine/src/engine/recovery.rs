@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jonquil_types::{Hash, Height, MonotonicTime, SignedProposal, SignedVote, ValidatorIndex, hash_value};
+use jonquil_types::{
+    Epoch, Hash, Height, MonotonicTime, SignedProposal, SignedVote, ValidatorIndex, hash_value,
+};
 
 use super::Engine;
 use super::liveness::CERTIFICATE_LIMIT;
@@ -44,6 +46,20 @@ impl Recovery {
 }
 
 impl Engine {
+    /// An earlier set cannot reveal the votes of a later epoch. There can be none if its answers showed
+    /// that the height before the last one of its epoch was undecided.
+    pub(super) fn repeat_handshake_if_needed(&mut self, old_epoch: Epoch) {
+        let ending_proof = self.get_history().get_proofs_from(old_epoch).first();
+        let is_conclusive = matches!((&self.recovery, ending_proof),
+            (Recovery::CatchingUpTo(height), Some(proof)) if *height + 2 <= proof.header.height);
+        let is_rolled_back = self.signer.get_state().is_rolled_back;
+        if !is_conclusive || is_rolled_back || !self.is_validator() {
+            let seed = self.seed.wrapping_add(self.committee.epoch.0.into());
+            self.recovery = Recovery::new(seed, self.now.monotonic);
+            self.send_challenge(self.peers.list_connected());
+        }
+    }
+
     pub(super) fn send_challenge(&mut self, mut to: Vec<ValidatorIndex>) {
         if let Recovery::Handshake(handshake) = &self.recovery {
             to.retain(|peer| !handshake.responders.contains(peer));
@@ -85,7 +101,8 @@ impl Engine {
     }
 
     pub(super) fn advance_recovery(&mut self) {
-        let Recovery::Handshake(handshake) = &mut self.recovery else { return };
+        let is_validator = self.is_validator();
+        let (Recovery::Handshake(handshake), true) = (&mut self.recovery, is_validator) else { return };
         let (now, validators) = (self.now.monotonic, &self.committee.validators);
         let has_all_answers = handshake.responders.len() + 1 == validators.get_count();
         let is_rolled_back = self.signer.get_state().is_rolled_back;
@@ -105,12 +122,15 @@ impl Engine {
     }
 
     pub(super) fn check_own_vote(&mut self, signed: &SignedVote) {
-        if self.signer.is_unrecorded_vote(signed) {
+        if self.is_in_epoch(signed.vote.height) && self.signer.is_unrecorded_vote(signed) {
             self.handle_unrecorded_signature();
         }
     }
 
     pub(super) fn record_proposal(&mut self, signed: &SignedProposal) {
+        if !self.is_in_epoch(signed.proposal.height) {
+            return;
+        }
         self.peers.record_proposal(signed);
         if self.signer.is_unrecorded_proposal(signed) {
             self.handle_unrecorded_signature();

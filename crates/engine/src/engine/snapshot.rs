@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_consensus::RoundMachine;
 use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
 
-use super::{Engine, HeightState};
+use super::Engine;
 use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
 
 const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
@@ -74,6 +73,25 @@ impl SnapshotSync {
         match &self.stage {
             Stage::Restoring(restore) if restore.has_all_chunks() => Some(restore),
             _ => None,
+        }
+    }
+
+    /// Renumbers the peers for a new epoch. A chunk whose sender is gone is attributed to `own_index`.
+    pub(super) fn convert_peers(
+        &mut self,
+        convert_index: impl Fn(ValidatorIndex) -> Option<ValidatorIndex>,
+        own_index: ValidatorIndex,
+    ) {
+        self.distrusted_peers = self.distrusted_peers.iter().copied().filter_map(&convert_index).collect();
+        match &mut self.stage {
+            Stage::Idle => {}
+            Stage::CollectingManifests(manifests) => manifests.clear(),
+            Stage::Restoring(restore) => {
+                restore.sources = restore.sources.iter().copied().filter_map(&convert_index).collect();
+                for sender in restore.open_chunks.values_mut().flatten() {
+                    *sender = convert_index(*sender).unwrap_or(own_index);
+                }
+            }
         }
     }
 
@@ -229,10 +247,7 @@ impl Engine {
 
     /// Stops all work on the height in progress, which the snapshot skips.
     fn abandon_height(&mut self) {
-        let (height, now) = (self.chain.get_next_height(), self.now.monotonic);
-        let idle_machine = RoundMachine::new(height, &self.committee.validators, &Default::default());
-        self.current = HeightState::new(idle_machine, now, now);
-        self.tasks.clear();
+        self.stop_height();
         self.retain_proposals(|_| false);
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use jonquil_consensus::{BlockStatus, Input, Step};
 use jonquil_types::{
-    Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ExecutionOutput, Height,
-    MonotonicTime, NodePhase, Now, Round, Vote,
+    Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof,
+    ExecutionOutput, Height, MonotonicTime, NodePhase, Now, Round, Vote,
 };
 
 use super::{Engine, Task};
@@ -107,7 +107,7 @@ impl Engine {
             }
             // A decided block needs no verdict: honest validators have checked it.
             self.start_execution(block_id);
-        } else if decision.is_none() {
+        } else if decision.is_none() && self.is_participating() {
             self.start_validation(&block);
         }
     }
@@ -119,7 +119,12 @@ impl Engine {
             return;
         };
         candidate.verdict = Verdict::VerifyingCertificate;
-        if !self.chain.is_valid_child(block) || self.mempool.check_block(block).is_err() {
+        // A change is rare and costs at most one batch of signatures, so it needs no other thread.
+        let change = block.get_metadata().validator_change.as_ref();
+        if !self.chain.is_valid_child(block)
+            || self.mempool.check_block(block).is_err()
+            || change.is_some_and(|signed| signed.verify_approvals(&self.committee).is_err())
+        {
             return self.reject_candidate(block.get_height(), block_id);
         }
         match block.get_metadata().certificate.clone() {
@@ -313,6 +318,7 @@ impl Engine {
         certified: CertifiedBlock,
         output: Option<Arc<ExecutionOutput>>,
     ) {
+        self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
         self.block_log.last_commit =
             self.write_block_log(BlockRecord::Commit { certified: certified.clone(), output });
         self.mempool.begin_commit(certified.block.clone());

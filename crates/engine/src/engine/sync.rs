@@ -25,6 +25,10 @@ pub(super) struct BlockSync {
 }
 
 impl BlockSync {
+    pub(super) fn forget_peers(&mut self) {
+        self.pruned_peers.clear();
+    }
+
     pub(super) fn take_block(&mut self, height: Height) -> Option<CertifiedBlock> {
         self.blocks = self.blocks.split_off(&height);
         self.blocks.remove(&height)
@@ -70,6 +74,7 @@ impl Engine {
                     sync.pruned_peers.insert(from);
                 }
             }
+            SyncResponse::ChangeProofs(proofs) => self.handle_change_proofs(proofs),
             SyncResponse::Manifest(manifest) => self.handle_manifest(from, manifest),
             SyncResponse::Chunk { height, index, bytes } => self.handle_chunk(from, height, index, bytes),
         }
@@ -102,10 +107,11 @@ impl Engine {
         }
         let decision = self.current.machine.get_commit_certificate().and_then(|it| it.get_decision());
         let is_held = decision.is_some_and(|decision| self.get_candidate_block(decision.block_id).is_some());
-        let is_decided_recently = self
-            .current
-            .decided_at
-            .map_or(certified_height == height, |at| self.now.monotonic - at < RECONSTRUCTION_GRACE);
+        let is_decided_recently = self.is_participating()
+            && self
+                .current
+                .decided_at
+                .map_or(certified_height == height, |at| self.now.monotonic - at < RECONSTRUCTION_GRACE);
         self.request_blocks(
             if is_held || is_decided_recently { height + 1 } else { height },
             certified_height,
@@ -124,7 +130,7 @@ impl Engine {
 
     pub(super) fn send_sync_request(&mut self, request: SyncRequest) {
         if let Some(peer) =
-            self.downloader.assign_request(request, self.peers.get_reachable(), self.now.monotonic)
+            self.downloader.assign_request(request, self.peers.get_all_reachable(), self.now.monotonic)
         {
             self.send_message(vec![peer], Message::SyncRequest(request));
         }

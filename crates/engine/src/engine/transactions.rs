@@ -29,6 +29,9 @@ impl Engine {
         for (transaction, _) in
             transactions.into_iter().zip(&results).filter(|item| *item.1 == Ok(Inserted::New))
         {
+            if let Some(pending) = &mut self.pending_change {
+                pending.record_publication(&transaction);
+            }
             self.gossip.publish_transaction(transaction.into_inner(), self.now);
         }
         results.into_iter().map(|result| Ok(result?)).collect()

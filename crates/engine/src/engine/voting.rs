@@ -28,12 +28,22 @@ impl Engine {
         self.advance_sync();
     }
 
+    /// Replaces the round machine with one that knows nothing, and drops its pending work.
+    pub(super) fn stop_height(&mut self) {
+        let (height, now) = (self.chain.get_next_height(), self.now.monotonic);
+        let idle_machine = RoundMachine::new(height, &self.committee.validators, &Default::default());
+        self.current = HeightState::new(idle_machine, now, now);
+        self.tasks.clear();
+    }
+
     /// Tells a new machine what is already known about its height.
     pub(super) fn resume_height(&mut self) {
         let height = self.chain.get_next_height();
         let certificates = self.signer.get_state().lock.iter().chain(&self.highest_certificate);
         let certificates = certificates.filter(|certificate| certificate.vote.height == height).cloned();
-        let votes = self.signer.get_released_votes(height).into_iter().map(Input::Vote);
+        let is_participating = self.is_participating();
+        let votes =
+            self.signer.get_released_votes(height).into_iter().filter(|_| is_participating).map(Input::Vote);
         self.tasks.extend(certificates.map(Input::Certificate).chain(votes).map(Task::Input));
         self.start_voting();
     }
@@ -49,6 +59,9 @@ impl Engine {
     }
 
     pub(super) fn handle_vote(&mut self, from: ValidatorIndex, signed: SignedVote) {
+        if !self.is_in_epoch(signed.vote.height) {
+            return;
+        }
         if signed.signer == self.own_index {
             self.check_own_vote(&signed);
         } else {
@@ -81,7 +94,7 @@ impl Engine {
     }
 
     /// Returns whether `certificate` is a commit certificate above all earlier ones.
-    fn record_commit_certificate(&mut self, certificate: &Certificate) -> bool {
+    pub(super) fn record_commit_certificate(&mut self, certificate: &Certificate) -> bool {
         let is_new =
             certificate.get_decision().is_some() && certificate.vote.height > self.get_certified_height();
         if is_new {
@@ -201,6 +214,8 @@ impl Engine {
 
     pub(super) fn send_signed_message(&mut self, message: SignedMessage) {
         match message {
+            // Its epoch ended during the fsync.
+            SignedMessage::Vote(signed) if !self.is_in_epoch(signed.vote.height) => {}
             SignedMessage::Vote(signed) => {
                 self.last_vote_height = signed.vote.height;
                 self.record_vote_time(signed.vote);

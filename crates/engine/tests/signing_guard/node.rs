@@ -8,6 +8,7 @@ use jonquil_engine::{
     Verifier,
 };
 use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_types::ValidatorHistory;
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
 use jonquil_types::*;
 
@@ -50,13 +51,14 @@ impl Disk {
     fn boot_engine(&self, genesis: &Genesis, now: Now) -> Engine {
         let is_undecided = |body: &&Arc<Block>| body.get_height().0 == self.blocks.len() as u64 + 1;
         let boot = BootState {
+            history: Arc::new(ValidatorHistory::from_genesis(genesis)),
             signing_state: self.signing_state.clone(),
             recent_blocks: self.blocks[self.blocks.len().saturating_sub(2)..].to_vec(),
             undecided_blocks: self.bodies.iter().filter(is_undecided).cloned().collect(),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
         };
         let key = derive_validator_key(0, OWN_INDEX);
-        Engine::new(EngineConfig::default(), genesis, key, boot, now.monotonic.0, now).unwrap()
+        Engine::new(EngineConfig::default(), genesis, key, boot, now.monotonic.0, now)
     }
 }
 

@@ -146,6 +146,8 @@ impl Queues {
             Source::Client(_) => self.submissions.push_job(job, false),
             Source::Gossip(origin) => {
                 let share_bytes = MAX_GOSSIP_BYTES / self.gossip.len();
+                // The validator set may have grown.
+                self.gossip.resize_with(self.gossip.len().max(origin.to_usize() + 1), JobQueue::default);
                 let queue = &self.gossip[origin.to_usize()];
                 if self.gossip_bytes >= MAX_GOSSIP_BYTES && queue.byte_count >= share_bytes {
                     return false;

@@ -88,6 +88,7 @@ impl Throttle {
     }
 
     fn record_sample(&mut self, traffic: &Traffic, elapsed: f64, capacity: Capacity) {
+        self.origin_rates.resize(traffic.origins.len(), 0.0);
         for (rate, flow) in self.origin_rates.iter_mut().zip(&traffic.origins) {
             // Arrivals overstate a sustainable rate while a backlog grows, and service while it drains.
             let count = flow.arrived_count.min(flow.served_count);

@@ -11,3 +11,4 @@ mod proxy;
 mod rate_limits;
 mod streams;
 mod submissions;
+mod validator_changes;

@@ -13,7 +13,7 @@ use jonquil_rpc::{
     StoredBlock,
 };
 use jonquil_state::{State, execute_block};
-use jonquil_types::testing::{build_genesis, derive_account_key, sign_certificate};
+use jonquil_types::testing::{build_genesis, certify_vote, derive_account_key, sign_certificate};
 use jonquil_types::*;
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
@@ -27,9 +27,10 @@ pub struct Chain {
     /// Both apply to the nodes that start later.
     pub has_account_history: AtomicBool,
     pub limits: Mutex<RpcLimits>,
-    seed: u64,
+    pub seed: u64,
     genesis_state: State,
     ledger: Mutex<Ledger>,
+    pub history: Mutex<ValidatorHistory>,
 }
 
 #[derive(Default)]
@@ -41,6 +42,7 @@ struct Ledger {
     used_nonces: HashSet<NonceKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
     damaged_height: Option<Height>,
+    pending_change: Option<Arc<SignedChange>>,
 }
 
 pub struct MockBackend {
@@ -127,6 +129,7 @@ impl Chain {
         let genesis =
             build_genesis(seed, validator_count, Duration::from_millis(200), genesis_state.get_root());
         Arc::new(Self {
+            history: Mutex::new(ValidatorHistory::from_genesis(&genesis)),
             genesis,
             has_account_history: true.into(),
             limits: Mutex::default(),
@@ -151,6 +154,11 @@ impl Chain {
     }
 
     pub fn sign_vote(&self, vote: Vote) -> Certificate {
+        if let Some(committee) =
+            self.history.lock().get_committee(vote.height).filter(|it| it.epoch > Epoch(0))
+        {
+            return certify_vote(self.seed, committee, vote);
+        }
         sign_certificate(
             self.seed,
             self.genesis.compute_chain_id(),
@@ -178,11 +186,14 @@ impl Chain {
         let mut transactions: Vec<_> = ledger.pending.drain(..).chain(extra).collect();
         transactions.retain(|item| item.get_window().contains_time(position.time));
         ledger.used_nonces.extend(transactions.iter().map(Transaction::get_nonce_key));
-        let block = Arc::new(Block::new(position, BlockMetadata::default(), transactions));
+        let metadata = BlockMetadata { validator_change: ledger.pending_change.take(), ..Default::default() };
+        let block = Arc::new(Block::new(position, metadata, transactions));
         let state = ledger.state.get_or_insert_with(|| self.genesis_state.clone());
         let (overlay, _) = execute_block::<Exchange>(state, &block).unwrap();
         let ballot = Ballot::Precommit(Some(overlay.get_decision()));
         let certificate = self.sign_vote(Vote { height: position.height, round: Round(0), ballot });
+        let certified = CertifiedBlock { block: block.clone(), certificate: certificate.clone() };
+        self.history.lock().add_block(&certified).unwrap();
         let applied = state.apply(overlay, &certificate).unwrap();
         let committed =
             CommittedBlock { block, certificate, output: applied.output, receipt_tree: applied.receipt_tree };
@@ -361,6 +372,18 @@ impl Backend for MockBackend {
         let stored = self.block_log.lock().get(&height).cloned();
         Ok(stored
             .and_then(|item| Some(build_header(&item.block, &item.certificate, item.output.as_deref()?))))
+    }
+
+    fn get_validator_history(&self) -> Arc<ValidatorHistory> {
+        Arc::new(self.chain.history.lock().clone())
+    }
+
+    fn get_validator_index(&self) -> Option<ValidatorIndex> {
+        Some(ValidatorIndex(2))
+    }
+
+    fn submit_validator_change(&self, signed: Arc<SignedChange>) {
+        self.chain.ledger.lock().pending_change = Some(signed);
     }
 
     fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError> {

@@ -7,21 +7,23 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_api::ErrorKind;
+use jonquil_api::{Encoded, ErrorKind};
 use jonquil_exchange::{BatchMode, Operation, Side};
-use jonquil_types::{BlockTimeline, Height, Transaction};
+use jonquil_types::{BlockTimeline, Height, SignedChange, Transaction};
 use serde_json::{Map, Value, json};
 
 use crate::mock_chain::*;
 use crate::protocol::{build_evidence, encode_transaction};
 use crate::proxy::RawConnection;
 use crate::streams::{build_order, sign_order};
+use crate::validator_changes::sign_rotation;
 
 struct Fixture {
     chain: Arc<Chain>,
     node: Node,
     document: Value,
     confirmed: Transaction,
+    change: SignedChange,
 }
 
 fn list_elements(value: &Value) -> &[Value] {
@@ -73,7 +75,7 @@ impl Fixture {
         let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
         let document = connection.call_method("rpc.discover", json!([])).await["result"].take();
         chain.start_producing(Duration::from_millis(50));
-        Self { chain, node, document, confirmed }
+        Self { change: sign_rotation(&chain, 4), chain, node, document, confirmed }
     }
 
     fn list_values(&self, parameter: &Value) -> Vec<Value> {
@@ -88,7 +90,8 @@ impl Fixture {
             "transactions" => vec![json!([old, new, "AAAA"])],
             "id" => vec![json!(self.confirmed.get_id()), json!("00".repeat(32))],
             "address" => vec![json!(get_address(0))],
-            "market" | "sequence" => vec![json!(0)],
+            "change" => vec![json!(Encoded::from_value(&self.change))],
+            "market" | "sequence" | "fromEpoch" => vec![json!(0)],
             "height" | "minHeight" | "fromHeight" | "limit" | "depth" => vec![json!(1)],
             "knownHeights" => vec![json!([1])],
             "proofOnly" => vec![json!(true)],

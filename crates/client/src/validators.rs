@@ -1,0 +1,133 @@
+//! Follows validator set changes, and submits them.
+//!
+//! A certificate of a later epoch fails verification. The node that sent it is then asked for change
+//! proofs, and is rejected only if it has none.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_api::{
+    BlockDetail, Encoded, GetValidatorChangesParameters, SendValidatorChangeParameters,
+    ValidatorChangesResult, methods,
+};
+use jonquil_types::{ChangeProof, Epoch, SignedChange, ValidatorHistory};
+use tokio::time::{sleep, timeout};
+
+use crate::endpoint::Endpoint;
+use crate::{Client, ClientError, VerificationError, Verifier};
+
+/// A change is sent again at this interval until it is committed, since validators do not store it.
+const CHANGE_RESEND_INTERVAL: Duration = Duration::from_millis(200);
+
+fn add_proofs(verifier: &Verifier, result: &ValidatorChangesResult) -> Result<(), VerificationError> {
+    result.proofs.iter().try_for_each(|proof| verifier.add_change_proof(&proof.decode_value()?))
+}
+
+/// Calls `fetch_page`, which adds proofs and returns the node's epoch, while that brings the verifier closer.
+async fn fetch_pages<F: Future<Output = Result<Epoch, ClientError>>>(
+    verifier: &Verifier,
+    fetch_page: impl Fn(GetValidatorChangesParameters) -> F,
+) -> Result<(), ClientError> {
+    loop {
+        let from_epoch = verifier.get_epoch();
+        let node_epoch = fetch_page(GetValidatorChangesParameters { from_epoch }).await?;
+        if !(from_epoch + 1..node_epoch).contains(&verifier.get_epoch()) {
+            return Ok(());
+        }
+    }
+}
+
+impl Endpoint {
+    /// Boxed, so that this rare path does not enlarge the future of every submission.
+    fn fetch_changes<'a>(
+        self: &'a Arc<Self>,
+    ) -> Pin<Box<dyn Future<Output = Result<(), ClientError>> + Send + 'a>> {
+        let verifier = &self.context.chain.verifier;
+        let fetch_page = move |parameters| async move {
+            let result = self.call_method(methods::GET_VALIDATOR_CHANGES, parameters).await?;
+            add_proofs(verifier, &result).map(|()| result.epoch).map_err(|error| self.reject_answer(error))
+        };
+        Box::pin(fetch_pages(verifier, fetch_page))
+    }
+
+    /// Handles `error` of a verification that began in `old_epoch`. `Ok` means that it is worth repeating.
+    pub async fn follow_changes(
+        self: &Arc<Self>,
+        old_epoch: Epoch,
+        error: VerificationError,
+    ) -> Result<(), ClientError> {
+        let has_advanced = || self.context.chain.verifier.get_epoch() > old_epoch;
+        if !matches!(error, VerificationError::Certificate(_) | VerificationError::InvalidEvidence) {
+            return Err(self.reject_answer(error));
+        }
+        if !has_advanced()
+            && let Err(error @ ClientError::Verification { .. }) = self.fetch_changes().await
+        {
+            return Err(error);
+        }
+        if has_advanced() { Ok(()) } else { Err(self.reject_answer(error)) }
+    }
+
+    /// Runs `verify` on an answer of this node, under the validator set that the answer needs.
+    pub async fn verify_answer<T>(
+        self: &Arc<Self>,
+        verify: impl Fn(&Verifier) -> Result<T, VerificationError>,
+    ) -> Result<T, ClientError> {
+        let verifier = &self.context.chain.verifier;
+        loop {
+            let epoch = verifier.get_epoch();
+            match verify(verifier) {
+                Ok(value) => return Ok(value),
+                Err(error) => self.follow_changes(epoch, error).await?,
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Returns the validator sets up to that of the block after the latest one.
+    pub async fn get_validator_history(&self) -> Result<Arc<ValidatorHistory>, ClientError> {
+        self.get_block(None, BlockDetail::Header).await?;
+        // That block may itself be the last of its epoch.
+        self.fetch_validator_changes().await
+    }
+
+    /// Adds the proofs of the first node that answers, whatever its height, and returns all known sets.
+    pub async fn fetch_validator_changes(&self) -> Result<Arc<ValidatorHistory>, ClientError> {
+        let verifier = self.get_verifier();
+        let verify =
+            |result: ValidatorChangesResult| add_proofs(verifier, &result).map(|()| Some(result.epoch));
+        let fetch_page = |parameters| self.try_endpoints(methods::GET_VALIDATOR_CHANGES, parameters, verify);
+        fetch_pages(verifier, fetch_page).await.map(|()| verifier.get_history())
+    }
+
+    /// Sends `signed` until its epoch has ended, and returns the verified proof of that end. Its `change`
+    /// differs from the submitted one if another was committed first.
+    pub async fn submit_validator_change(
+        &self,
+        signed: &SignedChange,
+    ) -> Result<Arc<ChangeProof>, ClientError> {
+        let (verifier, epoch) = (self.get_verifier(), signed.change.epoch);
+        let parameters = SendValidatorChangeParameters { change: Encoded::from_value(signed) };
+        let submit_until_committed = async {
+            self.fetch_validator_changes().await?;
+            // Each node in turn comes first, because one may accept the change and then withhold it.
+            let mut client = self.clone();
+            loop {
+                if let Some(proof) = verifier.get_history().get_proofs_from(epoch).first() {
+                    return Ok(proof.clone());
+                }
+                let verify = |result: ValidatorChangesResult| add_proofs(verifier, &result).map(Some);
+                client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await?;
+                if verifier.get_epoch() <= epoch {
+                    sleep(CHANGE_RESEND_INTERVAL).await;
+                }
+                client.endpoints =
+                    client.endpoints.iter().cycle().skip(1).take(self.endpoints.len()).cloned().collect();
+            }
+        };
+        let limit = self.context.config.change_timeout;
+        timeout(limit, submit_until_committed).await.unwrap_or(Err(ClientError::ChangeTimeout))
+    }
+}

@@ -1,0 +1,76 @@
+//! Keeps the peer network and the message verifier in step with the engine's validator set.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use jonquil_engine::{MeshPeer, PeerTable, Verifier};
+use jonquil_network::{Membership, NetworkConfig, Peer};
+use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
+
+use crate::{Home, NetworkSection};
+
+pub(crate) struct Mesh {
+    pub(crate) table: Arc<PeerTable>,
+    pub(crate) section: NetworkSection,
+    pub(crate) membership: Membership,
+    pub(crate) verifier: Arc<Verifier>,
+}
+
+/// The address in a change is newer than any in the configuration.
+fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
+    let own_peer = table.get_own_peer();
+    let build_peer = |MeshPeer { mesh_index, public_key, region, peer_address }: &MeshPeer| Peer {
+        index: *mesh_index,
+        public_key: *public_key,
+        address: peer_address.as_ref().or(section.peers.get(public_key)).cloned(),
+        emulated_delay: get_reference_delay(&own_peer.region, region)
+            .filter(|_| section.emulate_latency)
+            .unwrap_or(Duration::ZERO),
+    };
+    table.iter_allowed_peers().chain([own_peer]).map(build_peer).collect()
+}
+
+pub(crate) fn build_network_config(home: &Home, table: &PeerTable) -> Result<NetworkConfig> {
+    let (section, validators) = (&home.config.network, &home.genesis.validators);
+    let is_known = |key| validators.find_index(key).is_some() || key == home.key.get_public_key();
+    if let Some(public_key) = section.peers.keys().find(|key| !is_known(**key)) {
+        bail!("network.peers lists {public_key}, which is not a validator in the genesis file");
+    }
+    let mut regions = validators.as_slice().iter().map(|validator| validator.region.as_str());
+    if let Some(region) = regions.find(|region| section.emulate_latency && !REGION_NAMES.contains(region)) {
+        bail!("network.emulate_latency needs the regions {REGION_NAMES:?}, found {region:?}");
+    }
+    Ok(NetworkConfig {
+        chain_id: home.genesis.compute_chain_id(),
+        key: home.key.clone(),
+        listen_address: section.listen_address,
+        peers: list_peers(section, table),
+        transport: section.transport.clone(),
+    })
+}
+
+pub(crate) fn log_membership(table: &PeerTable) {
+    let (committee, own_index) = (table.get_committee(), table.get_own_index());
+    let (epoch, first_height, count) =
+        (committee.epoch, committee.first_height, committee.validators.get_count());
+    if table.is_validator(own_index) {
+        tracing::info!(%epoch, %first_height, "this node is validator {own_index} of {count}");
+    } else {
+        let public_key = table.get_own_peer().public_key;
+        tracing::warn!(%epoch, %first_height, "{public_key} is not a validator; it votes once a change adds it");
+    }
+}
+
+impl Mesh {
+    pub(crate) fn set_table(&mut self, table: Arc<PeerTable>) {
+        self.verifier.update_history(table.get_history());
+        self.membership.set_peers(list_peers(&self.section, &table));
+        if table.get_committee().epoch == self.table.get_committee().epoch {
+            tracing::info!("the removed validators are no longer needed as peers");
+        } else {
+            log_membership(&table);
+        }
+        self.table = table;
+    }
+}

@@ -1,0 +1,98 @@
+//! Clients follow validator set changes by themselves, and refuse the certificates of a retired set.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, VerificationError};
+use jonquil_rpc::Backend;
+use jonquil_types::limits::MAX_PROOFS_PER_PAGE;
+use jonquil_types::testing::{approve_change, build_added_validator, certify_empty_block};
+use jonquil_types::*;
+
+use crate::mock_chain::*;
+
+/// Replaces the first validator with the derived key number `key_index`.
+pub fn sign_rotation(chain: &Chain, key_index: u16) -> SignedChange {
+    let committee = chain.history.lock().get_latest().clone();
+    let removed = vec![committee.validators.as_slice()[0].public_key];
+    let added = vec![build_added_validator(chain.seed, key_index, "localhost:1".into())];
+    approve_change(chain.seed, &committee, ValidatorChange::new(&committee, removed, added))
+}
+
+fn commit_rotation(chain: &Chain, node: &Node, key_index: u16) {
+    node.backend.submit_validator_change(Arc::new(sign_rotation(chain, key_index)));
+    chain.commit_block(Vec::new());
+}
+
+#[tokio::test]
+async fn reads_streams_and_confirmations_follow_changes() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let change_count = MAX_PROOFS_PER_PAGE as u16 + 2;
+    (4..4 + change_count).for_each(|key_index| commit_rotation(&chain, &node, key_index));
+    let height = chain.commit_block(Vec::new());
+    assert_eq!(client.get_account(get_address(1)).await.unwrap().get_height(), height);
+    assert_eq!(client.get_verifier().get_epoch(), Epoch(change_count.into()));
+    client.get_block(Some(Height(1)), BlockDetail::Full).await.unwrap();
+
+    let mut blocks = client.subscribe_blocks(Some(height + 1)).await.unwrap();
+    commit_rotation(&chain, &node, 100);
+    chain.commit_block(Vec::new());
+    for expected in [height + 1, height + 2] {
+        assert_eq!(blocks.receive_update().await.unwrap().get_height(), expected);
+    }
+
+    commit_rotation(&chain, &node, 101);
+    chain.start_producing(Duration::from_millis(20));
+    expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
+    assert_eq!(client.get_verifier().get_epoch(), Epoch(u32::from(change_count) + 2));
+}
+
+#[tokio::test]
+async fn retired_set_cannot_certify_for_a_client_that_knows_the_change() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    commit_rotation(&chain, &node, 4);
+    let forged = certify_empty_block(chain.seed, &chain.genesis.to_committee(), Height(2), None);
+    let (header, certificate) = (forged.block.get_header().clone(), forged.certificate);
+    let forged = CertifiedHeader { header, result: ExecutionResult::default(), certificate };
+    // The long-range limit: without the proof, the retired set is all that the client can trust.
+    client.get_verifier().verify_header(forged.clone()).unwrap();
+    let history = client.fetch_validator_changes().await.unwrap();
+    let error = client.get_verifier().verify_header(forged.clone()).unwrap_err();
+    assert_eq!(error, CertificateError::InvalidSignature.into());
+
+    let trusted_checkpoint = Some(Committee::clone(history.get_latest()));
+    let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], config.clone()).unwrap();
+    assert!(client.get_verifier().verify_header(forged).is_err());
+    commit_rotation(&chain, &node, 5);
+    chain.commit_block(Vec::new());
+    assert_eq!(client.get_block(None, BlockDetail::Header).await.unwrap().header.get_height(), Height(3));
+    let Err(ClientError::Verification { error, .. }) =
+        client.get_block(Some(Height(1)), BlockDetail::Header).await
+    else {
+        panic!("expected a verification error");
+    };
+    assert_eq!(error, VerificationError::Certificate(CertificateError::BeforeCheckpoint(Height(1))));
+    let other_client = Client::new(&Chain::new(4).genesis, &[node.get_endpoint()], config);
+    assert!(matches!(other_client, Err(ClientError::ForeignCheckpoint)));
+}
+
+#[tokio::test]
+async fn change_is_submitted_once_and_only_with_a_quorum() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    chain.start_producing(Duration::from_millis(20));
+    let (signed, rival) = (sign_rotation(&chain, 4), sign_rotation(&chain, 5));
+    let unapproved = SignedChange { approvals: signed.approvals[..2].to_vec(), ..signed.clone() };
+    let error = client.submit_validator_change(&unapproved).await.unwrap_err();
+    assert!(error.to_string().contains("has 2 approvals, but needs 3"), "{error}");
+    for submitted in [&signed, &signed, &rival] {
+        assert_eq!(client.submit_validator_change(submitted).await.unwrap().change, signed.change);
+    }
+    assert_eq!(client.get_validator_history().await.unwrap().get_epoch(), Epoch(1));
+}
