@@ -34,8 +34,12 @@ impl ToPython for ClientError {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         let message = self.to_string();
         let (class_name, endpoint) = match self {
-            Self::InvalidEndpoint { .. } | Self::NoEndpoints => return Err(build_value_error(message)),
-            Self::ExpiryTimeout => return build_exception(py, "ExpiryTimeoutError", &message),
+            Self::InvalidEndpoint { .. } | Self::NoEndpoints | Self::ForeignCheckpoint => {
+                return Err(build_value_error(message));
+            }
+            Self::ExpiryTimeout | Self::ChangeTimeout => {
+                return build_exception(py, "ExpiryTimeoutError", &message);
+            }
             Self::Unreachable { endpoint, .. } => ("UnreachableError", endpoint),
             Self::QueueFull { endpoint } => ("QueueFullError", endpoint),
             Self::NoResponse { endpoint, .. } => ("NoResponseError", endpoint),
