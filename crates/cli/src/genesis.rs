@@ -15,7 +15,7 @@ use jonquil_node::{
     write_json_file, write_text_file,
 };
 use jonquil_types::testing::parse_network_seed;
-use jonquil_types::{Address, ChainId, Genesis, ValidatorRecord, check_label, strip_byte_order_mark};
+use jonquil_types::{Address, ChainId, Genesis, Validator, ValidatorRecord, strip_byte_order_mark};
 use jonquil_workers::{read_genesis_state, write_genesis_state};
 use serde::Deserialize;
 use serde_json::json;
@@ -93,7 +93,8 @@ fn read_parameters(path: &Path) -> Result<ChainParameters> {
     let read_file = || {
         let parameters: ChainParameters = toml::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
         let name = &parameters.chain_name;
-        check_label("chain_name", name)?;
+        // Equal-looking Unicode names can differ in bytes, and so give two operators different chain IDs.
+        ensure!(name.is_ascii(), "chain_name {name:?} has a character outside ASCII");
         ensure!(parse_network_seed(name).is_none(), "chain_name {name:?} is reserved for seed-derived keys");
         Ok(parameters)
     };
@@ -195,6 +196,24 @@ fn write_peer_addresses(
     write_text_file(&path, &config.to_string())
 }
 
+/// The directory of a test network has no records.
+fn read_genesis_records(directory: &Path, genesis: &Genesis) -> Result<Vec<ValidatorRecord>> {
+    if parse_network_seed(&genesis.chain_name).is_some() {
+        return Ok(Vec::new());
+    }
+    let read_record = |(index, validator): (usize, &Validator)| {
+        let path = get_record_path(directory, index);
+        let record = ValidatorRecord::read_file(&path)?;
+        ensure!(
+            record.to_validator() == *validator,
+            "{} differs from validator {index} of the genesis",
+            path.display()
+        );
+        Ok(record)
+    };
+    genesis.validators.as_slice().iter().enumerate().map(read_record).collect()
+}
+
 fn install_genesis(arguments: InstallArguments) -> Result<()> {
     let InstallArguments { home, from, .. } = &arguments;
     let state_path = home.join(load_config(home)?.genesis_state_file);
@@ -204,8 +223,7 @@ fn install_genesis(arguments: InstallArguments) -> Result<()> {
         ensure!(chain_id == expected, "{} has the chain ID {chain_id}, not {expected}", from.display());
     }
     has_genesis(home, &genesis)?;
-    let paths = (0..genesis.validators.get_count()).map(|index| get_record_path(from, index));
-    let records = read_records(&paths.filter(|path| path.exists()).collect::<Vec<_>>())?;
+    let records = read_genesis_records(from, &genesis)?;
     let later_records = read_records(&arguments.records)?;
     let key_path = home.join(KEY_FILE_NAME);
     let own_key = key_path.exists().then(|| read_key_file(&key_path)).transpose()?;

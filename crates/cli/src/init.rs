@@ -2,22 +2,23 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jonquil_node::{
     CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, DEFAULT_MONITORING_PORT, DEFAULT_RPC_PORT, KEY_FILE_NAME,
-    create_identity, read_private_key_file, write_json_file, write_key_file, write_text_file,
+    NodeConfig, create_identity, read_private_key_file, write_json_file, write_key_file, write_text_file,
 };
 use jonquil_types::{SigningKey, ValidatorRecord};
 use serde_json::json;
-use toml_edit::{DocumentMut, table, value};
+use toml_edit::{Array, DocumentMut, table, value};
 
 use crate::output::print_output;
 
-pub const INIT_EXAMPLE: &str = "Example:\n  \
-    jonquil init --home /var/lib/jonquil --name alpha --region europe --peer-address alpha.example.com:26600";
+pub const INIT_EXAMPLE: &str = "Examples:\n  \
+    jonquil init --home /var/lib/jonquil --name alpha --region europe --peer-address alpha.example.com:26600\n  \
+    jonquil init --home /var/lib/jonquil --follower --upstreams alpha.example.com:26602";
 pub const RECORD_FILE_NAME: &str = "validator.json";
 
 /// What a validator publishes beside its key.
@@ -40,7 +41,17 @@ pub struct InitArguments {
     #[arg(long, value_name = "DIR")]
     home: PathBuf,
     #[command(flatten)]
-    record: RecordArguments,
+    record: Option<RecordArguments>,
+    /// Create the home of a follower, which has no key
+    #[arg(long, requires = "upstreams")]
+    #[arg(conflicts_with_all = ["name", "region", "peer_address", "import_key", "peer_listen"])]
+    follower: bool,
+    /// Feeds of the nodes to follow, in order of preference, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "name")]
+    upstreams: Vec<String>,
+    /// Local address at which followers can follow this node [default: none]
+    #[arg(long, value_name = "IP:PORT")]
+    feed_listen: Option<SocketAddr>,
     /// Copy this key instead of generating one. The node then starts as after a lost disk, so use a new
     /// key for a new chain
     #[arg(long, value_name = "FILE")]
@@ -79,49 +90,68 @@ fn derive_listen_address(peer_address: &str) -> Result<SocketAddr> {
     })
 }
 
-/// Writes only the addresses, so that every other key follows the defaults of a later version.
-fn build_config(listen_addresses: &[(&str, SocketAddr)]) -> DocumentMut {
+/// Has only the addresses, so that every other key follows the defaults of a later version.
+fn build_config(arguments: &InitArguments, peer_listen: Option<SocketAddr>) -> DocumentMut {
     let mut config = DocumentMut::new();
-    for (section, address) in listen_addresses {
+    let listen_addresses = [
+        ("network", peer_listen),
+        ("rpc", Some(arguments.rpc_listen)),
+        ("monitoring", Some(arguments.monitoring_listen)),
+        ("feed", arguments.feed_listen),
+    ];
+    for (section, address) in
+        listen_addresses.into_iter().filter_map(|(section, address)| Some((section, address?)))
+    {
         config[section] = table();
         config[section]["listen_address"] = value(address.to_string());
+    }
+    if arguments.follower {
+        config["follower"] = table();
+        config["follower"]["upstreams"] = value(Array::from_iter(&arguments.upstreams));
     }
     config
 }
 
-fn create_directory(home: &Path) -> Result<()> {
+/// Creates the home with its `config.toml`.
+fn create_directory(arguments: &InitArguments, peer_listen: Option<SocketAddr>) -> Result<()> {
+    let (home, config) = (&arguments.home, build_config(arguments, peer_listen).to_string());
+    NodeConfig::from_toml(&config)?;
     for path in [KEY_FILE_NAME, CONFIG_FILE_NAME, DATA_DIRECTORY_NAME].map(|name| home.join(name)) {
         ensure!(!path.exists(), "{} exists; choose another --home", path.display());
     }
-    fs::create_dir_all(home).with_context(|| format!("cannot create {}", home.display()))
+    fs::create_dir_all(home).with_context(|| format!("cannot create {}", home.display()))?;
+    write_text_file(&home.join(CONFIG_FILE_NAME), &config)
 }
 
-pub fn run_init(arguments: InitArguments) -> Result<()> {
+fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) -> Result<()> {
     let home = &arguments.home;
     let imported_key = arguments.import_key.as_deref().map(read_private_key_file).transpose()?;
     let key = imported_key.unwrap_or_else(SigningKey::generate_random);
-    let record = arguments.record.sign_record(&key)?;
+    let record = record.sign_record(&key)?;
     let peer_listen =
         arguments.peer_listen.map_or_else(|| derive_listen_address(&record.peer_address), Ok)?;
-    let config = build_config(&[
-        ("network", peer_listen),
-        ("rpc", arguments.rpc_listen),
-        ("monitoring", arguments.monitoring_listen),
-    ]);
-    create_directory(home)?;
+    create_directory(arguments, Some(peer_listen))?;
+    let (key_path, record_path) = (home.join(KEY_FILE_NAME), home.join(RECORD_FILE_NAME));
     match arguments.import_key {
-        Some(_) => write_key_file(&home.join(KEY_FILE_NAME), &key)?,
+        Some(_) => write_key_file(&key_path, &key)?,
         None => create_identity(home, &key)?,
     }
-    let record_path = home.join(RECORD_FILE_NAME);
     write_json_file(&record_path, &record)?;
-    write_text_file(&home.join(CONFIG_FILE_NAME), &config.to_string())?;
     let text = format!(
         "public key {}\nSend {} to the other operators. Back up {}, and keep it secret.",
         record.public_key,
         record_path.display(),
-        home.join(KEY_FILE_NAME).display()
+        key_path.display()
     );
-    let result = json!({"publicKey": record.public_key, "record": record_path.to_string_lossy()});
+    let result = json!({"home": home.to_string_lossy(), "publicKey": record.public_key, "record": record_path.to_string_lossy()});
     print_output(arguments.json, &result, text)
+}
+
+pub fn run_init(arguments: InitArguments) -> Result<()> {
+    if let Some(record) = &arguments.record {
+        return create_validator_home(&arguments, record);
+    }
+    create_directory(&arguments, None)?;
+    let home = arguments.home.to_string_lossy();
+    print_output(arguments.json, &json!({"home": home}), format!("Install the genesis in {home} next."))
 }

@@ -158,8 +158,11 @@ impl FromStr for PublicKey {
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
         let build_error = |reason: String| AddressError { text: text.chars().take(80).collect(), reason };
-        let decoded =
-            CheckedHrpstring::new::<Bech32m>(text).map_err(|error| build_error(error.to_string()))?;
+        let decoded = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| {
+            build_error(format!(
+                "{error}; expected 61 characters that begin with jq1 and end with a valid checksum"
+            ))
+        })?;
         if decoded.hrp() != ADDRESS_PREFIX {
             return Err(build_error(format!("expected the prefix {ADDRESS_PREFIX}")));
         }

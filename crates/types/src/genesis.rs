@@ -55,7 +55,13 @@ impl Genesis {
         if self.block_interval > MAX_BLOCK_INTERVAL {
             return Err(format!("block_interval {:?} exceeds {MAX_BLOCK_INTERVAL:?}", self.block_interval));
         }
-        Ok(())
+        let validators = self.validators.as_slice().iter();
+        let mut labels = validators
+            .flat_map(|it| [("name", &it.name), ("region", &it.region)])
+            .chain([("chain_name", &self.chain_name)]);
+        labels
+            .try_for_each(|(field, value)| crate::check_label(field, value))
+            .map_err(|error| error.to_string())
     }
 
     pub fn compute_chain_id(&self) -> ChainId {

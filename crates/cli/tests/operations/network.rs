@@ -16,7 +16,8 @@ pub struct Operator {
     pub home: String,
     pub peer_port: u16,
     pub rpc_port: u16,
-    pub monitoring_port: u16,
+    monitoring_port: u16,
+    pub feed_port: u16,
     process: Option<Child>,
 }
 
@@ -33,24 +34,27 @@ pub fn get_text(value: &Value) -> String {
 }
 
 impl Operator {
-    pub fn create_home(workspace: &Workspace, name: &str) -> Self {
+    pub fn new(name: &str) -> Self {
         let port = find_base_port();
-        let operator = Self {
-            home: name.into(),
-            peer_port: port,
-            rpc_port: port + 1,
-            monitoring_port: port + 2,
-            process: None,
-        };
-        operator.run_init(workspace, "");
+        let [peer_port, rpc_port, monitoring_port, feed_port] = [port, port + 1, port + 2, port + 3];
+        Self { home: name.into(), peer_port, rpc_port, monitoring_port, feed_port, process: None }
+    }
+
+    pub fn create_home(workspace: &Workspace, name: &str) -> Self {
+        let operator = Self::new(name);
+        operator.run_init(workspace, &operator.format_record_options());
         operator
     }
 
+    pub fn format_record_options(&self) -> String {
+        format!("--name {} --region local --peer-address 127.0.0.1:{}", self.home, self.peer_port)
+    }
+
     pub fn run_init(&self, workspace: &Workspace, options: &str) {
-        let Self { home, peer_port, rpc_port, monitoring_port, .. } = self;
+        let Self { home, rpc_port, monitoring_port, feed_port, .. } = self;
         workspace.run_json(&format!(
-            "init --home {home} --name {home} --region local --peer-address 127.0.0.1:{peer_port} \
-             --rpc-listen 127.0.0.1:{rpc_port} --monitoring-listen 127.0.0.1:{monitoring_port} {options}"
+            "init --home {home} --rpc-listen 127.0.0.1:{rpc_port} --feed-listen 127.0.0.1:{feed_port} \
+             --monitoring-listen 127.0.0.1:{monitoring_port} {options}"
         ));
     }
 

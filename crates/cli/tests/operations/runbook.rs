@@ -18,7 +18,7 @@ fn replace_disk(network: &mut Network, index: usize) {
     let home = workspace.get_path(&operator.home);
     fs::rename(home.join("validator.key"), workspace.get_path("backup.key")).unwrap();
     fs::remove_dir_all(home).unwrap();
-    operator.run_init(workspace, "--import-key backup.key");
+    operator.run_init(workspace, &format!("--import-key backup.key {}", operator.format_record_options()));
     workspace.run_json(&format!("genesis install --home {} --from net", operator.home));
 }
 

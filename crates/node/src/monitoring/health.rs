@@ -41,7 +41,12 @@ impl Health {
             NodePhase::Syncing => "behind",
             NodePhase::Stalled => "stalled",
         };
-        Err(format!("{phase}: height {height}, round {round}, {reachable_count} reachable validators"))
+        Err(match status.counters.get("upstream_connections") {
+            Some(count) => format!("{phase}: height {height}, {count} connected upstreams"),
+            None => {
+                format!("{phase}: height {height}, round {round}, {reachable_count} reachable validators")
+            }
+        })
     }
 
     fn check_heartbeat(&self, max_age: Duration) -> Result<(), String> {

@@ -9,6 +9,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::NodeConfig;
+
 /// Histograms with one label.
 pub(super) type HistogramFamily = Family<[(&'static str, &'static str); 1], Histogram>;
 
@@ -28,10 +30,11 @@ pub(crate) struct Metrics {
     /// 0 before the first commit.
     last_commit_micros: AtomicU64,
     halt_height: Option<Height>,
+    is_validator: bool,
 }
 
 impl Metrics {
-    pub(super) fn new(halt_height: Option<Height>) -> Self {
+    pub(super) fn new(config: &NodeConfig) -> Self {
         Self {
             fsync_seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(125e-6, 2.0, 16))
@@ -44,7 +47,8 @@ impl Metrics {
             certificate_signers: Gauge::default(),
             block_time_seconds: Gauge::default(),
             last_commit_micros: AtomicU64::new(0),
-            halt_height,
+            halt_height: config.engine.halt_height,
+            is_validator: config.follower.is_none(),
         }
     }
 
@@ -85,7 +89,7 @@ impl Metrics {
     }
 
     pub(crate) fn observe_timeline(&self, timeline: &BlockTimeline) {
-        if timeline.precommitted_at.is_none() {
+        if self.is_validator && timeline.precommitted_at.is_none() {
             self.missed_blocks.inc();
         }
         // The age of a block that arrived by sync says nothing about consensus.

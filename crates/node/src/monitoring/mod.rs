@@ -93,7 +93,7 @@ impl MonitoringServer {
     /// Listens only if `monitoring.listen_address` is set.
     pub(crate) fn start<Key>(home: &Home<Key>) -> Result<Self> {
         let monitor = Arc::new(Monitor {
-            metrics: Metrics::new(home.config.engine.halt_height),
+            metrics: Metrics::new(&home.config),
             started_at: Instant::now(),
             feed: OnceLock::new(),
             heartbeat_at: Mutex::default(),
