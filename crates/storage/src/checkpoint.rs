@@ -140,6 +140,16 @@ impl CheckpointStore {
         Checkpoint::open_file(&*self.disk, &format_path(height))
     }
 
+    /// Returns the lowest height that a start from any intact checkpoint reads.
+    pub fn find_history_start(&self) -> StorageResult<Option<Height>> {
+        let mut heights = Vec::new();
+        for height in self.list_heights() {
+            let checkpoint = crate::discard_damage(self.open_checkpoint(height))?;
+            heights.extend(checkpoint.map(|checkpoint| checkpoint.get_metadata().history_start));
+        }
+        Ok(heights.into_iter().min())
+    }
+
     /// Starts the checkpoint of `height`, which `finish_checkpoint` completes.
     pub fn create_checkpoint(&self, height: Height) -> StorageResult<CheckpointWriter> {
         CheckpointWriter::create_file(self.disk.clone(), &format_path(height))

@@ -128,13 +128,9 @@ impl CheckpointWorker {
         Ok(old_enough)
     }
 
-    fn remove_old_blocks(&self, mut first_kept_height: Height) -> StorageResult<()> {
-        first_kept_height = first_kept_height.min(self.history_start);
-        for height in self.checkpoints.list_heights() {
-            if let Some(checkpoint) = discard_damage(self.checkpoints.open_checkpoint(height))? {
-                first_kept_height = first_kept_height.min(checkpoint.get_metadata().history_start);
-            }
-        }
+    fn remove_old_blocks(&self, first_kept_height: Height) -> StorageResult<()> {
+        let history_start = self.checkpoints.find_history_start()?.unwrap_or(self.history_start);
+        let first_kept_height = first_kept_height.min(history_start).min(self.history_start);
         self.blocks.remove_blocks_below(first_kept_height)
     }
 }

@@ -1,6 +1,7 @@
 //! `jonquil recover`: the tools of the runbook in `docs/operations.md`. They need a stopped node.
 
 mod blocks;
+mod prune;
 mod vote_log;
 
 use std::path::{Path, PathBuf};
@@ -26,6 +27,19 @@ pub enum RecoverCommand {
         /// RPC endpoints to fetch from, separated by commas. Without any, the damage is only listed
         #[arg(long, value_name = "URL", value_delimiter = ',')]
         endpoints: Vec<String>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete the old blocks of a stopped node, except those that its next start needs. Works on a full disk
+    #[command(after_help = "Example:\n  jonquil recover prune --home /var/lib/jonquil --keep-blocks 100000")]
+    Prune {
+        /// Home directory of the node
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// Keep at least this many blocks up to the newest checkpoint, like storage.retained_blocks
+        #[arg(long, value_name = "COUNT")]
+        keep_blocks: u64,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -76,6 +90,7 @@ pub fn run_recover(command: RecoverCommand) -> Result<()> {
         RecoverCommand::Blocks { home, endpoints, json } => {
             crate::run_async(blocks::repair_blocks(&home, &endpoints, json))
         }
+        RecoverCommand::Prune { home, keep_blocks, json } => prune::prune_blocks(&home, keep_blocks, json),
         RecoverCommand::ExportVotes { home } => vote_log::export_votes(&home),
         RecoverCommand::VoteLog { home, from, json } => vote_log::rebuild_vote_log(&home, &from, json),
     }

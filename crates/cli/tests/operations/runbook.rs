@@ -90,3 +90,17 @@ fn damaged_block_is_fetched_again() {
     assert_eq!(recovery["height"], intact["lastHeight"].to_string());
     assert_eq!(network.read_balance(0), "999");
 }
+
+/// Every block of a young chain is in the history of its checkpoints.
+#[test]
+fn prune_keeps_the_blocks_that_a_start_needs() {
+    let mut network = Network::create_homes();
+    let settings = "[storage]\ncheckpoint_interval = 4\nsegment_bytes = 1";
+    network.operators[0].edit_config(&network.workspace, |text| text + settings);
+    network.workspace.assert_failure("recover prune --home v0 --keep-blocks 0", "no checkpoint");
+    network.start_nodes(0..VALIDATOR_COUNT);
+    network.operators[0].wait_for_metric("fsync_seconds_count{file=\"checkpoints\"}", 8.0);
+    network.operators[0].stop_node();
+    let result = network.workspace.run_json("recover prune --home v0 --keep-blocks 0");
+    assert_eq!(result, serde_json::json!({"deletedSegmentCount": 0, "firstKeptHeight": 1}));
+}

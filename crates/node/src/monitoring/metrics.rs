@@ -64,7 +64,7 @@ impl Metrics {
             commit_gap_seconds: "Time between two commits on this node",
             block_transactions: "Transactions of a committed block",
             committed_bytes: "Bytes of committed transactions",
-            missed_blocks: "Blocks that committed here before this validator had precommitted them",
+            missed_blocks: "Blocks that committed without a prevote of this validator",
             certificate_signers: "Signers of the certificate in the newest block, late precommits included",
             block_time_seconds: "Unix time of the newest committed block",
         }
@@ -89,7 +89,7 @@ impl Metrics {
     }
 
     pub(crate) fn observe_timeline(&self, timeline: &BlockTimeline) {
-        if self.is_validator && timeline.precommitted_at.is_none() {
+        if self.is_validator && timeline.prevoted_at.is_none() {
             self.missed_blocks.inc();
         }
         // The age of a block that arrived by sync says nothing about consensus.

@@ -161,6 +161,16 @@ impl BlockLog {
     }
 }
 
+/// Deletes the sealed segments that lie wholly below `height` from a log that is not open, and returns
+/// their number. Unlike `BlockLog::open`, it needs no free space.
+pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<usize> {
+    let names = prepare_directory(disk, DIRECTORY)?;
+    let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));
+    let removed: Vec<_> = ranges.filter(|range| range.last_height < height).collect();
+    removed.iter().try_for_each(|range| range.remove_files(disk))?;
+    Ok(removed.len())
+}
+
 /// Scans a segment that has no index, and fsyncs what a killed process left in the page cache.
 fn recover_segment(disk: &dyn Disk, sequence: u64) -> StorageResult<UnsealedSegment> {
     let Some(log) = discard_damage(open_log(disk, sequence))? else {

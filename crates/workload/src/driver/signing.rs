@@ -7,17 +7,16 @@
 use std::time::Duration;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use jonquil_client::build_default_window;
 use jonquil_exchange::MarketId;
-use jonquil_types::testing::derive_account_secret;
 use jonquil_types::{
     Address, ChainId, PublicKey, Signature, SignatureDomain, Timestamp, Transaction, build_signed_bytes,
 };
 use parking_lot::Mutex;
 use sha2::{Digest, Sha512};
 
+use crate::allocations::derive_scalar;
 use crate::trace::{TraceOperation, TraceRecord};
 
 /// Deriving an address costs several times as much as a signature. A new address evicts the one in its slot.
@@ -80,16 +79,11 @@ impl Signer {
         Self { network_seed, chain_id, started_at, window_length, addresses }
     }
 
-    fn derive_scalar(&self, account: u32) -> Scalar {
-        let digest: [u8; 64] =
-            Sha512::digest(derive_account_secret(self.network_seed, account.into())).into();
-        Scalar::from_bytes_mod_order(clamp_integer(digest.as_chunks().0[0]))
-    }
-
     fn get_address(&self, account: u32) -> Address {
         let mut slot = self.addresses[account as usize % self.addresses.len()].lock();
         slot.take_if(|(cached_account, _)| *cached_account != account);
-        let derive_address = || PublicKey(EdwardsPoint::mul_base(&self.derive_scalar(account)).compress().0);
+        let derive_address =
+            || PublicKey(EdwardsPoint::mul_base(&derive_scalar(self.network_seed, account)).compress().0);
         slot.get_or_insert_with(|| (account, derive_address())).1
     }
 
@@ -102,7 +96,7 @@ impl Signer {
             let hasher = Sha512::new_with_prefix(commitment.point).chain_update(address.0);
             let challenge =
                 Scalar::from_bytes_mod_order_wide(&hasher.chain_update(signed_bytes).finalize().into());
-            let response = commitment.nonce + challenge * self.derive_scalar(record.account);
+            let response = commitment.nonce + challenge * derive_scalar(self.network_seed, record.account);
             Signature(std::array::from_fn(|index| {
                 [&commitment.point, response.as_bytes()][index / 32][index % 32]
             }))

@@ -1,14 +1,15 @@
 //! The genesis balances that a workload needs.
 
+mod addresses;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
 use jonquil_exchange::{Allocation, AssetId, Parameters, QUOTE_ASSET, Side, build_genesis_state};
 use jonquil_state::State;
-use jonquil_types::testing::derive_account_key;
-use rayon::prelude::*;
 
+pub(crate) use self::addresses::derive_scalar;
 use crate::generator::check_account_count;
 use crate::population::Population;
 use crate::trace::{TraceHeader, TraceOperation, TraceReader};
@@ -51,14 +52,13 @@ impl Allocations {
     pub fn build_genesis_state(&self, network_seed: u64) -> Result<State> {
         let TraceHeader { account_count, asset_count, market_count, initial_balance: amount, .. } =
             self.header;
-        let derive_address = |index: u32| derive_account_key(network_seed, index.into()).get_public_key();
+        let addresses = addresses::derive_addresses(network_seed, account_count.max(1));
         let allocations = (0..account_count)
-            .into_par_iter()
             .map(|index| (index, QUOTE_ASSET))
-            .chain(self.holdings.par_iter().copied())
-            .map(|(index, asset)| Allocation { address: derive_address(index), asset, amount })
+            .chain(self.holdings.iter().copied())
+            .map(|(index, asset)| Allocation { address: addresses[index as usize], asset, amount })
             .collect();
-        let parameters = Parameters { asset_count, market_count, fee: 0, fee_account: derive_address(0) };
+        let parameters = Parameters { asset_count, market_count, fee: 0, fee_account: addresses[0] };
         Ok(build_genesis_state(parameters, allocations)?)
     }
 }
