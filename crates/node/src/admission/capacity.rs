@@ -48,6 +48,8 @@ pub struct Capacity {
     pub is_overloaded: bool,
     /// The rate of all validators together at which both backlogs approach their targets. May be negative.
     pub target_rate: f64,
+    /// The same for backlogs that are at their targets.
+    pub sustainable_rate: f64,
 }
 
 impl CapacityEstimator {
@@ -113,6 +115,7 @@ impl CapacityEstimator {
         Capacity {
             is_overloaded: backlog > max_backlog || backlog_blocks > max_blocks,
             target_rate: verification_rate.min(commit_rate),
+            sustainable_rate: (speed * VERIFICATION_UTILIZATION).min(block_limit / gap),
         }
     }
 }

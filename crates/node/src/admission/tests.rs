@@ -177,13 +177,15 @@ fn run_model(
     (0..30_000 / STEP_MS).map(run_step).collect()
 }
 
-fn list_ingress_weights() -> [Vec<usize>; 4] {
+fn list_ingress_weights() -> [Vec<usize>; 5] {
     let build_weights = |count, get_weight: fn(usize) -> usize| (0..count).map(get_weight).collect();
     [
         build_weights(4, |_| 1),
         build_weights(40, |_| 1),
         build_weights(40, |index| if index < 3 { 50 } else { 1 }),
         build_weights(4, |index| usize::from(index == 0)),
+        // The built-in workload on 100 validators.
+        build_weights(100, |index| [400, 150, 250, 200][index / 25] / (1 + index % 25)),
     ]
 }
 
@@ -202,9 +204,14 @@ fn fivefold_overload_keeps_the_goodput_and_ends_unaided() {
             assert!((capacity * 85 / 100..capacity * 105 / 100).contains(&goodput), "{label}: {goodput}");
             let backlog = steps[1000..2000].iter().map(|step| step.verification_backlog).max().unwrap();
             assert!(backlog < 20 * VERIFICATION_SPEED, "{label}: verification backlog {backlog}");
+            let backlog = steps.iter().map(|step| step.verification_backlog).max().unwrap();
+            assert!(
+                backlog < 85 * VERIFICATION_SPEED,
+                "{label}: verification backlog {backlog} at the onset"
+            );
             let backlog = steps[1000..2000].iter().map(|step| step.selectable_count).max().unwrap();
             assert!(backlog < capacity, "{label}: {backlog} selectable");
-            assert_eq!(sum_steps(10..20, |step| step.refused_high_count), 0, "{label}");
+            assert_eq!(sum_steps(0..30, |step| step.refused_high_count), 0, "{label}");
             assert_eq!(sum_steps(22..30, |step| step.refused_count), 0, "{label}");
         }
     }

@@ -12,9 +12,12 @@ use super::queues::Traffic;
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit is lifted when nothing has been refused for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
-const MIN_RATE: f64 = 100.0;
+/// The lowest limits of all validators add up to this.
+const MIN_TOTAL_RATE: f64 = 2000.0;
 /// The limit is at least this share of the busiest origin's rate, so that the busiest nodes slow down first.
 const FAIR_RATE_SHARE: f64 = 0.25;
+/// That floor is at most this multiple of an equal share of the target rate.
+const MAX_FAIR_RATE_MULTIPLE: f64 = 2.0;
 /// Weight of one sample in an average.
 const SAMPLE_GAIN: f64 = 0.4;
 /// The bucket holds the tokens of this long, and at least `MIN_BUCKET_TOKENS`.
@@ -24,6 +27,8 @@ const INITIAL_FILL: f64 = 0.3;
 /// Below this fill the node is refusing `High` transactions, so it takes rate from the nodes that are not.
 const LOW_FILL: f64 = 0.25;
 const LOW_FILL_GAIN: f64 = 0.6;
+/// The part of the sustainable rate that is reserved for the transactions that need less than `LOW_FILL`.
+const RESERVED_SHARE: f64 = 0.35;
 
 pub struct Throttle {
     pub estimator: CapacityEstimator,
@@ -31,7 +36,17 @@ pub struct Throttle {
     /// This node's part of the total rate.
     own_share: f64,
     origin_rates: Vec<f64>,
-    bucket: Option<Bucket>,
+    limit: Option<Limit>,
+}
+
+struct Limit {
+    bucket: Bucket,
+    /// Admits the `High` transactions of light accounts that `bucket` refuses. The rate of `bucket` falls far
+    /// below their demand while the backlog of the onset drains.
+    reserve: Bucket,
+    /// `Throttle::own_share` before the limit changed it, which shows where the clients are.
+    ingress_share: f64,
+    refused_at: Instant,
 }
 
 /// A token bucket in which a transaction of lower precedence needs a higher fill. The fill settles where
@@ -41,23 +56,36 @@ struct Bucket {
     /// From 0 to 1.
     fill: f64,
     filled_at: Instant,
-    refused_at: Instant,
 }
 
 impl Bucket {
     fn get_token_limit(&self) -> f64 {
         MIN_BUCKET_TOKENS.max(self.rate * BUCKET_TIME)
     }
+
+    fn add_tokens(&mut self, now: Instant) {
+        let token_count = self.rate * (now - self.filled_at).as_secs_f64();
+        self.fill = (self.fill + token_count / self.get_token_limit()).min(1.0);
+        self.filled_at = now;
+    }
+
+    fn take_token(&mut self, required_fill: f64) -> bool {
+        let has_token = self.fill > required_fill;
+        if has_token {
+            self.fill -= 1.0 / self.get_token_limit();
+        }
+        has_token
+    }
 }
 
 impl Throttle {
     pub fn new(estimator: CapacityEstimator, validator_count: usize, now: Instant) -> Self {
         let origin_rates = vec![0.0; validator_count];
-        Self { estimator, sampled_at: now, own_share: 0.0, origin_rates, bucket: None }
+        Self { estimator, sampled_at: now, own_share: 0.0, origin_rates, limit: None }
     }
 
     pub fn get_rate_limit(&self) -> Option<f64> {
-        self.bucket.as_ref().map(|bucket| bucket.rate)
+        self.limit.as_ref().map(|limit| limit.bucket.rate)
     }
 
     /// Call it before `take_token`. `backlog` counts the transactions that wait for verification.
@@ -68,23 +96,33 @@ impl Throttle {
             self.sampled_at = now;
             self.record_sample(&take_traffic(), elapsed.as_secs_f64(), capacity);
         }
-        match &mut self.bucket {
-            Some(bucket) if capacity.is_overloaded || now - bucket.refused_at < RELEASE_DELAY => {
-                let token_count = bucket.rate * (now - bucket.filled_at).as_secs_f64();
-                bucket.fill = (bucket.fill + token_count / bucket.get_token_limit()).min(1.0);
-                bucket.filled_at = now;
+        let reserved_rate = capacity.sustainable_rate * RESERVED_SHARE;
+        match &mut self.limit {
+            Some(limit) if capacity.is_overloaded || now - limit.refused_at < RELEASE_DELAY => {
+                limit.reserve.rate = reserved_rate * limit.ingress_share;
+                limit.reserve.add_tokens(now);
+                limit.bucket.add_tokens(now);
             }
             _ => {
-                self.bucket = capacity.is_overloaded.then(|| {
-                    let rate = self.compute_min_rate().max(capacity.target_rate * self.own_share);
-                    Bucket { rate, fill: INITIAL_FILL, filled_at: now, refused_at: now }
+                self.limit = capacity.is_overloaded.then(|| {
+                    let rate = self.compute_min_rate(capacity).max(capacity.target_rate * self.own_share);
+                    Limit {
+                        bucket: Bucket { rate, fill: INITIAL_FILL, filled_at: now },
+                        reserve: Bucket { rate: reserved_rate * self.own_share, fill: 1.0, filled_at: now },
+                        ingress_share: self.own_share,
+                        refused_at: now,
+                    }
                 });
             }
         }
     }
 
-    fn compute_min_rate(&self) -> f64 {
-        self.origin_rates.iter().map(|rate| rate * FAIR_RATE_SHARE).fold(MIN_RATE, f64::max)
+    fn compute_min_rate(&self, capacity: Capacity) -> f64 {
+        let validator_count = self.origin_rates.len() as f64;
+        let fair_rate = self.origin_rates.iter().map(|rate| rate * FAIR_RATE_SHARE).fold(0.0, f64::max);
+        // Without this bound, the floors of many quiet nodes add up to several times the capacity.
+        let max_rate = capacity.target_rate * MAX_FAIR_RATE_MULTIPLE / validator_count;
+        fair_rate.min(max_rate).max(MIN_TOTAL_RATE / validator_count)
     }
 
     fn record_sample(&mut self, traffic: &Traffic, elapsed: f64, capacity: Capacity) {
@@ -97,8 +135,8 @@ impl Throttle {
         let total_rate = traffic.arrived_count.max(1) as f64 / elapsed;
         let own_rate = traffic.submitted_count as f64 / elapsed;
         self.own_share += (own_rate / total_rate - self.own_share) * SAMPLE_GAIN;
-        let min_rate = self.compute_min_rate();
-        if let Some(bucket) = &mut self.bucket {
+        let min_rate = self.compute_min_rate(capacity);
+        if let Some(Limit { bucket, .. }) = &mut self.limit {
             // The square root damps the loop, because the rates of other origins arrive one sample late.
             let factor = (capacity.target_rate / total_rate).clamp(0.4, 2.0).sqrt();
             let factor = factor * (1.0 + LOW_FILL_GAIN * (LOW_FILL - bucket.fill).max(0.0));
@@ -109,12 +147,12 @@ impl Throttle {
 
     /// Returns whether to admit a transaction that needs the bucket filled to `required_fill`, below 1.
     pub fn take_token(&mut self, required_fill: impl FnOnce() -> f64) -> bool {
-        let Some(bucket) = &mut self.bucket else { return true };
-        if bucket.fill <= required_fill() {
-            bucket.refused_at = bucket.filled_at;
-            return false;
+        let Some(limit) = &mut self.limit else { return true };
+        let required_fill = required_fill();
+        if limit.bucket.take_token(required_fill) {
+            return true;
         }
-        bucket.fill -= 1.0 / bucket.get_token_limit();
-        true
+        limit.refused_at = limit.bucket.filled_at;
+        limit.reserve.take_token(required_fill / LOW_FILL)
     }
 }
