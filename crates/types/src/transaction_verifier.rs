@@ -9,14 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{SignatureCheck, verify_signatures};
 
-/// Both follow ZIP-215, so validators need not agree on it. See `journal/transaction-verifier.md`.
+/// Both libraries follow ZIP-215, so validators need not agree on it. See `journal/transaction-verifier.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum TransactionVerifier {
-    /// `ed25519-zebra`. For operators who accept only audited code, and for processors without AVX-512 IFMA.
+    /// `Commonware` on a processor with AVX-512 IFMA, and `Zebra` on any other, where that is the faster one.
+    #[default]
+    Auto,
+    /// `ed25519-zebra`. For operators who accept only audited code.
     Zebra,
     /// `commonware-cryptography-curve25519`, which is unaudited and faster with AVX-512 IFMA.
-    #[default]
     Commonware,
 }
 
@@ -24,11 +26,19 @@ impl TransactionVerifier {
     /// Returns one verdict per check. Only `ed25519-zebra` ever rejects a signature.
     pub fn verify_signatures(self, checks: &[SignatureCheck]) -> Vec<bool> {
         match self {
-            Self::Zebra => verify_signatures(checks),
+            Self::Auto if has_avx512_ifma() => Self::Commonware.verify_signatures(checks),
+            Self::Auto | Self::Zebra => verify_signatures(checks),
             Self::Commonware if is_valid_commonware_batch(checks) => vec![true; checks.len()],
             Self::Commonware => checks.iter().map(SignatureCheck::is_valid).collect(),
         }
     }
+}
+
+fn has_avx512_ifma() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512ifma");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 /// Whether `commonware-cryptography-curve25519` accepts every one of `checks`.
