@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use jonquil_api::methods::{BLOCKS, CONFIRMATIONS, SEND_TRANSACTIONS};
 use jonquil_api::{Base64, BlockResult, ErrorKind, SubmissionResult};
 use jonquil_types::Transaction;
@@ -19,7 +19,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Block subscriptions on one connection that is never read. They multiply the node's backlog.
 const UNREAD_SUBSCRIPTION_COUNT: usize = 64;
 
-pub struct RawConnection(Client);
+pub struct RawConnection {
+    client: Client,
+    endpoint: String,
+}
 
 async fn open_transport(
     endpoint: &str,
@@ -47,7 +50,8 @@ pub async fn open_unread_subscriber(endpoint: &str) -> Result<impl Send + use<>>
 impl RawConnection {
     pub async fn connect_to(endpoint: &str) -> Result<Self> {
         let (sender, receiver) = open_transport(endpoint).await?;
-        Ok(Self(Client::builder().request_timeout(REQUEST_TIMEOUT).build_with_tokio(sender, receiver)))
+        let client = Client::builder().request_timeout(REQUEST_TIMEOUT).build_with_tokio(sender, receiver);
+        Ok(Self { client, endpoint: endpoint.into() })
     }
 
     /// Returns, for each transaction, why the node refused it, or `None` if it accepted it.
@@ -55,7 +59,8 @@ impl RawConnection {
         let encoded: Vec<_> = transactions.iter().map(|item| Base64::from_bytes(item.as_bytes())).collect();
         let mut parameters = ObjectParams::new();
         parameters.insert("transactions", encoded)?;
-        let results: Vec<SubmissionResult> = self.0.request(SEND_TRANSACTIONS, parameters).await?;
+        let results: Vec<SubmissionResult> = (self.client.request(SEND_TRANSACTIONS, parameters).await)
+            .with_context(|| format!("no answer from {}, whose node may have stopped", self.endpoint))?;
         let get_refusal = |result| match result {
             SubmissionResult::Result(_) => None,
             SubmissionResult::Error(error) => Some(error.kind),
@@ -64,6 +69,6 @@ impl RawConnection {
     }
 
     pub async fn subscribe_blocks(&self) -> Result<Subscription<BlockResult>> {
-        Ok(self.0.subscribe(BLOCKS.subscribe, [(); 0], BLOCKS.unsubscribe).await?)
+        Ok(self.client.subscribe(BLOCKS.subscribe, [(); 0], BLOCKS.unsubscribe).await?)
     }
 }

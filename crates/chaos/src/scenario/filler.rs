@@ -2,6 +2,7 @@
 //! are hard to tell apart by their short IDs. The overload scenario also floods nodes with it.
 
 use std::collections::HashSet;
+use std::fmt;
 use std::iter::{repeat_n, repeat_with};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -76,6 +77,13 @@ pub struct FillCounts {
     pub lookalikes: u64,
     /// Payloads whose two signatures were each accepted by a node.
     pub signature_pairs: u64,
+}
+
+impl fmt::Display for FillCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { pending, lookalikes, signature_pairs } = self;
+        write!(formatter, "{pending} pending, {lookalikes} lookalikes, {signature_pairs} signature pairs")
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -243,14 +251,14 @@ pub fn run_fill(arguments: &FillArguments) -> Result<()> {
         eprintln!("{} transactions are pending", arguments.pending);
         let filled_at = Instant::now();
         while arguments.lookalikes.is_some_and(|duration| filled_at.elapsed() < duration) {
-            filler.send_lookalikes().await?;
+            let result = filler.send_lookalikes().await;
+            result.with_context(|| {
+                format!("lookalikes ended after {:.0?} ({})", filled_at.elapsed(), filler.counts)
+            })?;
         }
         Ok(filler.counts)
     })?;
-    let FillCounts { pending, lookalikes, signature_pairs } = counts;
-    let text =
-        format!("Accepted: {pending} pending, {lookalikes} lookalikes, {signature_pairs} signature pairs");
-    jonquil::print_output(arguments.json, &counts, text)
+    jonquil::print_output(arguments.json, &counts, format!("Accepted: {counts}"))
 }
 
 #[cfg(test)]
