@@ -42,3 +42,21 @@ indexes. `throughput.md` records how the indexes and the expiry changed.
 Accounts were first deferred by the committed block time alone. Before the first commit and after a stall that
 deferred every account, and they returned in order of `valid_from`, ignoring priority. A fairness test caught it. The
 local clock now also counts, for scheduling only.
+
+## Two versions of one nonce
+
+With a million pending and lookalikes, the propose-to-commit p99 at 100 validators was 1.5 times that of an empty pool. I
+expected cache misses or ambiguous short IDs. The cause was the filler's other product, one payload with two signatures:
+each validator kept the version that it saw first and dropped the other unverified, so most blocks needed a repair from the
+proposer's region. Any client can do that with ten transactions per second.
+
+The pool now verifies the other version and keeps it for reconstruction only, up to 128 KiB per origin. Four validators with
+emulated regions, a 400 ms interval and 5,000 tx/s, one run of 20 s per cell, at a load average of 37 to 55:
+
+| Propose-to-commit p50 / p99, ms (repaired transactions) | Empty pool | A million pending | With lookalikes and pairs |
+|---|---|---|---|
+| Before | 186 / 222 (0) | 191 / 329 (6) | 287 / 429 (184) |
+| After | 198 / 262 (0) | 189 / 226 (0) | 180 / 219 (0) |
+
+The middle column followed the last one, so its first blocks still had pairs. The filler's closed connection was
+reproduced only by stopping a validator before `--lookalikes` had ended; its error now names the endpoint and the counts.

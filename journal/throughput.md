@@ -70,3 +70,13 @@ mean smaller batches.
 Cheaper hashers, SIMD hex and base64, and one lock per notification took the dispatch thread from 0.06 to 0.03-0.04 cores
 at 60,000 tx/s. The client threads gained under 10%, which is within the noise. The time from the commit to the client
 was not measured again. A longer `MIMALLOC_PURGE_DELAY` made no clear difference in one pair of runs.
+
+## Six minutes at 20,000 tx/s
+
+Four validators on two cores each, with `retained_blocks = 512`, one run. The busiest one's RSS was 449 MB after 15 s, and
+497-525 MB from the third minute on. The block log stayed at 1.0-1.2 GB. The confirm p99 of each second followed the
+machine's load average: 509-646 ms in the last 70 s, at a load of about 30 and with two checkpoints, and up to 3.3 s with
+21,527 refusals at a load of 60.
+
+One cost grew: index compaction used up to 0.17 cores over 15 s, because each fourth run of 200,000 random keys rewrote the
+whole level. It now waits for 16 runs. That change was not measured by itself, and a lookup on the disk reads more tables.

@@ -23,3 +23,16 @@ dependencies to build.
 
 I expected 5 µs per signature and got about 14 on these machines, whose hosts are shared. Batches average 93 signatures.
 A thread waits 4 ms after a small batch so that they are not smaller; that change was not measured by itself.
+
+## Batch size and processor
+
+Microseconds per signature with `commonware` and AVX-512 IFMA, on a busy machine. The medians are of 100 batches.
+
+| Batch | 32 | 96 | 192 | 256 | 512 | 1,024 |
+|---|---|---|---|---|---|---|
+| Best | 5.9 | 5.4 | 5.7 | 5.1 | 4.5 | 3.9 |
+| Median, back to back | 8.7 | 9.6 | 9.4 | 8.8 | 7.6 | 7.2 |
+| Median, after a 4 ms sleep | 15.6 | 13.9 | 10.1 | 9.5 | 8.1 | 6.9 |
+
+So the 14 µs above come from small batches after a sleep, on a shared host. A longer timer would save about 0.07 cores at
+20,000 tx/s and add latency on two hops, so it stays. The limit of a batch went from 256 to 1,024.
