@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroU64};
+use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
 use jonquil_types::check_peer_address;
@@ -34,6 +35,9 @@ pub struct FollowerConfig {
     /// Off by default, because catching up then takes time in proportion to the chain's length; set it on
     /// nodes that serve the whole history. See `journal/followers.md`.
     pub archive: bool,
+    /// A file with the validators of a recent epoch; a relative path starts at the home directory. Nothing is
+    /// accepted from an upstream whose validator changes do not lead to them.
+    pub trusted_checkpoint: Option<PathBuf>,
     /// Reported by `getStatus`, so that clients can prefer a near node.
     pub region: String,
 }

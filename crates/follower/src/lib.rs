@@ -18,4 +18,4 @@ pub use config::{FeedConfig, FollowerConfig};
 pub use feed::{FeedServer, Publisher};
 pub use forwarding::{Forwarder, SubmissionQueue};
 pub use sync::{SyncParameters, SyncPorts, Synchronizer};
-pub use upstream::Upstreams;
+pub use upstream::{Upstreams, check_trusted_checkpoint};

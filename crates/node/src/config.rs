@@ -69,13 +69,13 @@ pub struct MonitoringSection {
     pub shutdown_delay: Duration,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ThreadSection {
     /// Threads that verify the signatures of client and gossip transactions. `None` follows the core count.
     pub verification: Option<NonZeroUsize>,
-    /// Threads of the RPC server.
-    pub rpc: NonZeroUsize,
+    /// Threads of the RPC server. `None` is one for a validator, and one per core for a follower.
+    pub rpc: Option<NonZeroUsize>,
 }
 
 impl Default for NodeConfig {
@@ -116,22 +116,25 @@ impl Default for RpcSection {
     }
 }
 
-impl Default for ThreadSection {
-    fn default() -> Self {
-        Self { verification: None, rpc: NonZeroUsize::MIN }
-    }
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
 impl ThreadSection {
     /// By default leaves one core to the threads for which a vote waits.
     pub fn get_verification_count(&self) -> usize {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let default_count = (core_count - 1).clamp(1, MAX_DEFAULT_VERIFICATION_THREADS);
+        let default_count = (count_cores() - 1).clamp(1, MAX_DEFAULT_VERIFICATION_THREADS);
         self.verification.map_or(default_count, NonZeroUsize::get)
     }
 }
 
 impl NodeConfig {
+    pub fn get_rpc_thread_count(&self) -> usize {
+        self.threads
+            .rpc
+            .map_or_else(|| if self.follower.is_some() { count_cores() } else { 1 }, NonZeroUsize::get)
+    }
+
     pub fn from_toml(text: &str) -> anyhow::Result<Self> {
         let config: Self = toml::from_str(strip_byte_order_mark(text))?;
         config

@@ -7,15 +7,18 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jonquil_engine::Verifier;
 use jonquil_follower::{
     FeedServer, FollowerConfig, Forwarder, Publisher, SubmissionQueue, SyncParameters, SyncPorts,
-    Synchronizer, Upstreams,
+    Synchronizer, Upstreams, check_trusted_checkpoint,
 };
 use jonquil_rpc::Admission;
 use jonquil_storage::FileSystemDisk;
-use jonquil_types::{BlockRecord, CachingVerifier, CertifiedBlock, EngineStatus, Transaction};
+use jonquil_types::{
+    BlockRecord, CachingVerifier, CertifiedBlock, Committee, EngineStatus, Transaction, ValidatorHistory,
+    strip_byte_order_mark,
+};
 use jonquil_workers::ServingWorker;
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
@@ -42,6 +45,7 @@ impl FeedService {
     pub(crate) fn new<Key>(
         home: &Home<Key>,
         tip: Option<&CertifiedBlock>,
+        verifier: Arc<Verifier>,
         worker: &ServingWorker,
         priority: ThreadPriority,
     ) -> Result<Self> {
@@ -56,9 +60,9 @@ impl FeedService {
             .enable_all()
             .build()
             .context("cannot start the feed thread")?;
-        let (publisher, chain_id) = (Publisher::new(tip.cloned()), home.genesis.compute_chain_id());
+        let publisher = Publisher::new(tip.cloned());
         let server =
-            FeedServer::new(home.config.feed.clone(), chain_id, publisher.clone(), worker.create_copy());
+            FeedServer::new(home.config.feed.clone(), verifier, publisher.clone(), worker.create_copy());
         Ok(Self { publisher, server: Arc::new(server), runtime })
     }
 
@@ -89,11 +93,13 @@ impl Node {
         let (boot_state, workers) = recover_chain(home, monitor.wrap_disk(disk.clone()))?;
         let tip = boot_state.recent_blocks.last();
 
-        let follower_feed = FeedService::new(home, tip, &workers.serving, ThreadPriority::Normal)?;
-        let (handle, publisher) = (follower_feed.runtime.handle().clone(), follower_feed.publisher.clone());
         let verifier = Arc::new(Verifier::from_history(boot_state.history.clone()));
+        let trusted = load_trusted_checkpoint(home, config, &boot_state.history)?;
+        let follower_feed =
+            FeedService::new(home, tip, verifier.clone(), &workers.serving, ThreadPriority::Normal)?;
+        let (handle, publisher) = (follower_feed.runtime.handle().clone(), follower_feed.publisher.clone());
         let (upstreams, pushes) =
-            Upstreams::start_sessions(&config.upstreams, chain_id, verifier.clone(), &handle);
+            Upstreams::start_sessions(&config.upstreams, trusted, verifier.clone(), &handle);
         let transaction_verifier = CachingVerifier::new(chain_id, home.config.transaction_verifier);
         let forwarder = Forwarder::new(upstreams.clone(), transaction_verifier, publisher.clone());
         let status = Arc::new(RwLock::default());
@@ -159,6 +165,24 @@ impl Node {
             })
         })
     }
+}
+
+/// Returns the validators of `follower.trusted_checkpoint`, or else those of the genesis.
+fn load_trusted_checkpoint(
+    home: &FollowerHome,
+    config: &FollowerConfig,
+    stored: &ValidatorHistory,
+) -> Result<Committee> {
+    let Some(path) = &config.trusted_checkpoint else { return Ok(home.genesis.to_committee()) };
+    let path = home.directory.join(path);
+    let read_file = || {
+        let trusted: Committee =
+            serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(&path)?))?;
+        ensure!(trusted.chain_id == home.genesis.compute_chain_id(), "it belongs to another chain");
+        check_trusted_checkpoint(stored, &trusted).context("the data directory conflicts with it")?;
+        Ok(trusted)
+    };
+    read_file().with_context(|| format!("follower.trusted_checkpoint {}", path.display()))
 }
 
 fn build_sync_parameters(

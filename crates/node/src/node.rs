@@ -74,7 +74,8 @@ impl Node {
         let network = start_network(network_config, &cpu_quota, &verifier, &inbox)?;
         let status = Arc::new(RwLock::default());
         let tip = boot_state.recent_blocks.last();
-        let follower_feed = FeedService::new(home, tip, &workers.serving, ThreadPriority::Background)?;
+        let follower_feed =
+            FeedService::new(home, tip, verifier.clone(), &workers.serving, ThreadPriority::Background)?;
         let publisher = follower_feed.publisher.clone();
         let counter_sources = (network.get_counters(), admission.clone(), follower_feed.server.clone());
         let backend = Arc::new(NodeBackend {
@@ -231,7 +232,7 @@ pub(crate) fn start_rpc_server<Key>(
     backend: Arc<NodeBackend>,
 ) -> Result<(Runtime, RpcServer)> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(home.config.threads.rpc.get())
+        .worker_threads(home.config.get_rpc_thread_count())
         .thread_name("rpc")
         .enable_all()
         .build()

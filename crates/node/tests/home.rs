@@ -31,7 +31,7 @@ fn home_round_trips_and_never_overwrites_a_key() {
 #[test]
 fn config_accepts_a_byte_order_mark_and_crlf() {
     let config = NodeConfig::from_toml("\u{feff}[threads]\r\n\r\nrpc = 3\r\n").unwrap();
-    assert_eq!(config.threads.rpc.get(), 3);
+    assert_eq!(config.get_rpc_thread_count(), 3);
     assert!(config.rpc.listen_address.ip().is_loopback());
 }
 

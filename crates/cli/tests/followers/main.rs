@@ -1,6 +1,7 @@
 //! Followers as real processes, driven through the command line.
 
 mod cluster;
+mod epochs;
 mod proxy;
 #[path = "../support/mod.rs"]
 mod support;

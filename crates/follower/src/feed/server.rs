@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse};
+use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
-use jonquil_types::{ChainId, Counters, Height, NodePhase, TokenBucket, Transaction, encode_value};
+use jonquil_types::{Counters, Height, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
@@ -39,7 +39,7 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct FeedServer {
     config: FeedConfig,
-    chain_id: ChainId,
+    verifier: Arc<Verifier>,
     publisher: Publisher,
     /// The lock is fair, and a connection has one request at it, so followers take turns.
     sync_budget: Mutex<TokenBucket<Instant>>,
@@ -57,11 +57,16 @@ struct PendingAdmission {
 }
 
 impl FeedServer {
-    pub fn new(config: FeedConfig, chain_id: ChainId, publisher: Publisher, worker: ServingWorker) -> Self {
+    pub fn new(
+        config: FeedConfig,
+        verifier: Arc<Verifier>,
+        publisher: Publisher,
+        worker: ServingWorker,
+    ) -> Self {
         Self {
             connection_permits: Arc::new(Semaphore::new(config.max_connections.get().into())),
             config,
-            chain_id,
+            verifier,
             publisher,
             sync_budget: Mutex::new(TokenBucket::new(Instant::now())),
             worker: worker.into(),
@@ -114,7 +119,8 @@ impl FeedServer {
     }
 
     async fn serve_connection(self: Arc<Self>, stream: TcpStream, backend: &dyn Backend) -> Result<()> {
-        let (reader, writer) = open_connection(stream, self.chain_id, MAX_REQUEST_BYTES).await?;
+        let chain_id = self.verifier.get_history().get_latest().chain_id;
+        let (reader, writer) = open_connection(stream, chain_id, MAX_REQUEST_BYTES).await?;
         let (sync_sender, sync_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (admission_sender, admissions) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (frame_sender, frames) = mpsc::channel(1);
@@ -149,12 +155,15 @@ impl FeedServer {
     }
 
     fn encode_response(&self, request: SyncRequest) -> Bytes {
-        let recent_block = match request {
-            SyncRequest::Block(height) => self.publisher.find_block(height),
-            _ => None,
+        // The disk receives a block, and the change in it, only after the block is published.
+        let from_memory = match request {
+            SyncRequest::Block(height) => self.publisher.find_block(height).map(SyncResponse::Block),
+            SyncRequest::ChangeProofs(epoch) => {
+                Some(SyncResponse::ChangeProofs(self.verifier.get_history().list_proofs(epoch)))
+            }
+            SyncRequest::Manifest | SyncRequest::Chunk { .. } => None,
         };
-        let response =
-            recent_block.map_or_else(|| self.worker.lock().handle_request(request), SyncResponse::Block);
+        let response = from_memory.unwrap_or_else(|| self.worker.lock().handle_request(request));
         encode_value(&Reply::Sync(response)).into()
     }
 

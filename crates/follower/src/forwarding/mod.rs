@@ -49,9 +49,11 @@ struct Submission {
 #[derive(Default)]
 struct Batch {
     transactions: Vec<Transaction>,
-    /// `None` stands for the result of the next of `transactions`.
-    submissions: Vec<(Submission, Vec<Option<Result<(), Refusal>>>)>,
+    submissions: Vec<(Submission, Vec<LocalResult>)>,
 }
+
+/// `None` stands for the result of the next transaction of the batch.
+type LocalResult = Option<Result<(), Refusal>>;
 
 pub struct Forwarder {
     queue: Arc<SubmissionQueue>,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use jonquil_engine::{Event, ExecutionJob, HaltReason};
+use jonquil_engine::{Event, ExecutionJob, HaltReason, Message, SyncResponse};
 use jonquil_storage::BlockReader;
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Counters, EngineStatus,
@@ -203,13 +203,7 @@ impl Synchronizer {
     }
 
     fn request_missing_blocks(&mut self) {
-        let mut last_height = self.get_target_height().min(self.height + BLOCK_WINDOW);
-        // The push of a certificate follows its entry in the upstream's state, and its body may be here.
-        if !self.certificates.contains_key(&last_height)
-            && self.bodies.iter().any(|body| body.block.get_height() == last_height)
-        {
-            last_height = last_height - 1;
-        }
+        let last_height = self.get_target_height().min(self.height + BLOCK_WINDOW);
         for height in (self.height.0 + 1..=last_height.0).map(Height) {
             if self.decided_blocks.contains_key(&height) || self.fetched_heights.contains_key(&height) {
                 continue;
@@ -230,7 +224,9 @@ impl Synchronizer {
         if Instant::now() < self.next_restore_at {
             return false;
         }
-        let is_pruned = std::mem::take(&mut self.is_next_block_pruned);
+        // No honest node deletes one of the newest blocks.
+        let is_pruned = std::mem::take(&mut self.is_next_block_pruned)
+            && self.get_target_height() > self.height + MAX_ACTIVE_LAG;
         if is_pruned && self.snapshot_threshold.is_none() {
             tracing::warn!(
                 "no upstream has block {}; an archive needs an archive as an upstream",
@@ -268,6 +264,11 @@ impl Synchronizer {
     fn commit_next_block(&mut self) -> Result<bool> {
         let height = self.height + 1;
         let Some(certified) = self.decided_blocks.remove(&height) else { return Ok(false) };
+        // It may have been verified before an earlier block changed the validators. Signatures are cached.
+        if !self.upstreams.is_valid_message(&Message::SyncResponse(SyncResponse::Block(certified.clone()))) {
+            self.certificates.remove(&height);
+            return Ok(false);
+        }
         let (block, certificate) = (certified.block.clone(), &certified.certificate);
         ensure!(block.get_header().parent_id == self.tip_id, HaltReason::ConflictingChain { height });
         let body = self.bodies.iter().find(|body| body.block.get_id() == block.get_id());

@@ -19,6 +19,7 @@ const BLOCK_LOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 impl Synchronizer {
     /// Tries the offer of each upstream. If none completes, the committed state stays as it was.
     pub(super) async fn restore_snapshot(&mut self) -> Result<()> {
+        self.upstreams.fetch_changes_from_all().await;
         for (source, manifest) in self.upstreams.fetch_manifests().await {
             let header = &manifest.checkpoint.header;
             if header.height <= self.height || header.height > self.halt_height {
@@ -68,6 +69,9 @@ impl Synchronizer {
         // Blocks that this node has executed are kept, with their receipts.
         if self.ports.block_reader.get_earliest_height().is_some_and(|earliest| earliest <= first_height) {
             first_height = first_height.max(self.height + 1);
+        }
+        for proof in upstreams.get_history().get_proofs() {
+            (self.ports.write_record)(BlockRecord::ChangeProof(proof.clone()))?;
         }
         let heights = stream::iter(first_height.0..=last_height.0).map(Height);
         let mut blocks = heights.map(|height| upstreams.fetch_block(height)).buffered(BLOCK_WINDOW as usize);

@@ -7,8 +7,9 @@ use anyhow::anyhow;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use jonquil_engine::{Event, Message, SnapshotManifest, SyncRequest, SyncResponse};
-use jonquil_types::{CertifiedBlock, Height, ValidatorIndex};
+use jonquil_engine::{Message, SnapshotManifest, SyncRequest, SyncResponse};
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{CertifiedBlock, Height};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,7 +18,8 @@ use super::{Command, UpstreamState, Upstreams};
 
 /// An upstream that takes longer for one response is suspended.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
-const MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// For a request that goes to every upstream.
+pub(super) const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// An unanswered block request also goes to the next upstream after this time plus twice the expected one.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -75,12 +77,6 @@ impl Upstreams {
             let result = response.await;
             result.inspect_err(|_| self.suspend_upstream(index, "it leaves a request unanswered")).ok()?.ok()
         }
-    }
-
-    /// Whether every certificate in `message`, which upstream `index` sent, is valid.
-    pub(super) async fn verify_message(&self, _index: usize, message: &Message) -> bool {
-        let events = self.verifier.verify_messages(vec![(ValidatorIndex(0), message.clone())]);
-        matches!(events[..], [Event::Message { .. }])
     }
 
     /// Returns `None` if there is no response or it is invalid.
@@ -141,10 +137,11 @@ impl Upstreams {
         }
     }
 
-    /// Returns the offers of the upstreams, those of suspended ones last, and otherwise the newest first.
+    /// Returns the offers of the upstreams, the newest first. Those of suspended upstreams and those with a
+    /// needlessly long history come last.
     pub(crate) async fn fetch_manifests(&self) -> Vec<(usize, Arc<SnapshotManifest>)> {
         let fetch_offer =
-            async |index| match timeout(MANIFEST_TIMEOUT, self.fetch_verified(index, SyncRequest::Manifest))
+            async |index| match timeout(SURVEY_TIMEOUT, self.fetch_verified(index, SyncRequest::Manifest))
                 .await
             {
                 Ok(Some(SyncResponse::Manifest(manifest))) => Some((index, manifest?)),
@@ -157,7 +154,9 @@ impl Upstreams {
             .collect();
         offers.sort_by_cached_key(|(index, manifest)| {
             let heights = (manifest.checkpoint.header.height, manifest.history_header.height);
-            (self.members[*index].state.lock().get_suspension(), std::cmp::Reverse(heights))
+            let is_padded =
+                manifest.checkpoint.header.time - manifest.history_header.time > 2 * MAX_VALIDITY_WINDOW;
+            (self.members[*index].state.lock().get_suspension(), is_padded, std::cmp::Reverse(heights))
         });
         offers
     }

@@ -2,6 +2,7 @@
 
 mod fetching;
 mod session;
+mod verification;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,12 +11,13 @@ use std::time::Duration;
 use anyhow::Error;
 use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::Admission;
-use jonquil_types::{Block, Certificate, ChainId, Counters, Height, NodePhase, Transaction};
+use jonquil_types::{Block, Certificate, Committee, Counters, Epoch, Height, NodePhase, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 pub(crate) use self::fetching::FetchError;
+pub use self::verification::check_trusted_checkpoint;
 
 /// Pushes that wait for the synchronizer. The sessions then drop further ones.
 const MAX_QUEUED_PUSHES: usize = 16;
@@ -27,7 +29,8 @@ pub(crate) const MAX_ACTIVE_LAG: u64 = 4;
 pub struct Upstreams {
     /// In order of preference.
     members: Vec<Upstream>,
-    chain_id: ChainId,
+    /// The validators of the genesis, or of a later checkpoint.
+    trusted: Committee,
     verifier: Arc<Verifier>,
     pushes: mpsc::Sender<(usize, Push)>,
     invalid_message_count: AtomicU64,
@@ -47,6 +50,8 @@ struct UpstreamState {
     phase: NodePhase,
     /// Of the highest certificate that it has sent in this session and that was verified.
     height: Height,
+    /// Of the validators that signed it.
+    epoch: Option<Epoch>,
     pushes_bodies: bool,
     suspended_until: Option<Instant>,
     /// The last response time of a block request.
@@ -87,7 +92,7 @@ impl Upstreams {
     /// pushes, each with the index of its sender.
     pub fn start_sessions(
         addresses: &[String],
-        chain_id: ChainId,
+        trusted: Committee,
         verifier: Arc<Verifier>,
         runtime: &tokio::runtime::Handle,
     ) -> (Arc<Self>, mpsc::Receiver<(usize, Push)>) {
@@ -95,7 +100,7 @@ impl Upstreams {
         let build_member = |address: &String| Upstream { address: address.clone(), state: Mutex::default() };
         let upstreams = Arc::new(Self {
             members: addresses.iter().map(build_member).collect(),
-            chain_id,
+            trusted,
             verifier,
             pushes,
             invalid_message_count: 0.into(),
@@ -134,9 +139,14 @@ impl Upstreams {
         })
     }
 
-    /// Returns the highest verified height among the connected upstreams.
+    /// Returns the highest verified height among the connected upstreams. A certificate no longer counts
+    /// once its signers are known to have retired before its height.
     pub(crate) fn get_highest_height(&self) -> Height {
-        self.members.iter().map(|member| member.state.lock().height).max().unwrap_or_default()
+        let get_height = |member: &Upstream| {
+            let UpstreamState { height, epoch, .. } = *member.state.lock();
+            (epoch == self.get_epoch_at(height)).then_some(height)
+        };
+        self.members.iter().filter_map(get_height).max().unwrap_or_default()
     }
 
     /// Counts the upstreams that have proven a height, and claim that it is the newest one.

@@ -77,7 +77,7 @@ impl Upstreams {
     async fn run_session(&self, index: usize) -> Result<()> {
         let member = &self.members[index];
         let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.address)).await??;
-        let (reader, writer) = open_connection(stream, self.chain_id, MAX_MESSAGE_BYTES).await?;
+        let (reader, writer) = open_connection(stream, self.trusted.chain_id, MAX_MESSAGE_BYTES).await?;
         let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let (push_sender, pushes) = mpsc::channel(MAX_QUEUED_PUSHES);
         member.state.lock().commands = Some(command_sender);
@@ -134,7 +134,8 @@ impl Upstreams {
                     if certificate.get_decision().is_none() || !self.verify_message(index, &message).await {
                         bail!("the certificate of height {height} is not a valid commit");
                     }
-                    (state.lock().height, idle_push_count) = (height, 0);
+                    let (epoch, mut state) = (self.get_epoch_at(height), state.lock());
+                    (state.height, state.epoch, idle_push_count) = (height, epoch, 0);
                 }
                 Push::Body(_) if state.lock().pushes_bodies => {}
                 _ => continue,

@@ -1,0 +1,93 @@
+//! Verifies what upstreams send, and follows the validator set changes that it takes.
+
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, ensure};
+use futures_util::future::join_all;
+use jonquil_engine::{Event, Message, SyncRequest, SyncResponse};
+use jonquil_types::{Committee, Epoch, Height, ValidatorHistory, ValidatorIndex};
+use tokio::time::timeout;
+
+use super::Upstreams;
+use super::fetching::SURVEY_TIMEOUT;
+
+/// Returns whether `history` has reached the `trusted` validator set, and fails if it has another one.
+pub fn check_trusted_checkpoint(history: &ValidatorHistory, trusted: &Committee) -> Result<bool> {
+    let committee = history.find_committee(trusted.epoch);
+    ensure!(
+        committee.is_none_or(|committee| **committee == *trusted),
+        "the validators of epoch {} differ from the trusted checkpoint",
+        trusted.epoch
+    );
+    Ok(committee.is_some())
+}
+
+impl Upstreams {
+    pub(crate) fn get_history(&self) -> Arc<ValidatorHistory> {
+        self.verifier.get_history()
+    }
+
+    /// Returns the epoch that `height` has as far as this node knows.
+    pub(super) fn get_epoch_at(&self, height: Height) -> Option<Epoch> {
+        self.get_history().get_committee(height).map(|committee| committee.epoch)
+    }
+
+    /// Whether every certificate in `message` is valid under the known validator sets, which must reach the
+    /// trusted checkpoint. A valid block that changes the set advances them.
+    pub(crate) fn is_valid_message(&self, message: &Message) -> bool {
+        self.get_history().get_epoch() >= self.trusted.epoch
+            && matches!(
+                self.verifier.verify_messages(vec![(ValidatorIndex(0), message.clone())])[..],
+                [Event::Message { .. }]
+            )
+    }
+
+    /// Like `is_valid_message`, but lets upstream `index` prove the changes that the message depends on.
+    pub(super) async fn verify_message(&self, index: usize, message: &Message) -> bool {
+        if self.is_valid_message(message) {
+            return true;
+        }
+        self.fetch_changes(index).await;
+        self.is_valid_message(message)
+    }
+
+    /// Retired validators could certify another chain, and one honest upstream suffices to reveal that
+    /// they are retired.
+    pub(crate) async fn fetch_changes_from_all(&self) {
+        let fetch_changes = |index| timeout(SURVEY_TIMEOUT, self.fetch_changes(index));
+        join_all(self.list_preferred().into_iter().map(fetch_changes)).await;
+    }
+
+    async fn fetch_changes(&self, index: usize) {
+        let mut history = self.get_history();
+        while let Some(response) =
+            self.send_request(index, SyncRequest::ChangeProofs(history.get_epoch())).await
+        {
+            match self.add_changes(&mut history, response) {
+                Ok(true) => {}
+                Ok(false) => return,
+                Err(error) => {
+                    return self.reject_upstream(index, error.context("its validator changes are not valid"));
+                }
+            }
+        }
+    }
+
+    /// Returns whether `history` advanced. The node adopts it only once it reaches the trusted checkpoint.
+    fn add_changes(&self, history: &mut Arc<ValidatorHistory>, response: SyncResponse) -> Result<bool> {
+        let SyncResponse::ChangeProofs(proofs) = response else {
+            return Err(anyhow!("expected change proofs"));
+        };
+        for proof in &proofs {
+            ensure!(
+                Arc::make_mut(history).add_proof(proof)?,
+                "the change of epoch {} was not requested",
+                proof.change.epoch
+            );
+        }
+        if check_trusted_checkpoint(history, &self.trusted)? {
+            self.verifier.update_history(history);
+        }
+        Ok(!proofs.is_empty())
+    }
+}
