@@ -8,8 +8,9 @@ use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::{
-    CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, Height, NodePhase, PublicKey,
-    SignedChange, Transaction, TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
+    CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
+    PublicKey, SignedChange, Transaction, TransactionId, ValidatorHistory, ValidatorIndex,
+    VerifiedTransaction,
 };
 use jonquil_workers::SharedState;
 use parking_lot::RwLock;
@@ -94,15 +95,15 @@ impl Backend for NodeBackend {
         let Some(CertifiedBlock { block, certificate }) = self.block_reader.read_block(height)? else {
             return Ok(None);
         };
-        Ok(Some(StoredBlock {
-            block,
-            certificate,
-            output: self.block_reader.read_output(height)?.map(Arc::new),
-        }))
+        Ok(Some(StoredBlock { block, certificate, output: self.read_output(height)? }))
     }
 
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
         Ok(self.block_reader.read_certified_header(height)?)
+    }
+
+    fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
+        Ok(self.block_reader.read_output(height)?.map(Arc::new))
     }
 
     fn get_validator_history(&self) -> Arc<ValidatorHistory> {

@@ -2,6 +2,7 @@
 //!
 //!     cargo bench -p jonquil-rpc --bench load -- index [TRANSACTION_COUNT]
 //!     cargo bench -p jonquil-rpc --bench load -- confirm [TRANSACTIONS_PER_S] [READS_PER_S]
+//!     cargo bench -p jonquil-rpc --bench load -- subscribers [CONNECTION_COUNT] [VALIDATOR_COUNT]
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/end_to_end/mock_chain.rs"]
@@ -10,11 +11,14 @@ mod mock_chain;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use futures_util::{SinkExt, StreamExt};
 use jonquil_client::{Client, ClientConfig};
 use jonquil_rpc::index::TransactionIndex;
-use jonquil_types::{Height, TransactionId, hash_value};
+use jonquil_types::{Height, Timestamp, TransactionId, hash_value};
 use mock_chain::*;
+use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
+use tokio_tungstenite::tungstenite::protocol::{Message, WebSocketConfig};
 
 const BLOCK_TRANSACTIONS: u64 = 4000;
 const LOAD_SECONDS: u64 = 10;
@@ -133,8 +137,7 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
     let (server_runtime, client_runtime) = (build_runtime("server"), build_runtime("client"));
     let node = server_runtime.block_on(chain.start_node());
     node.backend.behavior.lock().skips_signatures = true;
-    let (signer, transfer, now) =
-        (chain.build_signer(0), build_transfer(1), jonquil_types::Timestamp::read_system_clock());
+    let (signer, transfer, now) = (chain.build_signer(0), build_transfer(1), Timestamp::read_system_clock());
     let window =
         jonquil_types::ValidityWindow { valid_from: now, expires_at: now + Duration::from_secs(120) };
     let payload = jonquil_exchange::Payload { delegation: None, operation: transfer, memo: vec![0; 82] };
@@ -170,12 +173,70 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
     print_percentiles("verified read", client_runtime.block_on(reads).unwrap());
 }
 
+/// One node on two threads. The subscribers are a second process, which has its own open-file limit.
+fn measure_subscribers(connection_count: u64, validator_count: u64) {
+    let (chain, runtime) = (Chain::new(validator_count as usize), build_runtime("server"));
+    let node = runtime.block_on(chain.start_node());
+    chain.commit_block(Vec::new());
+    let arguments = ["subscribe".to_owned(), connection_count.to_string(), node.get_endpoint()];
+    let mut child =
+        std::process::Command::new(std::env::current_exe().unwrap()).args(arguments).spawn().unwrap();
+    let get_connection_count = || node.server.get_feed().get_status().unwrap().connection_count;
+    while get_connection_count() < connection_count {
+        assert!(child.try_wait().unwrap().is_none(), "the subscribers have exited");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    let (start, start_seconds) = (Instant::now(), read_thread_times()["server"]);
+    while child.try_wait().unwrap().is_none() {
+        chain.commit_block(Vec::new());
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    let core_count = (read_thread_times()["server"] - start_seconds) / start.elapsed().as_secs_f64();
+    println!("server: {core_count:.2} cores, peak RSS {} MB", read_proc_field("status", "VmHWM:") / 1024);
+}
+
+/// Each connection receives five blocks for each of `LOAD_SECONDS`. One in 100 decodes and times them.
+async fn receive_blocks(connection_count: u64, endpoint: &str) {
+    let mut tasks = tokio::task::JoinSet::new();
+    for index in 0..connection_count {
+        let config = WebSocketConfig::default().read_buffer_size(16 << 10);
+        let connection =
+            tokio_tungstenite::connect_async_with_config(format!("ws://{endpoint}"), Some(config), true);
+        let mut socket = connection.await.unwrap().0;
+        let call =
+            json!({"jsonrpc": "2.0", "id": 0, "method": "subscribeBlocks", "params": {"fromHeight": 2}});
+        socket.send(Message::text(call.to_string())).await.unwrap();
+        tasks.spawn(async move {
+            let (mut messages, mut latencies) = (socket.skip(1), Vec::new());
+            for height in 2..2 + 5 * LOAD_SECONDS {
+                let message = messages.next().await.unwrap().unwrap();
+                if index % 100 == 0 {
+                    let message: Value = serde_json::from_slice(&message.into_data()).unwrap();
+                    let block = &message["params"]["result"]["block"];
+                    assert_eq!(block["height"], height);
+                    latencies
+                        .push(Timestamp::read_system_clock() - Timestamp(block["time"].as_u64().unwrap()));
+                }
+            }
+            (latencies, messages)
+        });
+    }
+    print_percentiles(
+        "block time to received",
+        tasks.join_all().await.into_iter().flat_map(|result| result.0).collect(),
+    );
+}
+
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
     let get_number =
         |index: usize, default| arguments.get(index).map_or(default, |text| text.parse().unwrap());
     match arguments.first().map(String::as_str) {
         Some("index") => measure_index(get_number(1, 12_000_000)),
+        Some("subscribers") => measure_subscribers(get_number(1, 10_000), get_number(2, 100)),
+        Some("subscribe") => {
+            Runtime::new().unwrap().block_on(receive_blocks(get_number(1, 0), &arguments[2]))
+        }
         _ => measure_confirmations(get_number(1, 6000), get_number(2, 5000)),
     }
 }

@@ -49,6 +49,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns `None` if the block log has no commit with an output at `height`. May block.
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError>;
 
+    /// Returns `None` if the block log has no commit with an output at `height`. May block.
+    fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError>;
+
     /// Has the validator set of every height that this node has committed.
     fn get_validator_history(&self) -> Arc<ValidatorHistory>;
 

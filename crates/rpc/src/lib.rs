@@ -4,7 +4,9 @@
 //! blocks the thread that reports, and every answer comes from committed state.
 
 mod backend;
+mod cache;
 mod connection;
+mod events;
 mod feed;
 mod history;
 pub mod index;

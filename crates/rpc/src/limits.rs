@@ -54,9 +54,9 @@ pub const MAX_EXPIRED_TRANSACTIONS: usize = 65_536;
 
 /// Committed blocks that wait for dispatch. A further one is not notified, and is indexed from the log.
 pub const MAX_QUEUED_BLOCKS: usize = 32;
-/// Blocks in each of the two receipt caches. The oldest is evicted.
+/// Blocks in each block cache. The oldest is evicted.
 pub const MAX_CACHED_BLOCKS: usize = 256;
-/// Estimated size of each of the two receipt caches. The oldest block is evicted.
+/// Estimated size of each block cache. The oldest block is evicted.
 pub const MAX_CACHED_BYTES: usize = 48 << 20;
 /// The oldest is evicted.
 pub const MAX_TIMELINES: usize = 1024;

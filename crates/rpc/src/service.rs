@@ -8,14 +8,16 @@ use jonquil_types::{BlockTimeline, Height, NodePhase, Timestamp, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use crate::cache::BlockCache;
 use crate::connection::Connection;
+use crate::events::EventProver;
 use crate::index::{Location, TransactionIndex};
 use crate::limits::{
     HEIGHT_WAIT_TIMEOUT, MAX_BLOCK_LOADS_PER_CALL, MAX_HEIGHT_WAITERS, MAX_QUEUED_DISK_READS,
     MAX_RUNNING_DISK_READS,
 };
 use crate::quota::QuotaTable;
-use crate::receipts::{BlockReceipts, ReceiptCache};
+use crate::receipts::BlockReceipts;
 use crate::topics::NotificationCache;
 use crate::tracker::Tracker;
 use crate::{Backend, BackendError, CommittedBlock, RpcConfig};
@@ -27,8 +29,9 @@ pub struct Service {
     pub index: Arc<TransactionIndex>,
     pub tracker: Tracker,
     /// Filled by the feed. Reads of old blocks use a cache of their own, so they evict nothing here.
-    pub recent_blocks: ReceiptCache,
-    loaded_blocks: ReceiptCache,
+    pub recent_blocks: BlockCache<BlockReceipts>,
+    loaded_blocks: BlockCache<BlockReceipts>,
+    loaded_events: BlockCache<EventProver>,
     pub notifications: NotificationCache,
     pub quotas: QuotaTable,
     pub timelines: Mutex<VecDeque<BlockTimeline>>,
@@ -75,8 +78,9 @@ impl Service {
             started_at: Timestamp::read_system_clock(),
             index,
             tracker: Tracker::default(),
-            recent_blocks: ReceiptCache::default(),
-            loaded_blocks: ReceiptCache::default(),
+            recent_blocks: BlockCache::new(),
+            loaded_blocks: BlockCache::new(),
+            loaded_events: BlockCache::new(),
             notifications: NotificationCache::default(),
             timelines: Mutex::default(),
             dispatched_height: watch::Sender::new(height),
@@ -188,8 +192,22 @@ impl Service {
             return Ok(block);
         }
         let block = Arc::new(BlockReceipts::new(self.read_committed_block(height)?));
-        self.loaded_blocks.insert_block(block.clone());
+        self.loaded_blocks.insert_block(height, block.estimate_size(), block.clone());
         Ok(block)
+    }
+
+    /// As [`Self::load_block`], without reading or hashing the transactions.
+    pub fn load_events(&self, height: Height) -> Result<Arc<EventProver>, RpcError> {
+        if let Some(events) = self.loaded_events.get_block(height) {
+            return Ok(events);
+        }
+        let Some(output) = self.backend.read_output(height).map_err(report_disk_error)? else {
+            return self.load_block(height).map(|block| block.events.clone());
+        };
+        let byte_count = output.receipts.get_size();
+        let events = Arc::new(EventProver::new(&self.read_summary(height)?, output));
+        self.loaded_events.insert_block(height, byte_count, events.clone());
+        Ok(events)
     }
 
     /// Looks for each of `ids` in the stored blocks. `None` means that none up to `height` has it.

@@ -19,7 +19,7 @@ use crate::connection::{Connection, encode_notification};
 use crate::limits::{MAX_STREAM_BACKLOG_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
 use crate::reads::wait_for_block_log;
 use crate::service::Service;
-use crate::topics::{StreamRequest, Topic};
+use crate::topics::{EventFilter, StreamRequest, Topic};
 
 /// The queue of a connection does not signal that it has shrunk, so a blocked stream polls it.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -46,7 +46,7 @@ impl Stream {
         let latest_height =
             service.wait_for_height(from_height.map_or(Height(0), |height| height - 1)).await?;
         let (mut next_height, mut snapshot) = (from_height.unwrap_or(latest_height + 1), None);
-        if needs_snapshot && let Topic::Market { market, proof_only } = topic {
+        if needs_snapshot && let Topic::Events { filter: EventFilter::Market(market), proof_only } = topic {
             let (depth, min_height, known_heights) = (MAX_QUERY_LIMIT, latest_height, Vec::new());
             let parameters = GetOrderBookParameters { market, depth, proof_only, min_height, known_heights };
             let book = service.clone().get_order_book(parameters).await?;
@@ -141,10 +141,7 @@ impl Service {
         let notification = match self.get_cached_block(height) {
             Some(block) => topic.build_notification(&block),
             None => {
-                let read = move |service: &Self| match topic {
-                    Topic::Blocks => Ok(Some(Notification::Block(service.read_summary(height)?))),
-                    _ => Ok(topic.build_notification(&*service.load_block(height)?)),
-                };
+                let read = move |service: &Self| topic.read_notification(service, height);
                 // Boxed, so that its state does not enlarge the task of every subscriber.
                 Box::pin(wait_for_block_log(|| self.read_replay(read))).await?
             }

@@ -14,25 +14,24 @@ use parking_lot::Mutex;
 use serde_json::value::RawValue;
 
 use crate::connection::encode_notification;
+use crate::events::EventProver;
 use crate::limits::{MAX_SHARED_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS};
 use crate::receipts::BlockReceipts;
+use crate::service::Service;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Topic {
     Blocks,
-    Account {
-        address: Address,
-        proof_only: bool,
-    },
-    AccountFills {
-        address: Address,
-        proof_only: bool,
-    },
+    Account { address: Address, proof_only: bool },
+    Events { filter: EventFilter, proof_only: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum EventFilter {
     /// One proof covers the fills and the book changes of a market, so both streams share it.
-    Market {
-        market: MarketId,
-        proof_only: bool,
-    },
+    Market(MarketId),
+    /// The markets in which the account has a fill.
+    Trader(Address),
 }
 
 pub struct StreamRequest {
@@ -71,15 +70,20 @@ impl StreamRequest {
     pub fn for_fills(parameters: SubscribeFillsParameters) -> Result<Self, RpcError> {
         let SubscribeFillsParameters { market, address, from_height, proof_only } = parameters;
         match (market, address) {
-            (Some(market), None) => Self::new(Topic::Market { market, proof_only }, from_height),
-            (None, Some(address)) => Self::new(Topic::AccountFills { address, proof_only }, from_height),
+            (Some(market), None) => {
+                Self::new(Topic::Events { filter: EventFilter::Market(market), proof_only }, from_height)
+            }
+            (None, Some(address)) => {
+                Self::new(Topic::Events { filter: EventFilter::Trader(address), proof_only }, from_height)
+            }
             _ => Err(ErrorKind::InvalidParams.with_message("expected exactly one of market and address")),
         }
     }
 
     pub fn for_book(parameters: SubscribeBookParameters) -> Result<Self, RpcError> {
         let SubscribeBookParameters { market, from_height, proof_only } = parameters;
-        let request = Self::new(Topic::Market { market, proof_only }, from_height)?;
+        let request =
+            Self::new(Topic::Events { filter: EventFilter::Market(market), proof_only }, from_height)?;
         Ok(Self { needs_snapshot: from_height.is_none(), ..request })
     }
 }
@@ -94,13 +98,33 @@ impl Topic {
                 (!indexes.is_empty())
                     .then(|| Notification::Account(block.build_account_batch(&indexes, proof_only)))
             }
-            Self::AccountFills { address, proof_only } => Some(Notification::Events(
-                block.build_event_batch(block.get_traded_markets(address)?, proof_only),
-            )),
-            Self::Market { market, proof_only } => {
-                Some(Notification::Events(block.build_event_batch(&[market], proof_only)))
-            }
+            Self::Events { filter, proof_only } => filter.build_notification(&block.events, proof_only),
         }
+    }
+
+    /// As [`Self::build_notification`], reading only what the topic needs. Blocks the thread.
+    pub fn read_notification(
+        self,
+        service: &Service,
+        height: Height,
+    ) -> Result<Option<Notification>, RpcError> {
+        Ok(match self {
+            Self::Blocks => Some(Notification::Block(service.read_summary(height)?)),
+            Self::Account { .. } => self.build_notification(&*service.load_block(height)?),
+            Self::Events { filter, proof_only } => {
+                filter.build_notification(&*service.load_events(height)?, proof_only)
+            }
+        })
+    }
+}
+
+impl EventFilter {
+    fn build_notification(self, events: &EventProver, proof_only: bool) -> Option<Notification> {
+        let markets = match &self {
+            Self::Market(market) => std::slice::from_ref(market),
+            Self::Trader(address) => events.get_traded_markets(*address)?,
+        };
+        Some(Notification::Events(events.build_event_batch(markets, proof_only)))
     }
 }
 

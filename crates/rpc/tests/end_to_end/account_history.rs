@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
-use crate::proxy::start_proxy;
+use crate::proxy::{Rewrite, start_proxy};
 
 /// Reads every page, oldest entry last, once the index is complete.
 async fn read_history(client: &Client, address: Address, limit: u32) -> (Vec<AccountEntry>, Height) {
@@ -95,7 +95,7 @@ async fn a_forged_repeated_or_foreign_entry_is_rejected() {
     fn set_member(value: &mut Value, pointer: &str, replacement: Value) {
         value.pointer_mut(pointer).into_iter().for_each(|member| *member = replacement.clone());
     }
-    let rewrites: [(u64, fn(&mut Value), fn(&mut Value)); 6] = [
+    let rewrites: [(u64, Rewrite, Rewrite); 6] = [
         (1, |_| {}, |result| copy_member(result, "/batches/0/transactions", "/batches/1/transactions")),
         (1, |_| {}, |result| copy_member(result, "/batches/0", "/batches/1")),
         (1, |_| {}, |result| set_member(result, "/batches/0/transactions", json!([]))),

@@ -374,6 +374,10 @@ impl Backend for MockBackend {
             .and_then(|item| Some(build_header(&item.block, &item.certificate, item.output.as_deref()?))))
     }
 
+    fn read_output(&self, height: Height) -> Result<Option<Arc<ExecutionOutput>>, BackendError> {
+        Ok(self.block_log.lock().get(&height).and_then(|stored| stored.output.clone()))
+    }
+
     fn get_validator_history(&self) -> Arc<ValidatorHistory> {
         Arc::new(self.chain.history.lock().clone())
     }

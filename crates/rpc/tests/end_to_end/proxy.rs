@@ -10,6 +10,8 @@ use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, accept_async, connect_async};
 
+pub type Rewrite = fn(&mut Value);
+
 pub struct RawConnection(pub WebSocketStream<MaybeTlsStream<TcpStream>>);
 
 impl RawConnection {
@@ -48,7 +50,7 @@ impl RawConnection {
 /// `rewrite_result` each result and notification; it sets the value to null to drop the message.
 pub async fn start_proxy(
     target: String,
-    rewrite_request: fn(&mut Value),
+    rewrite_request: Rewrite,
     rewrite_result: impl Fn(&mut Value) + Send + Sync + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
-use crate::proxy::{RawConnection, start_proxy};
+use crate::proxy::{RawConnection, Rewrite, start_proxy};
 
 pub fn build_order(order_id: u64, side: Side, price: u64) -> Operation {
     let (quantity, time_in_force) = (1 + order_id % 3, TimeInForce::Gtc);
@@ -198,7 +198,7 @@ async fn a_stream_rejects_a_skipped_repeated_or_altered_height() {
             *result.pointer_mut(pointer).unwrap() = replacement;
         }
     }
-    let rewrites: [(fn(&mut Value), fn(&mut Value)); 6] = [
+    let rewrites: [(Rewrite, Rewrite); 6] = [
         (|_| {}, |result| rewrite_second(result, "", Value::Null)),
         (|_| {}, |result| rewrite_second(result, "/events/markets", json!([]))),
         (|_| {}, |result| rewrite_second(result, "/events/markets/0/events", json!(""))),
