@@ -8,6 +8,7 @@ mod client;
 mod conversion;
 mod errors;
 mod executor;
+mod record_class;
 mod records;
 mod signing;
 mod stream;

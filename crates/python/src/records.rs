@@ -12,9 +12,10 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyDict, PyType};
+use pyo3::types::PyType;
 
 use crate::conversion::{FromPython, PythonResult, ToPython, build_value_error, convert_argument};
+use crate::record_class::RecordClass;
 use crate::stream::BookState;
 
 macro_rules! get_class {
@@ -30,9 +31,10 @@ macro_rules! build_record {
     (@value $field:ident $value:expr) => { $value };
     ($py:ident, $variant:ident as $class:ident $fields:tt) => { build_record!($py, $class $fields) };
     ($py:ident, $class:ident { $($field:ident $(: $value:expr)?),* $(,)? }) => {{
-        let fields = PyDict::new($py);
-        $(fields.set_item(intern!($py, stringify!($field)), build_record!(@value $field $($value)?).to_python($py)?)?;)*
-        get_class!($py, $class).call((), Some(&fields))
+        static RECORD_CLASS: PyOnceLock<RecordClass> = PyOnceLock::new();
+        let load_class = || RecordClass::new(get_class!($py, $class), &[$(stringify!($field)),*]);
+        let values = [$(build_record!(@value $field $($value)?).to_python($py)?),*];
+        RECORD_CLASS.get_or_try_init($py, load_class)?.build_instance($py, &values)
     }};
 }
 
