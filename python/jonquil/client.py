@@ -16,6 +16,8 @@ T = TypeVar("T")
 class ClientOptions(TypedDict, total=False):
     """docs/client.md has the meanings and the defaults. Durations are in seconds."""
 
+    trusted_checkpoint: str | PathLike[str] | None
+    """A file with the validator set to start from, instead of that of the genesis file."""
     connect_timeout: float
     request_timeout: float
     coalescing_interval: float
@@ -110,6 +112,7 @@ class Client(BaseClient):
     get_block = make_blocking(NativeClient.get_block)
     get_status = make_blocking(NativeClient.get_status)
     get_account_history = make_blocking(NativeClient.get_account_history)
+    fetch_checkpoint = make_blocking(NativeClient.fetch_checkpoint)
     subscribe_blocks = make_blocking_stream(NativeClient.subscribe_blocks)
     subscribe_book = make_blocking_stream(NativeClient.subscribe_book)
     subscribe_book_changes = make_blocking_stream(NativeClient.subscribe_book_changes)
@@ -138,6 +141,7 @@ class AsyncClient(BaseClient):
     get_block = make_awaitable(NativeClient.get_block)
     get_status = make_awaitable(NativeClient.get_status)
     get_account_history = make_awaitable(NativeClient.get_account_history)
+    fetch_checkpoint = make_awaitable(NativeClient.fetch_checkpoint)
     subscribe_blocks = make_awaitable_stream(NativeClient.subscribe_blocks)
     subscribe_book = make_awaitable_stream(NativeClient.subscribe_book)
     subscribe_book_changes = make_awaitable_stream(NativeClient.subscribe_book_changes)

@@ -12,7 +12,7 @@ from localnet import Localnet
 @pytest.fixture(scope="session")
 def localnet() -> Iterator[Localnet]:
     with TemporaryDirectory() as directory, ExitStack() as stack:
-        yield Localnet(stack, Path(directory, "net"), "--block-interval", "100ms")
+        yield Localnet(stack, Path(directory, "net"), "--block-interval", "100ms", "--followers", "1")
 
 
 @pytest.fixture

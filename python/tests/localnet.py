@@ -16,6 +16,8 @@ import jonquil
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("JONQUIL_BINARY", str(REPOSITORY / "target/debug/jonquil"))
 VALIDATOR_COUNT = 4
+# A validator and the first follower.
+NODE_INDEXES = [3, VALIDATOR_COUNT]
 PORT_COUNT = 20
 TIMEOUT_SECONDS = 60
 
@@ -59,7 +61,7 @@ class Localnet:
         description = json.loads(text)
         self.genesis: str = description["genesis"]
         self.chain_id: str = description["chainId"]
-        self.endpoints: list[str] = description["endpoints"]
+        self.endpoints: list[str] = description["endpoints"] + description["followerEndpoints"]
         self.homes: list[str] = description["homes"]
         self.process_ids: list[int] = description["processIds"]
         # Account 0 is reserved, because only it holds asset 1.

@@ -1,6 +1,7 @@
 """The methods and the exceptions of the client, on a running cluster."""
 
 import inspect
+import json
 import pickle
 import re
 import socket
@@ -125,6 +126,23 @@ def test_answer_of_another_chain_is_rejected(localnet: Localnet, recipient: str,
     genesis.write_text(Path(localnet.genesis).read_text().replace("insecure-testnet", "another-testnet"))
     with Client(genesis, localnet.endpoints[0]) as client, pytest.raises(jonquil.VerificationError):
         client.get_account(recipient)
+
+
+def test_checkpoint_is_the_root_of_trust(localnet: Localnet, client: Client, tmp_path: Path) -> None:
+    path, checkpoint = tmp_path / "checkpoint.json", json.loads(client.fetch_checkpoint())
+
+    def read_block(**changes: object) -> jonquil.Block:
+        path.write_text("\ufeff" + json.dumps(checkpoint | changes), encoding="utf-8")
+        with Client(localnet.genesis, localnet.endpoints[0], trusted_checkpoint=path) as restarted:
+            return restarted.get_block()
+
+    assert read_block().height > 0
+    with pytest.raises(jonquil.VerificationError):
+        read_block(epoch_id="ab" * 32)
+    with pytest.raises(ValueError, match="another chain"):
+        read_block(chain_id="ab" * 32)
+    with pytest.raises(ValueError, match="epoc_id"):
+        read_block(epoc_id=1)
 
 
 def test_unreachable_endpoint_is_skipped(localnet: Localnet, recipient: str) -> None:

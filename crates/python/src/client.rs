@@ -1,10 +1,10 @@
 //! The methods of the client. `python/jonquil/client.py` makes a blocking and an awaitable form of each.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
-use jonquil_types::{Genesis, Height};
+use jonquil_types::{Committee, Genesis, Height, strip_byte_order_mark};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -20,6 +20,13 @@ use crate::stream::{Updates, open_stream, read_book_updates, read_updates};
 pub struct NativeClient {
     client: Client,
     executor: Arc<Executor>,
+}
+
+fn read_checkpoint(path: &Path) -> PyResult<Committee> {
+    let build_error =
+        |reason: String| build_value_error(format!("trusted_checkpoint {}: {reason}", path.display()));
+    let text = std::fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
+    serde_json::from_str(strip_byte_order_mark(&text)).map_err(|error| build_error(error.to_string()))
 }
 
 fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
@@ -38,6 +45,10 @@ fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
             "max_send_count" => config.max_send_count = get_count()?,
             "max_refusal_count" => config.max_refusal_count = get_count()?,
             "max_read_attempt_count" => config.max_read_attempt_count = get_count()?,
+            "trusted_checkpoint" => {
+                let path: Option<PathBuf> = value.extract()?;
+                config.trusted_checkpoint = path.as_deref().map(read_checkpoint).transpose()?;
+            }
             _ => return Err(PyTypeError::new_err(format!("unknown client option {name:?}"))),
         }
     }
@@ -174,6 +185,14 @@ impl NativeClient {
     ) -> PyResult<Call> {
         let detail = if include_transaction_ids { BlockDetail::TransactionIds } else { BlockDetail::Header };
         self.start_call(py, async move |client| client.get_block(height.map(Height), detail).await)
+    }
+
+    /// Return the latest verified validator set as JSON, to be saved for the option `trusted_checkpoint`.
+    fn fetch_checkpoint(&self, py: Python<'_>) -> PyResult<Call> {
+        self.start_call(py, async move |client| {
+            let history = client.get_validator_history().await?;
+            Ok::<_, ClientError>(serde_json::json!(history.get_latest()).to_string())
+        })
     }
 
     /// Return what the first node that answers says about itself. It is not verified.
