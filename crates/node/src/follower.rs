@@ -141,7 +141,11 @@ impl Node {
         let ports = build_sync_ports(stage, block_log, workers.block_reader, status, handle.clone());
         let synchronizer =
             Synchronizer::new(build_sync_parameters(home, config, tip), ports, upstreams, pushes);
-        node.spawn_task_thread("execution", &handle, &stop_signal, synchronizer.follow_chain())?;
+        let follow_chain = async {
+            crate::workers::start_execution_helpers()?;
+            synchronizer.follow_chain().await
+        };
+        node.spawn_task_thread("execution", &handle, &stop_signal, follow_chain)?;
         node.spawn_task_thread("forwarding", &handle, &stop_signal, forwarder.forward_submissions())?;
         tracing::info!(upstreams = ?config.upstreams, %chain_id, %rpc_address, "started as a follower");
         Ok(node)

@@ -37,6 +37,8 @@ const MAX_QUEUED_BLOCK_JOBS: usize = 128;
 /// Of the other queues. Sync requests and evidence that find it full are dropped and counted; for
 /// the rest the engine waits.
 const MAX_QUEUED_SMALL_JOBS: usize = 1024;
+/// The serial part of execution leaves little for more to gain.
+const MAX_EXECUTION_HELPERS: usize = 3;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Signatures per batch of a repair job. Certificates are verified between batches.
@@ -119,6 +121,7 @@ pub(crate) fn spawn_workers(
     let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
     let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
     threads.spawn_thread("execution", Normal, move || {
+        start_execution_helpers()?;
         jobs.iter().try_for_each(|job| stage.perform_job(job, |event| inbox.push_event(event)))
     })?;
 
@@ -172,6 +175,12 @@ fn run_block_log(
             handle_event(event);
         }
     }
+}
+
+/// Lets the calling thread share the roots and the writes of large blocks among the host's cores.
+pub(crate) fn start_execution_helpers() -> Result<()> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    Ok(jonquil_state::start_helper_threads((core_count - 1).min(MAX_EXECUTION_HELPERS))?)
 }
 
 impl ExecutionStage {

@@ -10,7 +10,7 @@ use jonquil_types::{
 
 use crate::builder::OverlayBuilder;
 use crate::delta::Delta;
-use crate::parallel::run_both;
+use crate::parallel::{run_both, set_work_size};
 use crate::state::State;
 
 /// Sizes the overlay's buffers, so that a typical block does not resize them.
@@ -64,6 +64,7 @@ pub fn execute_block<A: Application>(
     let mut builder =
         OverlayBuilder::with_capacity(state, EXPECTED_KEYS_PER_TRANSACTION * block.get_transactions().len());
     let receipts = A::execute_block(block, &mut builder);
+    set_work_size(builder.cache.get_entries().len());
     let build_trees = || (Arc::new(receipts.build_tree(block)), receipts.events.build_tree().get_root());
     let (delta, (receipt_tree, events_root)) = run_both(|| Delta::from_builder(&builder), build_trees);
     let result =

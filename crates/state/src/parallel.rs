@@ -1,8 +1,18 @@
 //! Fork-join helpers. They run on the caller's thread alone, unless it has called [`start_helper_threads`].
 //! No result depends on the number of threads; see `journal/execution-speed.md`.
 
+use std::cell::Cell;
+
 use rayon::prelude::*;
 use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
+
+/// Smaller work stays on one thread, because waking the helpers costs CPU time. This is divided by the number of
+/// helpers: a host with few cores has the least to spare.
+const MIN_SHARED_ENTRY_COUNT: usize = 49_152;
+
+thread_local! {
+    static IS_WORK_SMALL: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Gives the calling thread `helper_count` threads, for the life of the process. They share the roots of the
 /// blocks that it executes and the writes of those that it applies. Call it at most once on a thread.
@@ -14,8 +24,14 @@ pub fn start_helper_threads(helper_count: usize) -> Result<(), ThreadPoolBuildEr
     Ok(())
 }
 
+/// Decides whether this thread shares its next work, which changes about `entry_count` entries.
+pub(crate) fn set_work_size(entry_count: usize) {
+    let helper_count = rayon::current_thread_index().map_or(0, |_| rayon::current_num_threads() - 1);
+    IS_WORK_SMALL.set(entry_count * helper_count < MIN_SHARED_ENTRY_COUNT);
+}
+
 fn has_helpers() -> bool {
-    rayon::current_thread_index().is_some()
+    !IS_WORK_SMALL.get() && rayon::current_thread_index().is_some()
 }
 
 pub(crate) fn run_both<A: Send, B: Send>(

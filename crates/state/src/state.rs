@@ -9,7 +9,7 @@ use crate::execution::{CommittedOutput, Overlay, ParentMismatch};
 use crate::index::{KeyIndex, hash_key};
 use crate::leaves::LeafBatch;
 use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray, iter_with_lookahead};
-use crate::parallel::run_both;
+use crate::parallel::{run_both, set_work_size};
 use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::snapshot::SnapshotRegistry;
@@ -195,6 +195,7 @@ impl State {
                 *previous_slots.get_element_mut(link.next) = link.previous;
             }
         };
+        set_work_size(delta.leaf_batches.iter().map(|batch| batch.changed_slots.len()).sum());
         run_both(write_records, || run_both(write_index, || tree.write_nodes(&delta.nodes)));
         (self.layout, self.root) = (delta.layout, delta.root);
     }

@@ -70,7 +70,7 @@ fn helper_threads_change_no_result() {
             [first, second, value, ..] => Operation::Put(vec![first, second], vec![value]),
         };
         let mut commit_block = |height| {
-            let operations: Vec<_> = (0..12_000).map(|index| build_operation((height, index))).collect();
+            let operations: Vec<_> = (0..24_000).map(|index| build_operation((height, index))).collect();
             chain.commit_operations(&operations).output.result
         };
         ([0, 1, 2].map(&mut commit_block), copy_entries(chain.state.iter_from(&[])))
