@@ -67,7 +67,7 @@ pub async fn open_stream(
 
 impl ToPython for OpenedStream {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
-        Ok(self.0.lock().take().into_pyobject(py)?)
+        self.0.lock().take().into_pyobject(py)
     }
 }
 
