@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::network::{Network, VALIDATOR_COUNT};
+use crate::network::{Network, Operator, VALIDATOR_COUNT};
 
 const HALT_HEIGHT: f64 = 20.0;
 
@@ -90,4 +90,29 @@ fn nothing_is_signed_or_committed_above_the_halt_height() {
     network.wait_for_readiness("ok");
     network.send_payment();
     assert_eq!(network.read_balance(3), "999");
+}
+
+#[test]
+fn follower_reports_its_health_and_halts() {
+    let mut network = Network::create_homes();
+    let (mut follower, workspace) = (Operator::new("follower"), &network.workspace);
+    workspace.assert_failure("init --home follower --follower --upstreams no-port", "no-port");
+    follower
+        .run_init(workspace, &format!("--follower --upstreams 127.0.0.1:{}", network.operators[0].feed_port));
+    workspace.run_json("genesis install --home follower --from net");
+    follower.edit_config(workspace, |text| text + "[engine]\nhalt_height = 5");
+    follower.start_node(workspace);
+    network.start_nodes(0..VALIDATOR_COUNT);
+    network.operators[0].wait_for_metric("height", 15.0);
+    follower.wait_for_readiness("halted: height 5,");
+
+    follower.stop_node();
+    follower.edit_config(&network.workspace, |text| text.replace("halt_height = 5", ""));
+    follower.start_node(&network.workspace);
+    follower.wait_for_readiness("ok");
+    network.send_payment();
+    follower.wait_for_metric("block_transactions_sum", 1.0);
+    assert_eq!(follower.read_metric("missed_blocks_total"), Some(0.0));
+    network.operators[0].stop_node();
+    follower.wait_for_readiness("stalled");
 }
