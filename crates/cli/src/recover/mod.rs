@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Subcommand;
 use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME};
-use jonquil_storage::{Disk, FileSystemDisk, bind_chain};
+use jonquil_storage::{ChangeProofStore, Disk, FileSystemDisk, bind_chain};
 use jonquil_types::{Genesis, ValidatorHistory};
 
 pub const BLOCKS_EXAMPLE: &str =
@@ -80,7 +80,7 @@ impl StoppedNode {
         let genesis = Genesis::read_file(&home.join(GENESIS_FILE_NAME))?;
         let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
         bind_chain(&*disk, genesis.compute_chain_id())?;
-        let history = ValidatorHistory::from_genesis(&genesis);
+        let history = Arc::unwrap_or_clone(ChangeProofStore::open(disk.clone(), &genesis)?.get_history());
         Ok(Self { genesis, history, disk })
     }
 }
