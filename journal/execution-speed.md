@@ -65,8 +65,42 @@ steps 5, 6 and 7, so both were kept.
 - **Indexing all keys of a restored state in one batch** added 50 MB of resident memory. Batches of 4,096 do not. The
   build and the restore of 2 million balances went from 0.8-0.9 s to 0.3-0.6 s.
 
+## Large blocks: lazy key order and helper threads
+
+A block of 29,000 transactions took 120 ms on a 4-core validator, which limited it to 130,000 tx/s. Three changes:
+
+1. **Batches.** The leaves are encoded and hashed 1,024 patches at a time, the searches and the tree levels likewise, and
+   `apply` writes the records, the index and the tree independently.
+2. **Lazy key order.** Every insertion went into a B-tree of 88-byte keys, and every deletion into a hash map, so that an
+   iteration could see them. Few keys are ever iterated over. Now a write is logged under the first 4 bytes of its key, an
+   iteration sorts in one such group, and the delta sorts the new keys once. With it, matching looks up the next queue
+   sequences together instead of following links, and the runs of deleted keys are resolved in arrays.
+3. **Helper threads** take the batches, and the receipts and events trees.
+
+CPU time in ms for 8,000 transactions without helpers. The binaries shared one core of a loaded machine; three such runs:
+
+| Start | Step 1 | Steps 1 and 2 |
+|---|---|---|
+| 34.3, 36.1, 51.5 | 33.2, 36.3, 50.9 | 30.9, 30.6, 44.5 |
+
+Wall time in ms of execution, roots and apply, alternately on an otherwise idle machine; the median and the range of three
+runs. The state roots of all variants were equal. A sweep takes 50,000 distinct makers from a book of a million orders.
+
+| Block | Start | No helper | 1 helper | 3 helpers |
+|---|---|---|---|---|
+| 8,000 | 24 (23-24) | 23 (22-34) | 20 (19-29) | 21 (20-24) |
+| 30,000 | 101 (87-137) | 81 (76-111) | 73 (67-85) | 59 (59-62) |
+| 4,000 and one sweep | 249 (204-274) | 202 (195-281) | 165 (149-183) | 159 (145-160) |
+| 4,000 and four sweeps | 269 (260-277) | 273 (252-381) | 212 (186-225) | 200 (183-205) |
+
+Step 1 alone gains nothing, and step 2 gains nothing measurable for a sweep. Helpers cost CPU time: 26 ms with one and 30 ms
+with three instead of 23 at 8,000 transactions. So blocks below a size stay on one thread, and that size is three times larger
+with one helper than with three. At 8,000 transactions, execution and the roots take about 18 ms; the goal of 30 ms on a
+host half as fast is not met.
+
 ## Not tried
 
-The remaining profile is flat; the largest part is hashing, about a sixth. Linking the orders of a level to each other
-would remove the queue entries, and so half of the insertions and deletions, but each order would grow by 80 bytes and a
-cancel would rewrite two more. The receipts tree and the state tree could be computed on separate threads.
+The application is now most of the time, and its profile is flat. A helper could decode transactions and read their committed
+entries ahead of it. Executing markets in parallel needs conflict detection, because they share the quote balances. Linking the
+orders of a level to each other would remove the queue entries, and so half of the insertions and deletions, but each order
+would grow by 80 bytes and a cancel would rewrite two more.
