@@ -51,6 +51,9 @@ pub struct TransactionResult {
     pub height: Height,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub confirmation: Option<ConfirmationBatch>,
+    /// Answers a submission: the node already held the transaction, so an earlier send has spread.
+    #[serde(default, rename = "wasPending", skip_serializing_if = "std::ops::Not::not")]
+    pub was_pending: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -31,7 +31,13 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(30);
 /// A suspended node is probed at least this often, so that a restarted one is soon used again.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) type Reply = Result<TransactionLookup, ClientError>;
+pub(crate) type Reply = Result<Acknowledgement, ClientError>;
+
+pub(crate) struct Acknowledgement {
+    pub lookup: TransactionLookup,
+    /// The node claims that it already held the transaction.
+    pub was_pending: bool,
+}
 
 pub(crate) struct Endpoint {
     pub name: String,
@@ -252,7 +258,9 @@ impl Endpoint {
                 }
                 SubmissionResult::Result(result) => {
                     let id = item.transaction.get_id();
-                    self.verify_answer(|verifier| verifier.verify_transaction(id, &result)).await
+                    let lookup =
+                        self.verify_answer(|verifier| verifier.verify_transaction(id, &result)).await;
+                    lookup.map(|lookup| Acknowledgement { lookup, was_pending: result.was_pending })
                 }
             });
         }

@@ -77,6 +77,8 @@ struct Submission {
     /// The first endpoint, if it did not confirm the transaction while a later one was confirmed, and the
     /// time of the resend.
     overtaken_endpoint: Option<(Arc<Endpoint>, Timestamp)>,
+    /// A node already held it when it was sent there, so it is slow, not dropped.
+    has_spread: bool,
 }
 
 impl Waiters {
@@ -151,6 +153,7 @@ impl Client {
             was_throttled: false,
             accepted_at: None,
             overtaken_endpoint: None,
+            has_spread: false,
         };
         let first_attempt = submission.send_to_next_endpoint();
         let sent_at = first_attempt.sent_at;
@@ -173,6 +176,7 @@ impl Client {
             // A block that was proposed before the resend shows that the first node did spread it.
             if let Some((endpoint, resent_at)) = submission.overtaken_endpoint
                 && confirmation.header.header.time > resent_at
+                && !submission.has_spread
             {
                 endpoint.record_drop();
             }
@@ -220,7 +224,7 @@ impl Submission {
             let doubling_count = (send_count + 1usize).saturating_sub(PROMPT_SEND_COUNT).min(8);
             let deadline = attempt.sent_at + context.resend_timer.get_timeout() * (1 << doubling_count);
             let (endpoint, sent_at) = (attempt.endpoint.clone(), attempt.sent_at);
-            let result = attempt.wait_for_result(deadline, &mut self.accepted_at).await;
+            let result = attempt.wait_for_result(deadline, &mut self.accepted_at, &mut self.has_spread).await;
             let is_pass_complete = self.tried.len() == self.client.endpoints.len();
             let mut was_sent = true;
             match result {
@@ -273,8 +277,14 @@ impl Attempt {
         self,
         deadline: Instant,
         accepted_at: &mut Option<std::time::Instant>,
+        has_spread: &mut bool,
     ) -> AttemptResult {
         let Self { endpoint, sent_at, reply } = self;
+        let reply = reply.map(|reply| {
+            let acknowledgement = reply?;
+            *has_spread |= acknowledgement.as_ref().is_ok_and(|item| item.was_pending);
+            Ok::<_, oneshot::error::RecvError>(acknowledgement.map(|item| item.lookup))
+        });
         let wait_for_reply = async {
             let suspension = endpoint.suspension_signal.notified();
             tokio::pin!(suspension, reply);

@@ -140,8 +140,13 @@ fn build_answers() -> Vec<(Value, AnswerCheck)> {
         transactions: vec![ConfirmedTransaction { index: 1, id: ids[1], receipt }],
         proof: Encoded::from_value(&receipts.build_tree(block).build_proof(&[1]).unwrap()),
     });
-    let transaction =
-        TransactionResult { id: ids[1], status: TransactionStatus::Confirmed, height, confirmation };
+    let transaction = TransactionResult {
+        id: ids[1],
+        status: TransactionStatus::Confirmed,
+        height,
+        confirmation,
+        was_pending: false,
+    };
     let proof = Encoded::from_value(&BOOK_QUERY.prove_answer(&recorded.state));
     let book = StateResult::<()> { height, value: None, certified_header: certified_header.clone(), proof };
     let header = BlockResult { certified_header, ..BlockResult::from_header(&recorded.certified) };

@@ -43,7 +43,7 @@ pub(crate) struct NodeBackend {
 /// A submission whose authentic transactions are with the engine.
 pub(crate) struct PendingSubmission {
     /// `Ok` stands for the next verdict of the engine.
-    results: Vec<Result<(), Refusal>>,
+    results: Vec<Result<Inserted, Refusal>>,
     reply: oneshot::Sender<Admission>,
 }
 
@@ -131,14 +131,15 @@ impl PendingSubmission {
         verified: Vec<Result<VerifiedTransaction, TransactionId>>,
         reply: oneshot::Sender<Admission>,
     ) -> (Self, Vec<VerifiedTransaction>) {
-        let results =
-            verified.iter().map(|item| item.as_ref().map(drop).map_err(|_| Refusal::InvalidSignature));
+        let results = verified
+            .iter()
+            .map(|item| item.as_ref().map(|_| Inserted::New).map_err(|_| Refusal::InvalidSignature));
         (Self { results: results.collect(), reply }, verified.into_iter().flatten().collect())
     }
 
     pub(crate) fn send_reply(mut self, height: Height, verdicts: Vec<Result<Inserted, SubmissionError>>) {
         for (result, verdict) in self.results.iter_mut().filter(|result| result.is_ok()).zip(verdicts) {
-            *result = verdict.map(drop).map_err(Refusal::Engine);
+            *result = verdict.map_err(Refusal::Engine);
         }
         // The client may have disconnected.
         let _ = self.reply.send(Admission { height, results: self.results });

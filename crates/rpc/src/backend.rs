@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_engine::SubmissionError;
-use jonquil_mempool::AdmissionError;
+use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_state::State;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
@@ -70,8 +70,8 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Admission {
     /// The committed height of the engine when it decided.
     pub height: Height,
-    /// One for each transaction, in order. A transaction that was already pending is `Ok`.
-    pub results: Vec<Result<(), Refusal>>,
+    /// One for each transaction, in order.
+    pub results: Vec<Result<Inserted, Refusal>>,
 }
 
 #[derive(

@@ -26,5 +26,6 @@ mod validators;
 
 pub use backend::*;
 pub use feed::Feed;
+pub use jonquil_mempool::Inserted;
 pub use quota::RpcLimits;
 pub use server::{RpcConfig, RpcServer, StartError};

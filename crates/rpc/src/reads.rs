@@ -128,7 +128,7 @@ impl Service {
                 !known_heights.contains(&inclusion.0.summary.height),
             )),
             Err(error) if status != TransactionStatus::Pending => Err(error),
-            _ => Ok(TransactionResult { id, status, height, confirmation: None }),
+            _ => Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false }),
         }
     }
 

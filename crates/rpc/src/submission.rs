@@ -10,6 +10,7 @@ use jonquil_api::{
 };
 use jonquil_engine::SubmissionError;
 use jonquil_mempool::AdmissionError;
+use jonquil_mempool::Inserted;
 use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
@@ -80,6 +81,7 @@ pub fn build_confirmed_result(
         status: TransactionStatus::Confirmed,
         height: height.max(confirmation.height),
         confirmation: Some(confirmation),
+        was_pending: false,
     }
 }
 
@@ -205,9 +207,15 @@ impl Service {
         let mut possible_resends = Vec::new();
         for (Candidate { index, id, registration }, decision) in candidates.into_iter().zip(decisions) {
             registration.record_decision(decision.is_ok());
-            let pending =
-                TransactionResult { id, status: TransactionStatus::Pending, height, confirmation: None };
-            results[index] = Some(decision.map(|()| pending).map_err(Refusal::to_error));
+            let was_pending = decision == Ok(Inserted::AlreadyPending);
+            let pending = TransactionResult {
+                id,
+                status: TransactionStatus::Pending,
+                height,
+                confirmation: None,
+                was_pending,
+            };
+            results[index] = Some(decision.map(|_| pending).map_err(Refusal::to_error));
             if let Err(refusal) = decision
                 && refusal.may_hide_commit()
             {

@@ -101,7 +101,7 @@ impl Proxy {
         self.altered_count.fetch_add(1, SeqCst);
         Some(Reply::Admission(Admission {
             height: Height(u64::MAX),
-            results: vec![result; transactions.len()],
+            results: vec![result.map(|()| jonquil_rpc::Inserted::New); transactions.len()],
         }))
     }
 

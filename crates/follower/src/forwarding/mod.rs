@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
-use jonquil_rpc::{Admission, Refusal};
+use jonquil_rpc::{Admission, Inserted, Refusal};
 use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -53,7 +53,7 @@ struct Batch {
 }
 
 /// `None` stands for the result of the next transaction of the batch.
-type LocalResult = Option<Result<(), Refusal>>;
+type LocalResult = Option<Result<Inserted, Refusal>>;
 
 pub struct Forwarder {
     queue: Arc<SubmissionQueue>,
@@ -169,7 +169,7 @@ impl Forwarder {
                         batch.transactions.push(verified.into_inner());
                         None
                     }
-                    Tracking::InDelivery => Some(Ok(())),
+                    Tracking::InDelivery => Some(Ok(Inserted::AlreadyPending)),
                     Tracking::Full => Some(Err(Refusal::Overloaded)),
                 }
             });
@@ -191,7 +191,7 @@ impl Forwarder {
         for (transaction, result) in batch.transactions.iter().zip(&results) {
             self.unconfirmed.end_delivery(transaction, result.as_ref().ok().copied(), self.height, now);
         }
-        let mut upstream_results = results.into_iter().map(|result| result.map(drop));
+        let mut upstream_results = results.into_iter().map(|result| result.map(|_| Inserted::New));
         for (submission, results) in batch.submissions {
             let results: Vec<_> =
                 results.into_iter().filter_map(|result| result.or_else(|| upstream_results.next())).collect();

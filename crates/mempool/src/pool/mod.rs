@@ -80,7 +80,7 @@ impl Default for MempoolConfig {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Inserted {
     New,
     AlreadyPending,

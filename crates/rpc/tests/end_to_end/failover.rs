@@ -119,3 +119,34 @@ async fn a_node_that_drops_some_submissions_is_avoided() {
         expect_confirmed(outcome.await.unwrap());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_transactions_spread_but_commit_late_is_not_avoided() {
+    let chain = Chain::new(4);
+    let (first, second) = (chain.start_node().await, chain.start_node().await);
+    first.backend.behavior.lock().is_origin = true;
+    let config = ClientConfig { resend_timeout: Duration::from_secs(1), ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[first.get_endpoint(), second.get_endpoint()], config).unwrap();
+    let is_submitted = |node: &Node, id| node.backend.submitted_ids.lock().contains(&id);
+    let slow: Vec<_> = (0..10).map(|_| chain.sign_transfer(1)).collect();
+    slow.iter().for_each(|transaction| chain.withhold_transaction(transaction));
+    let outcomes: Vec<_> =
+        slow.iter().map(|item| tokio::spawn(client.submit_transaction(item.clone()))).collect();
+    chain.start_producing(Duration::from_millis(20));
+    while !slow.iter().all(|item| is_submitted(&second, item.get_id())) {
+        expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
+    }
+    // Lets the answers of the second node arrive before the confirmations.
+    expect_confirmed(client.with_endpoint_order(&[1]).submit_transaction(chain.sign_transfer(1)).await);
+    chain.commit_block(slow);
+    for outcome in outcomes {
+        expect_confirmed(outcome.await.unwrap());
+    }
+    // A loaded machine may have suspended the first node, but only avoidance outlasts this wait.
+    wait_until(async || {
+        let transaction = chain.sign_transfer(1);
+        expect_confirmed(client.submit_transaction(transaction.clone()).await);
+        is_submitted(&first, transaction.get_id())
+    })
+    .await;
+}

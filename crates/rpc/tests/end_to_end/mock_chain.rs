@@ -8,6 +8,7 @@ use std::time::Duration;
 use jonquil_client::{Client, ClientConfig, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesis_state};
 use jonquil_mempool::AdmissionError;
+use jonquil_rpc::Inserted;
 use jonquil_rpc::{
     Admission, Backend, BackendError, CommittedBlock, Feed, Refusal, RpcConfig, RpcLimits, RpcServer,
     StoredBlock,
@@ -39,6 +40,7 @@ struct Ledger {
     blocks: Vec<CommittedBlock>,
     pending: Vec<Transaction>,
     pending_nonces: HashSet<NonceKey>,
+    withheld_nonces: HashSet<NonceKey>,
     used_nonces: HashSet<NonceKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
     damaged_height: Option<Height>,
@@ -63,6 +65,8 @@ pub struct Behavior {
     pub drops_submissions: bool,
     /// Answers every submission with this, whatever it does with the transaction.
     pub refusal: Option<Refusal>,
+    /// Reports even a withheld transaction as new.
+    pub is_origin: bool,
     pub skips_signatures: bool,
     pub evidence: Vec<Evidence>,
 }
@@ -171,6 +175,13 @@ impl Chain {
         Client::new(&self.genesis, endpoints, build_fast_config()).unwrap()
     }
 
+    /// Keeps `transaction` pending on every node, and out of the blocks until it is passed to `commit_block`.
+    pub fn withhold_transaction(&self, transaction: &Transaction) {
+        let mut ledger = self.ledger.lock();
+        ledger.withheld_nonces.insert(transaction.get_nonce_key());
+        ledger.pending_nonces.insert(transaction.get_nonce_key());
+    }
+
     /// Commits the pending transactions and `extra` on every node that is not partitioned.
     pub fn commit_block(&self, extra: Vec<Transaction>) -> Height {
         let ledger = &mut *self.ledger.lock();
@@ -182,7 +193,7 @@ impl Chain {
             time: Timestamp::read_system_clock(),
             ..BlockPosition::default()
         };
-        ledger.pending_nonces.clear();
+        ledger.pending_nonces.clone_from(&ledger.withheld_nonces);
         let mut transactions: Vec<_> = ledger.pending.drain(..).chain(extra).collect();
         transactions.retain(|item| item.get_window().contains_time(position.time));
         ledger.used_nonces.extend(transactions.iter().map(Transaction::get_nonce_key));
@@ -332,10 +343,14 @@ impl Backend for MockBackend {
                 return Err(AdmissionError::Expired.into());
             } else if ledger.used_nonces.contains(&item.get_nonce_key()) {
                 return Err(AdmissionError::NonceUsed.into());
-            } else if !behavior.drops_submissions && ledger.pending_nonces.insert(item.get_nonce_key()) {
+            }
+            let is_pending = !behavior.is_origin && ledger.pending_nonces.contains(&item.get_nonce_key());
+            if !behavior.drops_submissions && ledger.pending_nonces.insert(item.get_nonce_key()) {
                 ledger.pending.push(item);
             }
-            behavior.refusal.map_or(Ok(()), Err)
+            behavior
+                .refusal
+                .map_or(Ok(if is_pending { Inserted::AlreadyPending } else { Inserted::New }), Err)
         };
         let results = transactions.into_iter().map(admit_transaction).collect();
         let _ = reply.send(Admission { height: Height(ledger.blocks.len() as u64), results });
