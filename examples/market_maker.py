@@ -107,7 +107,7 @@ class MarketMaker:
             from_order_id = confirmation.receipt.next_order_id or 0
 
 
-async def run_market_maker(options: argparse.Namespace) -> None:
+async def run_market_maker(options: argparse.Namespace) -> int:
     key = jonquil.SigningKey.read_file(options.key)
     async with jonquil.AsyncClient(options.genesis, options.endpoints) as client:
         delegation = (await client.get_trade_keys(options.account)).find_delegation(key.address)
@@ -122,10 +122,13 @@ async def run_market_maker(options: argparse.Namespace) -> None:
         # A second Ctrl-C exits at once.
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             loop.remove_signal_handler(signal_number)
+        failure = None if quoting.cancelled() else quoting.exception()
+        if failure is not None:
+            cause = failure.exceptions[0] if isinstance(failure, ExceptionGroup) else failure
+            print(f"stopped quoting: {cause!r}", file=sys.stderr)
         await maker.cancel_orders()
         print(f"no order is open at height {client.highest_height}")
-        if not quoting.cancelled():
-            quoting.result()
+        return 0 if failure is None else 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -151,6 +154,6 @@ def parse_arguments() -> argparse.Namespace:
 
 if __name__ == "__main__":
     try:
-        asyncio.run(run_market_maker(parse_arguments()))
+        sys.exit(asyncio.run(run_market_maker(parse_arguments())))
     except (OSError, ValueError, jonquil.JonquilError) as error:
         sys.exit(f"error: {error}")
