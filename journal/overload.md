@@ -63,3 +63,26 @@ There 16-17% of the cancels were refused, against 63% of all transactions. The r
 - `jonquil-chaos scenario overload` with 300,000 tx/s, at load average 50-95, missed its 1 s answer limit (1.4 s).
 - **An order that sweeps 50,000 of a million resting orders breaks the 400 ms gap:** 374-570 ms over eight sweeps. The
   million orders alone do not: the longest gap of a second was 220-320 ms. The profile of the execution thread is flat.
+
+## Cancels at the onset
+
+`jonquil load --surge-rate` showed that more than 1% of the cancels of light accounts were refused. The model showed why,
+once its test covered the first seconds: the limit falls far below the demand for cancels while the first backlog drains.
+A second bucket now reserves 35% of the capacity for them. A single bucket with a faster lower part lost tokens at the
+boundary, and goodput fell to 16%.
+
+The model with 100 nodes and the built-in ingress showed two more faults. The fixed floor of 100 tx/s per node could exceed
+the capacity, and the floors of a quarter of the busiest rate admitted nearly everything at the onset. Both now scale with
+the validator count, which took the backlog of the worst second from 0.95 s of work to 0.5 s.
+
+200,000 tx/s for 10 s, about four times the capacity, with `scripts/benchmark-pinned --cores 2` on an otherwise idle machine
+without AVX-512 IFMA. Runs alternate. The later build also selects the faster verifier.
+
+| Build | Confirmed per s | Fair cancel p99, ms | Longest time to accept or refuse, ms | Gap p99, ms | Recovery, s |
+|---|---|---|---|---|---|
+| Before | 35,000; 38,000; 37,000 | Over 1% refused in each | 899, 733, 673 | 507, 420, 421 | 1, 1, 1 |
+| After | 50,000; 50,000; 49,000 | 1,700; 1,530; over 1% refused | 728, 718, 930 | 494, 479, 513 | 1, 1, 1 |
+
+**The goals of 1 s for cancels and 400 ms for the gap are missed.** The confirm p99 is worst in the first second of the
+surge, 1.7-1.9 s. The likely cause of the gap is a block with submissions that only its proposer has verified, which the
+others repair. With four validators a proposer's own submissions are up to 40% of its block.

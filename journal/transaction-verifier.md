@@ -36,3 +36,14 @@ Microseconds per signature with `commonware` and AVX-512 IFMA, on a busy machine
 
 So the 14 µs above come from small batches after a sleep, on a shared host. A longer timer would save about 0.07 cores at
 20,000 tx/s and add latency on two hops, so it stays. The limit of a batch went from 256 to 1,024.
+
+On a processor without AVX-512 IFMA (AMD family 25), `commonware` is the slower library, so the default is now `auto`.
+Confirmed thousands per second of 150,000 offered, with `scripts/benchmark-pinned --cores 4` on an otherwise idle 32-core
+machine of that kind, in alternating runs of about 20 s. Each pair of commits also differs in changes that do not verify.
+
+| Change | Before | After |
+|---|---|---|
+| Batches of up to 1,024 | 63, 54, 62 | 57, 68, 65: within the noise, at about 26-28 µs per signature instead of 33 |
+| `auto`, which selects `zebra` | 67, 70, 67 | 96, 106, 93 |
+
+Verification took 1.8-2.0 cores in the last cell, execution 0.3 and the engine 0.25. Such a processor cannot reach 150,000.
