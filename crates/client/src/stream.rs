@@ -143,8 +143,13 @@ impl<T> Stream<T> {
     async fn open_source(&self, endpoint_index: usize) -> Result<Source, ClientError> {
         let mut parameters = self.topic.parameters.clone();
         parameters["fromHeight"] = json!(self.next_height);
-        let connection = self.client.endpoints[endpoint_index].get_connection().await?;
-        let subscription = connection.open_subscription(self.topic.methods, parameters).await?;
+        let endpoint = &self.client.endpoints[endpoint_index];
+        let connection = endpoint.get_connection().await?;
+        let result = connection.open_subscription(self.topic.methods, parameters).await;
+        if let Err(ClientError::NoResponse { .. }) = result {
+            endpoint.close_connection(&Arc::downgrade(&connection));
+        }
+        let subscription = result?;
         Ok(Source {
             endpoint_index,
             subscription,

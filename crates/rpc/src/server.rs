@@ -16,6 +16,7 @@ use jsonrpsee::server::ws::is_upgrade_request;
 use jsonrpsee::server::{
     BatchRequestConfig, HttpRequest, Server, ServerConfig, serve_with_graceful_shutdown, stop_channel,
 };
+use rustix::net::sockopt;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -34,6 +35,8 @@ use crate::{Backend, Feed, RpcLimits};
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The subscribers of a failed node all connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
+/// Between TCP keepalive probes. A connection whose client has vanished must not count against its address forever.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug)]
 pub struct RpcConfig {
@@ -120,6 +123,13 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
+    stream.set_nodelay(true)
+}
+
 /// Answers HTTP 429 without parsing the request.
 async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: OwnedSemaphorePermit) {
     let retry_seconds = error.retry_after.unwrap_or_default().as_secs();
@@ -165,7 +175,7 @@ async fn accept_connections(listener: TcpListener, methods: Methods, service: Ar
                 continue;
             }
         };
-        let Ok(()) = stream.set_nodelay(true) else { continue };
+        let Ok(()) = configure_stream(&stream) else { continue };
         let (reader, writer) = stream.into_split();
         let writer = SharedWriter(Arc::new(writer));
         let connection = Arc::new(Connection::new(writer.clone(), permit));

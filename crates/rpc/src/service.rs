@@ -143,6 +143,7 @@ impl Service {
         let service = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let _running = running;
+            // It stays low, so the blocking pool of this runtime suits only background work.
             crate::process::lower_thread_priority();
             read(&service)
         });
