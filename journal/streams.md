@@ -20,10 +20,10 @@ loop. The dispatch thread only advances a watched height. Pushing was not built 
 - The second descriptor existed to end a blocked write. The write half is now shared, and the 128 KiB buffer of write
   coalescing is allocated per write. Neither was measured alone; 10,000 connections did not fit 20,000 descriptors before.
 
-10,000 subscribers cost 1.3-1.7 cores at 50,000 notifications a second, or 25-35 µs each. The size of the header (600 B
-or 9 KB) made no difference beyond the noise, and the profile is flat: no function has more than 2% of the samples. It
-is spread over three task wake-ups and one socket write for each message. Writing shared frames straight to the sockets
-would save the wake-ups, but means replacing the WebSocket server; it was not tried.
+10,000 subscribers cost 1.3-1.7 cores at about 50,000 notifications a second, or 25-35 µs each. The size of the header
+(600 B or 9 KB) made no difference beyond the noise. In a profile 55% of that is the kernel, which on loopback also runs
+the receiving side. The rest is spread over three task wake-ups for each message, with no function above 3%. Writing
+shared frames straight to the sockets would save those, but means replacing the WebSocket server; it was not tried.
 
 The client's transport drops a notification when its queue of 256 is full, and may deliver later ones before it
 unsubscribes. An account stream skips heights, so it could not have noticed. After an overflow the client therefore
