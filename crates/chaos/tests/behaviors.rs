@@ -21,7 +21,7 @@ fn build_options(behavior: Behavior, validator_count: usize, seed: u64) -> RunOp
 fn get_expected_effect(behavior: Behavior) -> Option<&'static str> {
     Some(match behavior {
         ForgedSignature | ReplayedNonce | ExpiredTransaction | OversizedBlock | WrongParent
-        | FalseReputation | HiddenQuorum | HiddenCommit => "invalid_blocks",
+        | FalseReputation | UnapprovedChange | HiddenQuorum | HiddenCommit => "invalid_blocks",
         InvalidCertificate | ForgedSync | ForgedFlood | BoundaryFlood => "invalid_messages",
         InconsistentFragments | InconsistentShards | WrongRepair => "rejected_copies",
         WithheldBodies | ExtremeTime | SilentRepair => "failed_rounds",

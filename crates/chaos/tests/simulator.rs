@@ -132,3 +132,15 @@ fn checker_catches_a_missing_recovery_handshake() {
     let faults = [Fault::OldDiskWhenLocked, Fault::EmptyDisk, Fault::VoteLoss];
     assert_detected(Defect::NoRecoveryHandshake, &faults, ViolationKind::Equivocation);
 }
+
+#[test]
+fn validator_set_changes_survive_crashes_lost_disks_liars_and_lag() {
+    for faults in [
+        "crash,crash-at-send,crash-when-locked,power-loss-at-write,partition,vote-loss",
+        "empty-disk,old-disk,bit-flip,retention,time-jump,pause",
+        "lying-validators,twins,crash,partition",
+    ] {
+        let arguments = format!("--seeds 0..20 --validators 4..7 --faults validator-change,{faults}");
+        assert!(run_passing_simulation(&arguments)["faults"]["validator-change"].as_u64().unwrap() >= 10);
+    }
+}

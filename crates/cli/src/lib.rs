@@ -1,6 +1,7 @@
 //! The commands of the `jonquil` binary, and the launcher of local clusters. See `docs/cli.md`.
 
 mod allocations;
+mod change_store;
 mod genesis;
 mod height_store;
 mod init;
@@ -17,6 +18,7 @@ mod session;
 mod status;
 mod testnet;
 mod transaction;
+mod validators;
 mod watch;
 
 use anyhow::{Result, ensure};
@@ -68,6 +70,9 @@ pub enum Command {
     /// Create and inspect key files
     #[command(subcommand, after_help = keys::GENERATE_EXAMPLE)]
     Keys(keys::KeysCommand),
+    /// Show the validator set, and add, remove or rotate validators
+    #[command(subcommand, after_help = validators::EXAMPLE)]
+    Validators(validators::ValidatorsCommand),
     /// Send an open-loop load to a test network, and report throughput and latency
     #[command(after_help = "Example:\n  \
         jonquil load --genesis net/genesis.json --endpoints 127.0.0.1:14001 --accounts 10000 --duration 10s")]
@@ -100,6 +105,7 @@ impl Command {
             Self::Watch(command) => run_async(watch::run_watch(command)),
             Self::Query(command) => run_async(query::run_query(command)),
             Self::Status(arguments) => run_async(status::run_status(arguments)),
+            Self::Validators(command) => run_async(validators::run_validators(command)),
             Self::Keys(command) => keys::run_keys(command),
             Self::Load(arguments) => {
                 print_report(&run_async(run_load_command(&arguments))?, arguments.options.json)

@@ -12,9 +12,11 @@ use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Genesis, Height, SigningKey};
 use serde_json::Value;
 
+use crate::change_store::{load_changes, store_changes};
 use crate::height_store::raise_stored_height;
 use crate::launcher::DEFAULT_ENDPOINT;
 use crate::output::print_output;
+use crate::validators::read_json_file;
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Client")]
@@ -22,11 +24,14 @@ pub struct SessionOptions {
     /// Genesis file, against which every answer is verified
     #[arg(long, value_name = "FILE", env = "JONQUIL_GENESIS")]
     genesis: PathBuf,
+    /// Trusted validator set from `validators list --save-checkpoint`, instead of that of the genesis
+    #[arg(long, value_name = "FILE", env = "JONQUIL_CHECKPOINT")]
+    pub checkpoint: Option<PathBuf>,
     /// RPC endpoints in order of preference, separated by commas
     #[arg(long, alias = "endpoint", value_name = "URL", env = "JONQUIL_ENDPOINTS")]
     #[arg(value_delimiter = ',', default_value = DEFAULT_ENDPOINT)]
     pub endpoints: Vec<String>,
-    /// Directory of the highest verified height of each chain [default: ~/.local/state/jonquil]
+    /// Directory of the verified height and validator changes of each chain [default: ~/.local/state/jonquil]
     #[arg(long, value_name = "DIR", env = "JONQUIL_STATE_DIR")]
     state_dir: Option<PathBuf>,
     /// Print JSON
@@ -53,19 +58,25 @@ pub struct Session {
     pub client: Client,
     genesis: Genesis,
     height_path: PathBuf,
+    changes_path: PathBuf,
     is_json: bool,
 }
 
 impl Session {
     pub fn new(options: &SessionOptions) -> Result<Self> {
         let genesis = Genesis::read_file(&options.genesis)?;
-        let client = Client::new(&genesis, &options.endpoints, ClientConfig::default())?;
+        let trusted_checkpoint = options.checkpoint.as_deref().map(read_json_file).transpose()?;
+        let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+        let client = Client::new(&genesis, &options.endpoints, config)?;
         let get_default_directory = || Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("jonquil"));
         let directory = options.state_dir.clone().or_else(get_default_directory);
         let directory = directory.context("the user has no home directory; pass --state-dir")?;
         let height_path = directory.join(format!("{}.height", client.get_chain_id()));
         client.raise_highest_height(raise_stored_height(&height_path, Height(0))?);
-        Ok(Self { client, genesis, height_path, is_json: options.json })
+        let trusted_id = client.get_verifier().get_history().get_committees()[0].epoch_id;
+        let changes_path = directory.join(format!("{trusted_id}.changes"));
+        load_changes(&changes_path, client.get_verifier())?;
+        Ok(Self { changes_path, client, genesis, height_path, is_json: options.json })
     }
 
     pub fn get_block_interval(&self) -> Duration {
@@ -87,10 +98,11 @@ impl Session {
 
     /// Stores the highest verified height before it prints, so that no later call shows an older state.
     pub fn print_result(&self, value: &Value, text: impl Display) -> Result<()> {
-        let stored = raise_stored_height(&self.height_path, self.client.get_highest_height());
+        let stored = raise_stored_height(&self.height_path, self.client.get_highest_height())
+            .and_then(|_| store_changes(&self.changes_path, self.client.get_verifier()));
         // A confirmation is printed even if the file cannot be written: the payment has happened.
         print_output(self.is_json, value, text)?;
-        stored.map(drop)
+        stored
     }
 
     /// Names the height file if the stored height may be the cause of `error`.

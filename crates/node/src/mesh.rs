@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use jonquil_engine::{MeshPeer, PeerTable, Verifier};
 use jonquil_network::{Membership, NetworkConfig, Peer};
+use jonquil_types::PublicKey;
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 
 use crate::{Home, NetworkSection};
@@ -17,13 +18,18 @@ pub(crate) struct Mesh {
     pub(crate) verifier: Arc<Verifier>,
 }
 
-/// The address in a change is newer than any in the configuration.
 fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
-    let own_peer = table.get_own_peer();
+    let (own_peer, genesis_set) = (table.get_own_peer(), &table.get_history().get_committees()[0].validators);
+    // The configured address of a genesis validator is older than any in a change.
+    let get_override =
+        |key: &PublicKey| section.peers.get(key).filter(|_| genesis_set.find_index(*key).is_none());
     let build_peer = |MeshPeer { mesh_index, public_key, region, peer_address }: &MeshPeer| Peer {
         index: *mesh_index,
         public_key: *public_key,
-        address: peer_address.as_ref().or(section.peers.get(public_key)).cloned(),
+        address: get_override(public_key)
+            .or(peer_address.as_ref())
+            .or(section.peers.get(public_key))
+            .cloned(),
         emulated_delay: get_reference_delay(&own_peer.region, region)
             .filter(|_| section.emulate_latency)
             .unwrap_or(Duration::ZERO),
@@ -33,9 +39,11 @@ fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
 
 pub(crate) fn build_network_config(home: &Home, table: &PeerTable) -> Result<NetworkConfig> {
     let (section, validators) = (&home.config.network, &home.genesis.validators);
-    let is_known = |key| validators.find_index(key).is_some() || key == home.key.get_public_key();
+    let committees = table.get_history().get_committees();
+    let is_known = |key| committees.iter().any(|committee| committee.validators.find_index(key).is_some());
     if let Some(public_key) = section.peers.keys().find(|key| !is_known(**key)) {
-        bail!("network.peers lists {public_key}, which is not a validator in the genesis file");
+        // A node that has not synced yet cannot tell a later validator from a mistake.
+        tracing::warn!("network.peers lists {public_key}, which is not a known validator");
     }
     let mut regions = validators.as_slice().iter().map(|validator| validator.region.as_str());
     if let Some(region) = regions.find(|region| section.emulate_latency && !REGION_NAMES.contains(region)) {

@@ -103,7 +103,7 @@ fn add_evidence(records: &mut Records, key_index: u16) {
     let key = derive_validator_key(0, ValidatorIndex(key_index));
     let [first, second] = [None, Some(BlockId([1; 32]))].map(|block_id| {
         let vote = Vote { height: Height(9), round: Round(0), ballot: Ballot::Prevote(block_id) };
-        vote.sign_as(ValidatorIndex(2), &key, records.committee.chain_id)
+        vote.sign_as(ValidatorIndex(2), &key, records.get_latest_committee().chain_id)
     });
     records.chains[0].evidence = Some(vec![Evidence { first, second }]);
 }
@@ -270,7 +270,7 @@ fn missing_records_are_listed_as_unchecked() {
 #[test]
 fn a_history_file_is_read_back_and_any_truncation_is_detected() {
     let (_, records) = build_run();
-    let (chain_id, events) = (records.committee.chain_id, &records.histories[0].events);
+    let (chain_id, events) = (records.get_latest_committee().chain_id, &records.histories[0].events);
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut writer = HistoryWriter::create_file(file.path(), chain_id).unwrap();
     events.iter().for_each(|event| writer.write_event(*event).unwrap());

@@ -60,6 +60,8 @@ pub enum Behavior {
     FalseComplaints,
     /// Sends and includes certificates with a repeated signer, one signer too few or a forged signature.
     InvalidCertificate,
+    /// Includes the removal of an honest validator, with too few or with forged approvals.
+    UnapprovedChange,
     /// Sends conflicting votes.
     Equivocation,
     /// Completes a prevote quorum at one honest validator only, a different one each round.

@@ -45,6 +45,8 @@ impl LyingEngine {
 
     fn invalidate_certificate(&mut self, certificate: &mut Certificate) {
         let (signatures, quorum) = (&mut certificate.signatures, self.committee.validators.get_quorum());
+        // A certificate of the previous set may be shorter.
+        let quorum = quorum.min(signatures.len());
         signatures.truncate(quorum);
         match self.rng.random_range(0..3) {
             // Exactly two thirds, rounded down.

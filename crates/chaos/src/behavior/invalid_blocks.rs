@@ -1,10 +1,11 @@
 //! Proposers whose block breaks one validity rule, or uses a freedom of the header against others.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_exchange::MAX_MEMO_BYTES;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_VALIDITY_WINDOW};
-use jonquil_types::{BlockId, Height, ReputationEntry, Timestamp};
+use jonquil_types::{BlockId, Height, ReputationEntry, SignedChange, Timestamp, ValidatorChange};
 use rand::RngExt;
 
 use super::forging::{Bodies, Draft, Forgery, corrupt_signature};
@@ -50,12 +51,25 @@ impl LyingEngine {
                 };
                 draft.metadata.reputation = self.honest_validators.iter().map(suspend_validator).collect();
             }
+            Behavior::UnapprovedChange => draft.metadata.validator_change = Some(self.forge_change()?),
             Behavior::OmittedSigners | Behavior::InvalidCertificate => {
                 self.replace_certificate(behavior, &mut draft)?
             }
             _ => return None,
         }
         Some(self.build_forgery(draft))
+    }
+
+    fn forge_change(&mut self) -> Option<Arc<SignedChange>> {
+        let removed = self.committee.validators.get_validator(*self.honest_validators.first()?)?.public_key;
+        let change = ValidatorChange::new(&self.committee, vec![removed], Vec::new());
+        let all_signers = self.committee.validators.iter_indexes().collect();
+        let (signers, signature) =
+            (self.choose_item([vec![self.own_index], all_signers]), change.sign_approval(&self.key));
+        Some(Arc::new(SignedChange {
+            change,
+            approvals: signers.into_iter().map(|it| (it, signature)).collect(),
+        }))
     }
 
     fn append_replayed_nonce(&mut self, draft: &mut Draft) {

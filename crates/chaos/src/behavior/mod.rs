@@ -22,9 +22,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use clap::ValueEnum;
-use jonquil_engine::{Action, Engine, Event, ExecutionJob, Message, SyncResponse, Verifier};
+use jonquil_engine::{Action, Engine, Event, ExecutionJob, Message, PeerTable, SyncResponse, Verifier};
 use jonquil_types::{
-    CertifiedBlock, Committee, EngineStatus, Genesis, Height, MonotonicTime, NodePhase, Now, SignedProposal,
+    CertifiedBlock, Committee, EngineStatus, Height, MonotonicTime, NodePhase, Now, SignedProposal,
     SigningKey, Topology, ValidatorIndex, hash_value,
 };
 use rand::SeedableRng;
@@ -65,7 +65,8 @@ pub struct LyingEngine {
     committee: Committee,
     topology: Arc<Topology>,
     verifier: Verifier,
-    /// Excludes this validator.
+    accomplice_mesh_indexes: Vec<ValidatorIndex>,
+    /// In the current set. Excludes this validator.
     accomplices: Vec<ValidatorIndex>,
     /// Ascending, and so the same at every accomplice.
     honest_validators: Vec<ValidatorIndex>,
@@ -104,18 +105,17 @@ fn derive_rng(purpose: &str, seed: u64, index: u64) -> ChaCha8Rng {
 }
 
 impl LyingEngine {
-    /// `key` is the key of `engine`. Liars cooperate if they get the same `accomplices` and `seed`.
+    /// `key` is the key of `engine`. Liars cooperate if they get the same `accomplices`, which are mesh
+    /// indexes, and `seed`.
     pub fn new(
         behavior: Behavior,
         engine: Engine,
         key: SigningKey,
-        genesis: &Genesis,
-        mut accomplices: Vec<ValidatorIndex>,
+        accomplices: Vec<ValidatorIndex>,
         seed: u64,
     ) -> Self {
-        let (committee, own_index) = (genesis.to_committee(), engine.get_own_index());
-        accomplices.retain(|accomplice| *accomplice != own_index);
-        let is_honest = |index: &ValidatorIndex| *index != own_index && !accomplices.contains(index);
+        let table = engine.get_peer_table().clone();
+        let (committee, own_index) = (Committee::clone(table.get_committee()), table.get_own_index());
         let topology = Arc::new(Topology::new(&committee.validators));
         let fault_counter = FaultCounter::default();
         let mut liar = Self {
@@ -124,9 +124,10 @@ impl LyingEngine {
             active_behaviors: Vec::new(),
             key,
             own_index,
-            verifier: Verifier::new(committee.clone()),
-            honest_validators: committee.validators.iter_indexes().filter(is_honest).collect(),
-            accomplices,
+            verifier: Verifier::from_history(table.get_history().clone()),
+            honest_validators: Vec::new(),
+            accomplices: Vec::new(),
+            accomplice_mesh_indexes: accomplices,
             committee,
             shared_seed: seed,
             rng: derive_rng("liar", seed, own_index.0.into()),
@@ -136,14 +137,14 @@ impl LyingEngine {
             last_proposal: None,
             actions: Vec::new(),
             delayed_actions: BTreeMap::new(),
-            forger: Forger::new(topology.clone(), own_index, seed),
+            forger: Forger::new(topology.clone(), ValidatorIndex(0), seed),
             voting: VotingState::default(),
             gossip: GossipState::default(),
             corrupter: ResponseCorrupter::new(fault_counter.clone(), seed),
             topology,
             fault_counter,
         };
-        liar.select_behaviors();
+        liar.enter_epoch(&table);
         liar.process_engine_actions();
         liar
     }
@@ -186,8 +187,30 @@ impl LyingEngine {
         self.corrupter.corrupt_response(response)
     }
 
+    fn enter_epoch(&mut self, table: &PeerTable) {
+        (self.committee, self.own_index) = (Committee::clone(table.get_committee()), table.get_own_index());
+        let is_liar = |index: &ValidatorIndex| {
+            table.get_mesh_index(*index).is_some_and(|it| self.accomplice_mesh_indexes.contains(&it))
+        };
+        let others = self.committee.validators.iter_indexes().filter(|index| *index != self.own_index);
+        (self.accomplices, self.honest_validators) = others.partition(is_liar);
+        self.topology = Arc::new(Topology::new(&self.committee.validators));
+        self.verifier.update_history(table.get_history());
+        if self.is_member(self.own_index) {
+            self.forger = Forger::new(self.topology.clone(), self.own_index, self.shared_seed);
+        }
+        (self.voting, self.gossip, self.delayed_actions, self.last_proposal) = Default::default();
+        self.select_behaviors();
+    }
+
+    fn is_member(&self, index: ValidatorIndex) -> bool {
+        self.committee.validators.get_validator(index).is_some()
+    }
+
     fn select_behaviors(&mut self) {
-        self.active_behaviors = if self.behavior == Behavior::Mixed {
+        self.active_behaviors = if !self.is_member(self.own_index) {
+            Vec::new()
+        } else if self.behavior == Behavior::Mixed {
             let mut rng =
                 derive_rng("mixed", self.shared_seed, self.get_next_height().0 / MIXED_PERIOD_HEIGHTS);
             let mut choices = Behavior::value_variants().to_vec();
@@ -213,7 +236,11 @@ impl LyingEngine {
             Event::Submit { token, transactions } => {
                 (!self.drop_submissions(*token, transactions.len())).then_some(event)
             }
-            Event::Message { from, message } => {
+            Event::Message { from, message }
+                if self.is_member(*from)
+                    && self.is_member(self.own_index)
+                    && message.is_verified_under(self.engine.get_peer_table().get_history()) =>
+            {
                 let (from, message) = (*from, message.as_message());
                 self.observe_message(from, message);
                 if self.stall_request(from, message) || self.serve_forged_block(from, message) {
@@ -284,6 +311,10 @@ impl LyingEngine {
                     self.actions.push(action);
                     self.forger.discard_old_blocks(self.get_next_height());
                     self.select_behaviors();
+                }
+                Action::SetPeers(ref table) if table.get_committee().epoch > self.committee.epoch => {
+                    self.enter_epoch(table);
+                    self.actions.push(action);
                 }
                 action => self.actions.push(action),
             }

@@ -8,8 +8,9 @@ use jonquil_engine::Verifier;
 use jonquil_exchange::{Exchange, compute_asset_totals};
 use jonquil_state::{State, execute_block};
 use jonquil_types::{
-    Ballot, Block, BlockId, CertifiedBlock, ChainId, ExecutionOutput, Genesis, Hash, Height, NonceKey,
-    Proposal, Round, SignedProposal, SignedVote, Timestamp, TransactionId, ValidatorIndex, Vote, VoteKind,
+    Ballot, Block, BlockId, CertifiedBlock, ChainId, ChangeError, ExecutionOutput, Genesis, Hash, Height,
+    NonceKey, Proposal, Round, SignedProposal, SignedVote, Timestamp, TransactionId, ValidatorHistory,
+    ValidatorIndex, Vote, VoteKind,
 };
 
 use super::ViolationKind;
@@ -25,7 +26,8 @@ pub(super) struct ReferenceBlock {
 
 pub(super) struct Checker {
     chain_id: ChainId,
-    quorum: usize,
+    /// Follows the reference chain, and no change proof.
+    validator_history: ValidatorHistory,
     genesis_root: Hash,
     asset_totals: Vec<u128>,
     state: State,
@@ -33,7 +35,7 @@ pub(super) struct Checker {
     chain: Vec<ReferenceBlock>,
     inclusion_heights: BTreeMap<TransactionId, Height>,
     nonce_expiries: BTreeMap<NonceKey, Timestamp>,
-    /// By signer.
+    /// By the mesh index of the signer.
     votes: Vec<BTreeMap<VotePosition, Ballot>>,
     proposals: BTreeMap<(ValidatorIndex, Height, Round, BlockId), Proposal>,
     /// The validators that count toward `f`. They may sign anything.
@@ -41,17 +43,17 @@ pub(super) struct Checker {
 }
 
 impl Checker {
-    pub fn new(genesis: &Genesis, state: State, faulty: BTreeSet<ValidatorIndex>) -> Self {
+    pub fn new(genesis: &Genesis, state: State, key_count: usize, faulty: BTreeSet<ValidatorIndex>) -> Self {
         Self {
             chain_id: genesis.compute_chain_id(),
-            quorum: genesis.validators.get_quorum(),
+            validator_history: ValidatorHistory::from_genesis(genesis),
             genesis_root: state.get_root(),
             asset_totals: compute_asset_totals(&state).expect("the genesis state is well-formed"),
             state,
             chain: Vec::new(),
             inclusion_heights: BTreeMap::new(),
             nonce_expiries: BTreeMap::new(),
-            votes: vec![BTreeMap::new(); genesis.validators.get_count()],
+            votes: vec![BTreeMap::new(); key_count],
             proposals: BTreeMap::new(),
             faulty,
         }
@@ -92,11 +94,14 @@ impl Checker {
         );
         if height > self.get_height() {
             require!(
-                verifier.is_valid_certificate(certificate),
+                verifier.is_valid_certificate(certificate)
+                    && verifier.get_history().get_committee(height)
+                        == Some(self.validator_history.get_latest()),
                 InvalidCertificate,
                 "height {height}: no quorum"
             );
             self.extend_chain(certified)?;
+            self.apply_change(certified).map_err(|error| ViolationKind::InvalidBlock.with_detail(error))?;
         }
         let reference = &self.chain[height.0 as usize - 1];
         let expected_id = reference.block.get_id();
@@ -109,6 +114,12 @@ impl Checker {
             certificate.get_decision().is_some_and(|it| it.result_hash == reference.result_hash);
         require!(is_expected, ReplayMismatch, "height {height} has two certified results");
         Ok(())
+    }
+
+    fn apply_change(&mut self, certified: &CertifiedBlock) -> Result<(), ChangeError> {
+        let Some(signed) = &certified.block.get_metadata().validator_change else { return Ok(()) };
+        signed.verify_approvals(self.validator_history.get_latest())?;
+        self.validator_history.add_block(certified).map(drop)
     }
 
     fn extend_chain(&mut self, CertifiedBlock { block, certificate }: &CertifiedBlock) -> Checked {
@@ -210,6 +221,7 @@ impl Checker {
         let Some((locked_round, locked_id)) = lock.filter(|(_, locked_id)| *locked_id != block_id) else {
             return Ok(());
         };
+        let quorum = self.validator_history.get_committee(height).map_or(0, |it| it.validators.get_quorum());
         // The faulty validators may have prevoted anything.
         let may_have_quorum = |round: u32| {
             let honest_votes =
@@ -219,7 +231,7 @@ impl Checker {
             let mut rivals: Vec<_> =
                 prevotes.filter_map(Ballot::get_block_id).filter(|id| *id != locked_id).collect();
             rivals.sort_unstable();
-            rivals.chunk_by(BlockId::eq).any(|supporters| supporters.len() + self.faulty.len() >= self.quorum)
+            rivals.chunk_by(BlockId::eq).any(|supporters| supporters.len() + self.faulty.len() >= quorum)
         };
         require!(
             (locked_round.0 + 1..=round.0).any(may_have_quorum),

@@ -13,7 +13,7 @@ use jonquil_mempool::Inserted;
 use jonquil_state::State;
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::{
-    Block, Genesis, Height, PublicKey, SigningKey, Transaction, TransactionId, ValidityWindow,
+    Block, ChangeProof, Genesis, Height, PublicKey, SigningKey, Transaction, TransactionId, ValidityWindow,
     VerifiedTransaction, verify_transactions,
 };
 use rand::RngExt;
@@ -111,6 +111,12 @@ impl Clients {
         transactions.iter().map(|transaction| self.verdicts[&transaction.get_id()].clone()).collect()
     }
 
+    pub fn add_change_proof(&self, proof: &ChangeProof) -> Checked {
+        self.verifier
+            .add_change_proof(proof)
+            .map_err(|error| ViolationKind::InvalidCertificate.with_detail(error))
+    }
+
     pub fn iter_confirmed_heights(&self) -> impl Iterator<Item = Height> {
         self.confirmed_heights.iter().copied()
     }
@@ -130,7 +136,9 @@ impl Simulation<'_> {
         if let Some(&node) =
             self.healing.as_ref().and_then(|healing| healing.quorum.choose(&mut self.scheduler.rng))
         {
-            self.submit_recovery_transactions(node);
+            if self.is_member(node, &self.get_latest_set()) {
+                self.submit_recovery_transactions(node);
+            }
             return Ok(());
         }
         let rng = &mut self.scheduler.rng;

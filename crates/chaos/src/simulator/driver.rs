@@ -97,6 +97,7 @@ impl Simulation<'_> {
     /// Does nothing if the node has stopped.
     pub fn deliver_event(&mut self, node: NodeIndex, event: Event) -> Checked {
         let Some(process) = &self.nodes[node].process else { return Ok(()) };
+        let Some(event) = process.peer_table.convert_event(event) else { return Ok(()) };
         if self.options.is_traced && !matches!(event, Event::Timeout) {
             self.write_trace(format_args!("node {node} <- {event:?}"));
         }
@@ -141,8 +142,12 @@ impl Simulation<'_> {
                 self.wake_worker(node, Worker::VoteLog, Duration::ZERO);
             }
             Action::WriteBlockLog { sequence, record } => {
-                if let BlockRecord::Commit { certified, .. } = &record {
-                    self.checker.check_commit(certified, &self.verifier)?;
+                match &record {
+                    BlockRecord::Body(_) => {}
+                    BlockRecord::Commit { certified, .. } => {
+                        self.checker.check_commit(certified, &self.verifier)?
+                    }
+                    BlockRecord::ChangeProof(proof) => self.clients.add_change_proof(proof)?,
                 }
                 self.get_process_mut(node).block_log_queue.push_back((sequence, record));
                 self.wake_worker(node, Worker::BlockLog, Duration::ZERO);
@@ -163,7 +168,8 @@ impl Simulation<'_> {
                 return self.send_message(node, &[to], &Message::SyncResponse(response));
             }
             Action::Admitted { results, .. } => self.count_admissions(&results),
-            Action::RecordTimeline(_) | Action::SetPeers(_) => {}
+            Action::SetPeers(table) => self.set_peer_table(node, table),
+            Action::RecordTimeline(_) => {}
             Action::StoreEvidence(evidence) => {
                 if let Err(error) = self.get_process_mut(node).workers.evidence.insert_evidence(evidence) {
                     return self.handle_worker_error(node, error.into());
@@ -213,10 +219,13 @@ impl Simulation<'_> {
 
     fn send_checked_message(&mut self, node: NodeIndex, to: &[ValidatorIndex], message: &Message) -> Checked {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].role == Role::Honest);
+        let own_index = self.get_process_mut(node).peer_table.get_own_index();
         let mut has_locked = false;
         match message {
             Message::Votes(_) | Message::RelayVote(_) if is_honest => {
-                for signed in message.get_votes().iter().filter(|signed| signed.signer == validator) {
+                for signed in message.get_votes().iter().filter(|signed| signed.signer == own_index) {
+                    // The checker names signers by mesh index.
+                    let signed = &SignedVote { signer: validator, ..*signed };
                     if !self.checker.has_vote(signed) {
                         self.check_new_vote(node, signed)?;
                         has_locked |= matches!(signed.vote.ballot, Ballot::Precommit(Some(_)));
@@ -224,8 +233,8 @@ impl Simulation<'_> {
                 }
             }
             Message::Propagation(message) if is_honest => {
-                if let Some(signed) = message.get_proposal().filter(|signed| signed.signer == validator) {
-                    self.check_own_proposal(node, signed)?;
+                if let Some(signed) = message.get_proposal().filter(|signed| signed.signer == own_index) {
+                    self.check_own_proposal(node, &SignedProposal { signer: validator, ..*signed })?;
                 }
             }
             _ => {}

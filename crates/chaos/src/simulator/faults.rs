@@ -4,7 +4,6 @@
 //! with the liars, as `docs/protocol.md` requires. Only empty disks may exceed it: they are always
 //! detected, so they may cost progress but never safety.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jonquil_storage::{SimulatedDisk, VOTE_LOG_PATH};
@@ -97,6 +96,7 @@ impl Simulation<'_> {
                 self.count_fault(fault);
                 self.epoch = self.epoch + choose_item(&mut self.scheduler.rng, &TIME_JUMPS);
             }
+            Fault::ValidatorChange => self.submit_validator_change(&nodes),
             Fault::TransactionBurst => self.submit_burst(nodes[0]),
             _ => nodes.into_iter().for_each(|node| self.inject_node_fault(fault, node, until)),
         }
@@ -253,12 +253,10 @@ impl Simulation<'_> {
 
     /// Marks the disk of `node` as damaged and returns true, unless that would exceed `f`.
     fn try_mark_damage(&mut self, node: NodeIndex, fault: Fault) -> bool {
-        let damaged = self.nodes.iter().filter(|other| other.damage.is_some()).map(|other| other.validator);
-        let mut impaired: BTreeSet<_> = damaged.chain(self.checker.faulty.iter().copied()).collect();
+        let mut impaired = self.list_impaired();
         impaired.insert(self.nodes[node].validator);
-        let is_allowed = self.healing.is_none()
-            && (impaired.len() <= self.genesis.validators.get_fault_tolerance()
-                || fault == Fault::EmptyDiskBeyondBudget);
+        let is_allowed =
+            self.healing.is_none() && (self.is_tolerated(&impaired) || fault == Fault::EmptyDiskBeyondBudget);
         if is_allowed {
             self.nodes[node].damage = Some(Damage::default());
         }
@@ -280,7 +278,7 @@ impl Simulation<'_> {
             return;
         }
         let rng = &mut self.scheduler.rng;
-        let path_prefix = choose_item(rng, &["", VOTE_LOG_PATH, "blocks/", "checkpoints/"]);
+        let path_prefix = choose_item(rng, &["", VOTE_LOG_PATH, "blocks/", "checkpoints/", "validators"]);
         let path = self.nodes[node].disk.flip_random_bit(path_prefix, rng.random());
         let is_restarted = rng.random_ratio(3, 4);
         self.write_trace(format_args!("node {node} has a flipped bit in {path:?}"));

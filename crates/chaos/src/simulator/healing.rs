@@ -20,6 +20,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS_TIMEOUT_PER_VALIDATOR: Duration = Duration::from_secs(1);
 /// How long safety is still checked when too few validators are intact to require progress.
 const SAFETY_ONLY_DURATION: Duration = Duration::from_secs(6);
+/// By then every healed node has restarted and connected.
+const IMPORT_DELAY: Duration = Duration::from_secs(5);
 /// Heights to commit after the healing. Fewer could all have been voted on before it.
 const REQUIRED_HEIGHT_COUNT: u64 = 5;
 /// The skew that the clocks of the healed quorum keep.
@@ -31,6 +33,8 @@ pub(super) struct Healing {
     height: Height,
     /// The honest validators that are certainly able to vote.
     pub quorum: Vec<NodeIndex>,
+    /// Whether every set has enough of them.
+    requires_progress: bool,
 }
 
 impl Simulation<'_> {
@@ -38,13 +42,24 @@ impl Simulation<'_> {
         let is_intact = |node: &Node| node.damage.is_none() && !self.checker.faulty.contains(&node.validator);
         let mut quorum: Vec<_> = (0..self.nodes.len()).filter(|node| is_intact(&self.nodes[*node])).collect();
         quorum.shuffle(&mut self.scheduler.rng);
-        quorum.truncate(self.genesis.validators.get_quorum());
+        let (requires_progress, is_changing) = (self.has_intact_quorums(&quorum), self.is_set_changing());
+        if !is_changing {
+            let validators = self.get_latest_set();
+            quorum.retain(|node| self.is_member(*node, &validators));
+            quorum.truncate(validators.get_quorum());
+        }
         let has_locked_restart = self.plan.has_fault(Fault::LockedRestart);
-        let is_exact = quorum.len() == self.genesis.validators.get_quorum()
+        let is_exact = requires_progress
+            && !is_changing
             && (has_locked_restart || self.scheduler.rng.random_ratio(1, 4));
         self.write_trace(format_args!("healing the quorum {quorum:?}, is_exact: {is_exact}"));
         let height = self.checker.get_height();
-        self.healing = Some(Healing { started_at: self.scheduler.now, height, quorum: quorum.clone() });
+        self.healing = Some(Healing {
+            started_at: self.scheduler.now,
+            height,
+            quorum: quorum.clone(),
+            requires_progress,
+        });
         self.network.rules.clear();
         for index in 0..self.nodes.len() {
             self.heal_node(index, quorum.contains(&index), is_exact);
@@ -57,6 +72,11 @@ impl Simulation<'_> {
         }
         self.scheduler.schedule_within(0..=0, Task::RefreshSessions);
         self.scheduler.schedule_within(0..=0, Task::CheckProgress);
+    }
+
+    fn has_intact_quorums(&self, intact: &[NodeIndex]) -> bool {
+        let intact = intact.iter().map(|node| self.nodes[*node].validator).collect();
+        self.possible_sets.iter().all(|(_, set)| self.count_members(&intact, set) >= set.get_quorum())
     }
 
     fn heal_node(&mut self, index: NodeIndex, is_in_quorum: bool, is_exact: bool) {
@@ -97,7 +117,7 @@ impl Simulation<'_> {
     pub fn check_progress(&mut self) -> Checked<Option<Duration>> {
         let Some(healing) = &self.healing else { return Ok(None) };
         let elapsed = self.scheduler.now - healing.started_at;
-        if healing.quorum.len() < self.genesis.validators.get_quorum() && elapsed >= SAFETY_ONLY_DURATION {
+        if !healing.requires_progress && elapsed >= SAFETY_ONLY_DURATION {
             self.count_effect("runs_without_progress_check");
             return Ok(Some(Duration::ZERO));
         }
@@ -118,8 +138,11 @@ impl Simulation<'_> {
                     && (has_voted || has_old_log)
             })
         };
-        if self.nodes.iter().filter(|node| node.role == Role::Honest && !node.is_excluded).all(has_recovered)
-        {
+        let validators = self.get_latest_set();
+        let members = (0..self.nodes.len())
+            .filter(|node| self.is_member(*node, &validators))
+            .map(|node| &self.nodes[node]);
+        if members.filter(|node| node.role == Role::Honest && !node.is_excluded).all(has_recovered) {
             self.check_stored_chain()?;
             return Ok(Some(elapsed));
         }
@@ -130,13 +153,17 @@ impl Simulation<'_> {
             "expected height {target_height:?}, found{}",
             self.describe_nodes()
         );
+        if elapsed >= IMPORT_DELAY {
+            self.import_missed_changes();
+        }
         self.scheduler.schedule_within(100..=100, Task::CheckProgress);
         Ok(None)
     }
 
     /// Reads each confirmed transaction and its receipt back from the block log of a healed node.
     fn check_stored_chain(&mut self) -> Checked {
-        let Some(&node) = self.healing.as_ref().and_then(|healing| healing.quorum.first()) else {
+        let (mut quorum, validators) = (self.healing.iter().flat_map(|it| &it.quorum), self.get_latest_set());
+        let Some(&node) = quorum.find(|node| self.is_member(**node, &validators)) else {
             return Ok(());
         };
         let reader = self.get_process_mut(node).workers.block_reader.clone();

@@ -13,6 +13,7 @@ mod faults;
 mod healing;
 mod link_model;
 mod measurement;
+mod membership;
 mod network;
 mod node;
 mod plan;

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use jonquil_engine::{Event, Message};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::testing::get_reference_delay;
+use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 use jonquil_types::{Channel, Genesis, MonotonicTime, ValidatorIndex, VoteKind, encode_value};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::Fault;
-use super::node::{CrashTrigger, Node};
+use super::node::{CrashTrigger, Node, Process};
 use super::plan::{Plan, Role};
 use super::scheduler::{Input, NodeIndex, Task, choose_item};
 use super::simulation::Simulation;
@@ -93,7 +93,12 @@ impl LinkEffect {
 
 impl Network {
     pub fn new(plan: &Plan, genesis: &Genesis, nodes: &[Node], rng: &mut ChaCha8Rng) -> Self {
-        let get_region = |node: &Node| &genesis.validators.as_slice()[node.validator.to_usize()].region;
+        let get_region = |node: &Node| {
+            let (index, validators) = (node.validator.to_usize(), genesis.validators.as_slice());
+            validators
+                .get(index)
+                .map_or(REGION_NAMES[index % REGION_NAMES.len()], |validator| &validator.region)
+        };
         let max_random_delay = choose_item(rng, &[2_000, 40_000, 150_000]);
         let mut links = Vec::new();
         for (from, to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {
@@ -137,12 +142,14 @@ impl Simulation<'_> {
     /// Encodes `message`, and decodes and verifies it once for all recipients.
     pub fn send_message(&mut self, node: NodeIndex, to: &[ValidatorIndex], message: &Message) -> Checked {
         let (from, bytes) = (self.nodes[node].validator, encode_value(message));
+        let to = &self.get_process_mut(node).peer_table.convert_recipients(to.to_vec());
         self.trace_hasher.write_u64(self.scheduler.now.0 ^ (node as u64) << 48);
         self.trace_hasher.write(&bytes);
         let decoded = borsh::from_slice::<Message>(&bytes).ok().filter(|_| bytes.len() <= MAX_MESSAGE_BYTES);
         let event = decoded.and_then(|decoded| self.verifier.verify_messages(vec![(from, decoded)]).pop());
         let event = Rc::new(event.unwrap_or(Event::InvalidMessage(from)));
-        let is_valid = matches!(*event, Event::Message { .. }) && !to.contains(&from);
+        let is_valid = (matches!(*event, Event::Message { .. }) || self.is_valid_for_sender(node, message))
+            && !to.contains(&from);
         require!(
             is_valid || self.nodes[node].role != Role::Honest,
             InvalidMessage,
@@ -209,16 +216,21 @@ impl Simulation<'_> {
         if self.network.get_session(node, peer) != session {
             return Ok(());
         }
-        if let Event::Message { from, message } = &*event {
-            let votes = message.as_message().get_votes();
-            let positions = votes.iter().filter(|it| it.signer == *from).map(|it| it.vote.get_position());
-            let newest = &mut self.get_process_mut(node).received_votes[from.to_usize()];
-            *newest = positions.max().max(*newest);
+        let Process { peer_table, received_votes, .. } = self.get_process_mut(node);
+        if let Event::Message { from, message } = &*event
+            && message.is_verified_under(peer_table.get_history())
+        {
+            let (sender, first_height) =
+                (peer_table.find_index(*from), peer_table.get_committee().first_height);
+            let votes = message.as_message().get_votes().iter();
+            let own_votes = votes.filter(|it| Some(it.signer) == sender && it.vote.height >= first_height);
+            let newest = &mut received_votes[from.to_usize()];
+            *newest = own_votes.map(|it| it.vote.get_position()).max().max(*newest);
         }
         self.deliver_event(node, Rc::unwrap_or_clone(event))
     }
 
-    fn is_link_open(&self, first: NodeIndex, second: NodeIndex) -> bool {
+    pub fn is_link_open(&self, first: NodeIndex, second: NodeIndex) -> bool {
         let (network, now) = (&self.network, self.scheduler.now);
         let is_cut = |rule: &LinkRule| {
             rule.effect == LinkEffect::Disconnect
@@ -228,6 +240,8 @@ impl Simulation<'_> {
         self.nodes[first].validator != self.nodes[second].validator
             && (!has_twin || network.sides[first] == network.sides[second])
             && !network.rules.iter().any(is_cut)
+            && self.allows_peer(first, second)
+            && self.allows_peer(second, first)
     }
 
     fn needs_session(&self, first: NodeIndex, second: NodeIndex) -> bool {

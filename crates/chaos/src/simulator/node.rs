@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_engine::{BootState, Engine, ExecutionJob};
+use jonquil_engine::{BootState, Engine, ExecutionJob, PeerTable};
 use jonquil_exchange::Exchange;
 use jonquil_node::Protocol;
 use jonquil_storage::{SimulatedDisk, VoteLog};
@@ -27,7 +28,7 @@ use crate::behavior::LyingEngine;
 pub(super) struct Node {
     pub validator: ValidatorIndex,
     pub role: Role,
-    key: SigningKey,
+    pub key: SigningKey,
     pub disk: SimulatedDisk,
     pub process: Option<Box<Process>>,
     /// Identifies the current process.
@@ -71,6 +72,7 @@ pub(super) struct Damage {
 
 pub(super) struct Process {
     pub protocol: Replica,
+    pub peer_table: Arc<PeerTable>,
     pub workers: Workers<Exchange>,
     pub started_at: MonotonicTime,
     pub timer_at: MonotonicTime,
@@ -215,18 +217,12 @@ impl Simulation<'_> {
         let (config, seed) = (self.plan.engine.clone(), self.scheduler.rng.random());
         let now = self.read_clock(index, started_at);
         let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now);
+        let peer_table = engine.get_peer_table().clone();
         let protocol = match (self.nodes[index].role, self.options.defect) {
             (Role::Liar(behavior), _) => {
                 let liars = self.nodes.iter().filter(|node| matches!(node.role, Role::Liar(_)));
                 let (accomplices, seed) = (liars.map(|node| node.validator).collect(), self.options.seed);
-                Replica::Lying(Box::new(LyingEngine::new(
-                    behavior,
-                    engine,
-                    key,
-                    &self.genesis,
-                    accomplices,
-                    seed,
-                )))
+                Replica::Lying(Box::new(LyingEngine::new(behavior, engine, key, accomplices, seed)))
             }
             (_, Some(defect)) => {
                 let (committee, state) = (self.genesis.to_committee(), workers.committed_state.clone());
@@ -236,6 +232,7 @@ impl Simulation<'_> {
         };
         Process {
             protocol,
+            peer_table,
             workers,
             started_at,
             timer_at: MonotonicTime(u64::MAX),
@@ -310,14 +307,15 @@ impl Simulation<'_> {
     /// Called before a new signature at `height` leaves. A validator that signs at a height of its lost
     /// votes counts toward `f` only if some quorum of peers held none of those votes.
     pub fn update_damage(&mut self, index: NodeIndex, height: Height, is_vote: bool) {
-        let validators = &self.genesis.validators;
         let Node { validator, damage: Some(damage @ Damage { has_booted: true, .. }), .. } =
             &self.nodes[index]
         else {
             return;
         };
-        let is_running =
-            |(witness, start_count): &&(NodeIndex, u32)| self.nodes[*witness].start_count == *start_count;
+        let validators = self.get_validator_set(height);
+        let is_running = |(witness, start_count): &&(NodeIndex, u32)| {
+            self.nodes[*witness].start_count == *start_count && self.is_member(*witness, &validators)
+        };
         let witness_count = damage.witnesses.as_ref().map(|list| list.iter().filter(is_running).count());
         let is_hidden =
             witness_count.is_some_and(|count| count + validators.get_quorum() <= validators.get_count());

@@ -17,6 +17,8 @@ use crate::behavior::Behavior;
 
 /// Every seed uses the whole of a list of faults up to this length, and a sample of a longer one.
 const MAX_UNSAMPLED_FAULTS: usize = 8;
+/// Nodes that a validator set change can add.
+const SPARE_VALIDATOR_COUNT: usize = 3;
 
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
@@ -72,6 +74,7 @@ pub enum Fault {
     ClockStepBack,
     TimeJump,
     TransactionBurst,
+    ValidatorChange,
     // This one replaces the ordinary healing.
     LockedRestart,
 }
@@ -86,6 +89,7 @@ pub(super) enum Role {
 
 #[derive(Debug)]
 pub(super) struct Plan {
+    /// Of the genesis validators, and then of the spare ones.
     pub roles: Vec<Role>,
     pub block_interval: Duration,
     pub engine: EngineConfig,
@@ -150,8 +154,15 @@ impl Plan {
         if options.faults.len() > MAX_UNSAMPLED_FAULTS && rng.random_ratio(7, 8) {
             faults.retain(|fault| *fault != Fault::EmptyDiskBeyondBudget);
         }
-        let roles = draw_roles(validator_count, &faults, options, rng);
-        let node_count = validator_count + roles.iter().filter(|role| **role == Role::Twins).count();
+        // The defects know only the genesis set.
+        faults.retain(|fault| *fault != Fault::ValidatorChange || options.defect.is_none());
+        let mut roles = draw_roles(validator_count, &faults, options, rng);
+        if faults.contains(&Fault::ValidatorChange) {
+            // Several changes in a run leave a node more than one epoch behind.
+            faults.extend([Fault::ValidatorChange; 2]);
+            roles.extend([Role::Honest; SPARE_VALIDATOR_COUNT]);
+        }
+        let node_count = roles.len() + roles.iter().filter(|role| **role == Role::Twins).count();
         let mut victims: Vec<_> = (0..node_count).collect();
         // With few victims the chain continues, and they fall behind it.
         if rng.random_ratio(if has_retention { 3 } else { 1 }, 4) {
@@ -169,6 +180,10 @@ impl Plan {
             jitter: Duration::from_millis(choose_item(rng, &[1, 5, 40])),
             faults,
         }
+    }
+
+    pub fn get_genesis_validator_count(&self) -> usize {
+        self.roles.len() - if self.has_fault(Fault::ValidatorChange) { SPARE_VALIDATOR_COUNT } else { 0 }
     }
 
     pub fn has_fault(&self, fault: Fault) -> bool {

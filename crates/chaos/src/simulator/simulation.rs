@@ -9,7 +9,9 @@ use std::time::Duration;
 use jonquil_engine::Verifier;
 use jonquil_state::State;
 use jonquil_types::testing::build_genesis;
-use jonquil_types::{Counters, Genesis, Height, MonotonicTime, Timestamp, ValidatorIndex};
+use jonquil_types::{
+    Counters, Epoch, Genesis, Height, MonotonicTime, Timestamp, ValidatorIndex, ValidatorSet,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -50,7 +52,9 @@ pub(super) struct Simulation<'a> {
     pub scheduler: Scheduler,
     pub genesis: Genesis,
     pub genesis_state: State,
-    /// Shared by all nodes, so that each signature is verified about once.
+    /// The genesis set and the outcome of each submitted change, with their epochs.
+    pub possible_sets: Vec<(Epoch, ValidatorSet)>,
+    /// Shared by all nodes, so that each signature is verified about once. It knows every change.
     pub verifier: Verifier,
     /// One per validator, by index, followed by the second node of each Twins validator.
     pub nodes: Vec<Node>,
@@ -104,8 +108,12 @@ impl<'a> Simulation<'a> {
             None => Plan::new(options, &mut rng),
         };
         let genesis_state = build_genesis_state(plan.has_fault(Fault::LargeState), &mut rng);
-        let genesis =
-            build_genesis(options.seed, plan.roles.len(), plan.block_interval, genesis_state.get_root());
+        let genesis = build_genesis(
+            options.seed,
+            plan.get_genesis_validator_count(),
+            plan.block_interval,
+            genesis_state.get_root(),
+        );
         let validators = || (0..).map(ValidatorIndex).zip(plan.roles.iter().copied());
         let faulty: BTreeSet<_> =
             validators().filter(|(_, role)| *role != Role::Honest).map(|(index, _)| index).collect();
@@ -113,10 +121,11 @@ impl<'a> Simulation<'a> {
         let nodes: Vec<_> = instances.map(|(index, role)| Node::new(options.seed, index, role)).collect();
         Self {
             options,
+            possible_sets: vec![(Epoch(0), genesis.validators.clone())],
             verifier: Verifier::new(genesis.to_committee()),
             network: Network::new(&plan, &genesis, &nodes, &mut rng),
             clients: Clients::new(&genesis),
-            checker: Checker::new(&genesis, genesis_state.clone(), faulty),
+            checker: Checker::new(&genesis, genesis_state.clone(), plan.roles.len(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,
             measurement: arguments.map(|arguments| Measurement::new(arguments, &plan)),
@@ -191,7 +200,7 @@ impl<'a> Simulation<'a> {
         };
         RunReport {
             seed: self.options.seed,
-            validator_count: self.plan.roles.len(),
+            validator_count: self.plan.get_genesis_validator_count(),
             height: self.checker.get_height(),
             recovery_ms: result.as_ref().map_or(0, |time| time.as_millis() as u64),
             trace_hash: self.trace_hasher.finish(),

@@ -6,3 +6,4 @@ mod runbook;
 mod setup;
 #[path = "../support/mod.rs"]
 mod support;
+mod validator_changes;

@@ -44,16 +44,23 @@ pub(super) fn check_chains<'a>(records: &'a Records, findings: &mut Findings) ->
             heights.entry(vote.vote.height).or_default().evidence_votes.push(vote);
         }
     }
-    let valid_votes: Vec<_> =
-        heights.par_iter().map(|(_, height)| height.collect_valid_votes(&records.committee)).collect();
+    let valid_votes: Vec<_> = heights
+        .par_iter()
+        .map(|(height, held)| held.collect_valid_votes(records.get_committee(*height)))
+        .collect();
     let mut reference = ReferenceChain::new();
     for ((height, height_records), votes) in heights.iter().zip(valid_votes) {
         check_equivocation(records, &votes, findings);
-        let headers = filter_certified_headers(&records.committee, &height_records.headers, votes, findings);
+        let headers = filter_certified_headers(
+            records.get_committee(*height),
+            &height_records.headers,
+            votes,
+            findings,
+        );
         check_agreement(&headers, findings);
         reference.extend(headers.first().map(|(_, header)| (*height, *header)));
     }
-    check_parent_links(&records.committee, &reference, findings);
+    check_parent_links(records.get_latest_committee(), &reference, findings);
     describe_coverage(records, &reference, findings);
     reference
 }
@@ -103,7 +110,11 @@ fn check_equivocation(records: &Records, valid_votes: &[SignedVote], findings: &
     let mut ballots = BTreeMap::new();
     for SignedVote { vote, signer, .. } in valid_votes {
         let first_ballot = *ballots.entry((signer, vote.get_position())).or_insert(vote.ballot);
-        if first_ballot != vote.ballot && !records.faulty.contains(signer) {
+        let find_latest_index = || {
+            let validator = records.get_committee(vote.height).validators.get_validator(*signer)?;
+            records.get_latest_committee().validators.find_index(validator.public_key)
+        };
+        if first_ballot != vote.ballot && records.is_honest(find_latest_index()) {
             let detail = format_args!(
                 "validator {signer} signed {first_ballot:?} and {:?} at height {}, round {}",
                 vote.ballot, vote.height, vote.round
@@ -145,7 +156,8 @@ fn describe_coverage(records: &Records, chain: &ReferenceChain<'_>, findings: &m
         header_counts.len(),
         header_counts.iter().min().unwrap_or(&0)
     ));
-    let honest_count = records.committee.validators.get_count().saturating_sub(records.faulty.len());
+    let honest_count =
+        records.get_latest_committee().validators.get_count().saturating_sub(records.faulty.len());
     let unread_count = honest_count.saturating_sub(records.count_honest_validator_chains());
     if unread_count > 0 {
         findings

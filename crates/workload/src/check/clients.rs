@@ -99,7 +99,7 @@ pub(super) fn check_histories(
         blocks.insert_block(*height, certified.header.compute_id(), result_hash, &mut findings.log);
     }
     // A certificate at height h means that a quorum has stored the commit of h - 1.
-    let validators = &records.committee.validators;
+    let validators = &records.get_latest_committee().validators;
     let meets_every_quorum =
         records.count_honest_validator_chains() + validators.get_quorum() > validators.get_count();
     let max_certified_height = meets_every_quorum.then(|| get_tip(chain) + 1);

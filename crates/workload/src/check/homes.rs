@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jonquil_exchange::{Exchange, compute_asset_totals};
-use jonquil_node::{FollowerHome, load_follower_home, load_home};
+use jonquil_node::{DATA_DIRECTORY_NAME, FollowerHome, load_follower_home, load_home};
 use jonquil_state::{State, execute_block};
-use jonquil_storage::{BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk};
-use jonquil_types::{CertifiedBlock, Height};
+use jonquil_storage::{
+    BlockLog, BlockReader, ChangeProofStore, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk,
+};
+use jonquil_types::{CertifiedBlock, Genesis, Height};
 use jonquil_workers::read_genesis_state;
 use rayon::prelude::*;
 
@@ -62,15 +64,29 @@ pub(super) fn read_homes(
     Ok(())
 }
 
+/// Adds the validator set changes that the nodes of `directories` have stored.
+pub(super) fn read_changes(directories: &[PathBuf], genesis: &Genesis, records: &mut Records) -> Result<()> {
+    for directory in directories {
+        let store = ChangeProofStore::open(
+            Arc::new(FileSystemDisk::new(directory.join(DATA_DIRECTORY_NAME))),
+            genesis,
+        )?;
+        records.add_changes(&store.get_history()).with_context(|| format!("home {}", directory.display()))?;
+    }
+    Ok(())
+}
+
 /// Fails for a running node, which holds the lock of its data directory.
 fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeChain)> {
     let home = load_follower_home(directory)?;
     let validator = match home.config.follower {
         Some(_) => None,
-        None => home.genesis.validators.find_index(load_home(directory)?.key.get_public_key()),
+        None => {
+            records.get_latest_committee().validators.find_index(load_home(directory)?.key.get_public_key())
+        }
     };
     let chain_id = home.genesis.compute_chain_id();
-    ensure!(chain_id == records.committee.chain_id, "it belongs to another chain, {chain_id}");
+    ensure!(chain_id == records.get_latest_committee().chain_id, "it belongs to another chain, {chain_id}");
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
     let blocks = BlockLog::open(disk.clone(), DEFAULT_SEGMENT_BYTES)?.get_reader().clone();
     let heights = (1..=blocks.get_last_height().unwrap_or_default().0).map(Height);

@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use jonquil_types::{
-    Block, BlockId, CertifiedHeader, Committee, Evidence, ExecutionResult, Hash, Height, NonceKey, Receipts,
-    TransactionId, ValidatorIndex, ValidityWindow,
+    Block, BlockId, CertifiedHeader, ChangeError, Committee, Evidence, ExecutionResult, Hash, Height,
+    NonceKey, Receipts, TransactionId, ValidatorHistory, ValidatorIndex, ValidityWindow,
 };
 use serde::Serialize;
 
@@ -27,7 +27,8 @@ use crate::{History, ReceiptDigest, Violation};
 /// The input of [`check_records`].
 #[derive(Clone, Debug)]
 pub struct Records {
-    pub committee: Committee,
+    /// From the genesis. Validator indexes refer to its latest set.
+    pub validator_history: ValidatorHistory,
     /// Validators that were made to lie. Their chains are ignored and they may equivocate.
     pub faulty: BTreeSet<ValidatorIndex>,
     pub chains: Vec<NodeChain>,
@@ -41,7 +42,7 @@ pub struct Records {
 #[derive(Clone, Debug, Default)]
 pub struct NodeChain {
     pub name: String,
-    /// `None` for a follower.
+    /// `None` for a follower or a removed validator.
     pub validator: Option<ValidatorIndex>,
     pub headers: Vec<CertifiedHeader>,
     /// The conflicting votes that the node stored; `None` if they could not be read.
@@ -94,13 +95,26 @@ type ReferenceChain<'a> = BTreeMap<Height, &'a CertifiedHeader>;
 impl Records {
     pub fn new(committee: Committee) -> Self {
         Self {
-            committee,
+            validator_history: ValidatorHistory::from_committee(committee),
             faulty: BTreeSet::new(),
             chains: Vec::new(),
             bodies: BTreeMap::new(),
             histories: Vec::new(),
             replay: None,
         }
+    }
+
+    pub fn get_latest_committee(&self) -> &Committee {
+        self.validator_history.get_latest()
+    }
+
+    fn get_committee(&self, height: Height) -> &Committee {
+        self.validator_history.get_committee(height).expect("the history starts at the genesis")
+    }
+
+    /// Fails for a proof that conflicts with a known one.
+    fn add_changes(&mut self, history: &ValidatorHistory) -> Result<(), ChangeError> {
+        history.get_proofs().iter().try_for_each(|proof| self.validator_history.add_proof(proof).map(drop))
     }
 
     fn is_honest(&self, validator: Option<ValidatorIndex>) -> bool {

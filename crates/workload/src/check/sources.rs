@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, VerificationError};
 use jonquil_node::GENESIS_FILE_NAME;
 use jonquil_types::{CertifiedHeader, ChainId, Genesis, Height, ValidatorIndex};
 
-use super::homes::read_homes;
+use super::homes::{read_changes, read_homes};
 use super::{BlockBody, CheckReport, NodeChain, Records, check_records};
 use crate::driver::fetch_status;
 use crate::{CheckArguments, History};
@@ -26,8 +27,17 @@ pub async fn run_check(arguments: &CheckArguments) -> Result<CheckReport> {
     let genesis_path = arguments.genesis.clone().or(home_genesis_path).context("--genesis is required")?;
     let genesis = Genesis::read_file(&genesis_path)?;
     let mut records = Records::new(genesis.to_committee());
+    read_changes(&arguments.homes, &genesis, &mut records)?;
+    let config = ClientConfig { request_timeout: REQUEST_TIMEOUT, ..ClientConfig::default() };
+    let client = (!arguments.endpoints.is_empty())
+        .then(|| Client::new(&genesis, &arguments.endpoints, config))
+        .transpose()?;
+    if let Some(client) = &client {
+        fetch_changes(client, arguments.endpoints.len(), &mut records).await?;
+    }
     for index in arguments.faulty.iter().copied().map(ValidatorIndex) {
-        genesis
+        records
+            .get_latest_committee()
             .validators
             .get_validator(index)
             .with_context(|| format!("--faulty {index} is not a validator"))?;
@@ -36,14 +46,16 @@ pub async fn run_check(arguments: &CheckArguments) -> Result<CheckReport> {
     let (history_paths, homes) = (arguments.histories.clone(), arguments.homes.clone());
     let read_files = move || {
         let mut unchecked = Vec::new();
-        let histories = history_paths.iter().map(|path| History::read_file(path, records.committee.chain_id));
+        let histories = history_paths
+            .iter()
+            .map(|path| History::read_file(path, records.get_latest_committee().chain_id));
         records.histories = histories.collect::<Result<_>>()?;
         read_homes(&homes, &mut records, &mut unchecked)?;
         anyhow::Ok((records, unchecked))
     };
     let (mut records, mut unchecked) = tokio::task::spawn_blocking(read_files).await??;
-    if !arguments.endpoints.is_empty() {
-        read_endpoints(&genesis, &arguments.endpoints, &mut records, &mut unchecked).await?;
+    if let Some(client) = &client {
+        read_endpoints(client, &arguments.endpoints, &mut records, &mut unchecked).await?;
     }
     ensure!(
         records.iter_honest_chains().any(|chain| !chain.headers.is_empty()),
@@ -55,14 +67,28 @@ pub async fn run_check(arguments: &CheckArguments) -> Result<CheckReport> {
     Ok(report)
 }
 
+/// Asks every endpoint. One that fails is reported when its chain is read; a conflict fails the command.
+async fn fetch_changes(client: &Client, endpoint_count: usize, records: &mut Records) -> Result<()> {
+    let fetches = (0..endpoint_count)
+        .map(async |index| client.with_endpoint_order(&[index]).fetch_validator_changes().await);
+    for result in join_all(fetches.collect::<Vec<_>>()).await {
+        if let Err(
+            error @ ClientError::Verification { error: VerificationError::ConflictingCertificates(_), .. },
+        ) = result
+        {
+            return Err(error.into());
+        }
+    }
+    Ok(records.add_changes(&client.get_verifier().get_history())?)
+}
+
 async fn read_endpoints(
-    genesis: &Genesis,
+    client: &Client,
     addresses: &[String],
     records: &mut Records,
     unchecked: &mut Vec<String>,
 ) -> Result<()> {
-    let config = ClientConfig { request_timeout: REQUEST_TIMEOUT, ..ClientConfig::default() };
-    let (client, chain_id) = (Client::new(genesis, addresses, config)?, records.committee.chain_id);
+    let chain_id = client.get_chain_id();
     let nodes: Vec<_> = (0..addresses.len()).map(|index| client.with_endpoint_order(&[index])).collect();
     let fetches = (0..nodes.len()).map(|index| fetch_chain(&nodes[index], &addresses[index], chain_id));
     let results: Vec<_> =
@@ -81,6 +107,8 @@ async fn read_endpoints(
             Err(error) => unchecked.push(format!("the chain of {address}: {error:#}")),
         }
     }
+    // The set may have changed while the headers were read.
+    fetch_changes(client, addresses.len(), records).await?;
     holders.retain(|height, _| !records.bodies.contains_key(height));
     let fetches: Vec<_> = holders.iter().map(|(height, nodes)| fetch_body(nodes, *height)).collect();
     let bodies: Vec<_> = stream::iter(fetches).buffer_unordered(CONCURRENT_BODY_COUNT).collect().await;

@@ -1,0 +1,267 @@
+//! The `validators` commands: one operator proposes a change, each signs it offline, and anyone submits it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgGroup, Args, Subcommand};
+use jonquil_node::{load_follower_home, read_key_file, write_json_file};
+use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
+use jonquil_types::{
+    Committee, Hash, PublicKey, Signature, SignedChange, ValidatorChange, ValidatorRecord, ValidatorSet,
+    strip_byte_order_mark,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::output::{build_row, format_table, print_output};
+use crate::session::{Session, SessionOptions};
+
+pub const EXAMPLE: &str = "Example:\n  jonquil validators propose --add epsilon/validator.json --output change.json\n  \
+    jonquil validators sign change.json --key alpha/validator.key --output alpha.approval\n  \
+    jonquil validators submit change.json *.approval";
+
+#[derive(Debug, Subcommand)]
+pub enum ValidatorsCommand {
+    /// Print the verified current set
+    #[command(after_help = "Example:\n  jonquil validators list --save-checkpoint checkpoint.json")]
+    List {
+        /// Also write the set as a trusted checkpoint, for --checkpoint
+        #[arg(long, value_name = "FILE")]
+        save_checkpoint: Option<PathBuf>,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Write a change of the current set. To rotate a key, remove the old one and add the new one
+    #[command(after_help = "Example:\n  \
+        jonquil validators propose --remove delta --add delta-2/validator.json --output change.json")]
+    Propose(ProposeArguments),
+    /// Approve a change with a validator key. Needs no network
+    #[command(after_help = "Example:\n  \
+        jonquil validators sign change.json --key alpha/validator.key --output alpha.approval")]
+    Sign(SignArguments),
+    /// Submit a change that more than 2/3 of the validators have approved, and wait for its proof
+    #[command(after_help = "Example:\n  jonquil validators submit change.json *.approval")]
+    Submit {
+        /// The file of `propose`
+        change: PathBuf,
+        /// The files of `sign`
+        #[arg(required = true)]
+        approvals: Vec<PathBuf>,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+    /// Store all change proofs in a stopped node. With --checkpoint, they must lead to that set
+    #[command(
+        after_help = "Example:\n  jonquil validators import --home epsilon --checkpoint checkpoint.json"
+    )]
+    Import {
+        /// Home directory of the node
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
+}
+
+#[derive(Debug, Args)]
+#[command(group = ArgGroup::new("keys").args(["add", "remove"]).multiple(true).required(true))]
+pub struct ProposeArguments {
+    /// The validator.json of each validator to add
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add: Vec<PathBuf>,
+    /// The name or the public key of each validator to remove
+    #[arg(long, value_name = "VALIDATOR", num_args = 1..)]
+    remove: Vec<String>,
+    /// File for the change
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    session: SessionOptions,
+}
+
+#[derive(Debug, Args)]
+pub struct SignArguments {
+    /// The file of `propose`
+    change: PathBuf,
+    /// Key file of a current validator
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// File for the approval
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Approval {
+    change_hash: Hash,
+    public_key: PublicKey,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+}
+
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read_value = || anyhow::Ok(serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?);
+    read_value().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The file may come from anyone, so its text is escaped.
+fn describe_change(change: &ValidatorChange) -> String {
+    let removed = change.removed.iter().map(|key| format!("remove {key}\n"));
+    let added = change.added.iter().map(|it| {
+        format!("add {} as {:?} in {:?} at {:?}\n", it.public_key, it.name, it.region, it.peer_address)
+    });
+    let lines: String = removed.chain(added).collect();
+    format!("change {} of epoch {} ({})\n{lines}", change.compute_hash(), change.epoch, change.epoch_id)
+}
+
+fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
+    let Committee { epoch, epoch_id, first_height, validators, .. } = committee;
+    let entries = || validators.iter_indexes().zip(validators.as_slice());
+    let rows = entries().map(|(index, it)| {
+        build_row![index, it.name.escape_debug(), it.region.escape_debug(), it.public_key]
+    });
+    let (table, quorum) =
+        (format_table(["index", "name", "region", "public key"], rows), validators.get_quorum());
+    let list: Vec<_> = entries()
+        .map(|(index, it)| json!({"index": index, "name": it.name, "region": it.region, "publicKey": it.public_key}))
+        .collect();
+    session.print_result(
+        &json!({"epoch": epoch, "epochId": epoch_id, "firstHeight": first_height, "quorum": quorum, "validators": list}),
+        format!("epoch {epoch} ({epoch_id}) from height {first_height}, quorum {quorum}\n{table}"),
+    )
+}
+
+fn find_public_key(validators: &ValidatorSet, text: &str) -> Result<PublicKey> {
+    let public_key = text.parse().ok();
+    let matches: Vec<_> = validators
+        .as_slice()
+        .iter()
+        .filter(|it| public_key.map_or(it.name == text, |key| it.public_key == key))
+        .collect();
+    match matches[..] {
+        [validator] => Ok(validator.public_key),
+        [] => bail!("no current validator has the name or key {text:?}"),
+        _ => bail!("{} validators have the name {text:?}; pass a public key", matches.len()),
+    }
+}
+
+async fn propose_change(session: &Session, arguments: &ProposeArguments) -> Result<()> {
+    let added = arguments.add.iter().map(|path| ValidatorRecord::read_file(path).map(Into::into));
+    let added = added.collect::<Result<_, _>>()?;
+    let history = session.client.get_validator_history().await?;
+    let committee = history.get_latest();
+    let removed = arguments.remove.iter().map(|text| find_public_key(&committee.validators, text));
+    let change = ValidatorChange::new(committee, removed.collect::<Result<_>>()?, added);
+    let next = change.build_next_set(committee)?;
+    let (count, next_quorum) = (next.get_count(), next.get_quorum());
+    let remaining_count = count - change.added.len();
+    if remaining_count < next_quorum {
+        eprintln!(
+            "warning: {remaining_count} validators remain and the next quorum is {next_quorum}: the chain will wait \
+             for the added validators, so sync and start them first"
+        );
+    }
+    write_json_file(&arguments.output, &change)?;
+    let approval_count = committee.validators.get_quorum();
+    session.print_result(
+        &json!({"changeHash": change.compute_hash(), "requiredApprovalCount": approval_count, "nextValidatorCount": count}),
+        format!("{}needs {approval_count} approvals, and leaves {count} validators", describe_change(&change)),
+    )
+}
+
+fn sign_change(arguments: &SignArguments) -> Result<()> {
+    let (change, key): (ValidatorChange, _) =
+        (read_json_file(&arguments.change)?, read_key_file(&arguments.key)?);
+    let (change_hash, public_key) = (change.compute_hash(), key.get_public_key());
+    let signature = change.sign_approval(&key).0;
+    write_json_file(&arguments.output, &Approval { change_hash, public_key, signature })?;
+    let text = format!("{}approved by {public_key}", describe_change(&change));
+    print_output(arguments.json, &json!({"changeHash": change_hash, "publicKey": public_key}), text)
+}
+
+fn assemble_change(
+    change: ValidatorChange,
+    paths: &[PathBuf],
+    committee: &Committee,
+) -> Result<SignedChange> {
+    change.build_next_set(committee)?;
+    let mut approvals = BTreeMap::new();
+    for path in paths {
+        let (Approval { change_hash, public_key, signature }, name) = (read_json_file(path)?, path.display());
+        ensure!(change_hash == change.compute_hash(), "{name} approves another change, {change_hash}");
+        let signer = committee.validators.find_index(public_key);
+        let signer =
+            signer.with_context(|| format!("{name} is signed by {public_key}, which is not a validator"))?;
+        let check = change.build_approval_check(public_key, Signature(signature));
+        ensure!(check.is_valid(), "{name} has an invalid signature");
+        approvals.insert(signer, check.signature);
+    }
+    let signed = SignedChange { change, approvals: approvals.into_iter().collect() };
+    signed.verify_approvals(committee)?;
+    Ok(signed)
+}
+
+async fn submit_change(session: &Session, change_path: &Path, approval_paths: &[PathBuf]) -> Result<()> {
+    let change: ValidatorChange = read_json_file(change_path)?;
+    let history = session.client.get_validator_history().await?;
+    let committee = history.find_committee(change.epoch).unwrap_or(history.get_latest());
+    let signed = assemble_change(change, approval_paths, committee)?;
+    let proof = session.client.submit_validator_change(&signed).await?;
+    let (epoch, height) = (committee.epoch, proof.header.height);
+    ensure!(
+        proof.change == signed.change,
+        "another change ended epoch {epoch} at height {height}; propose again"
+    );
+    print_committee(session, &proof.change.build_next_committee(committee, height)?)
+}
+
+async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<PathBuf>) -> Result<()> {
+    let (home, history) = (load_follower_home(directory)?, session.client.fetch_validator_changes().await?);
+    let chain_id = session.client.get_chain_id();
+    ensure!(home.genesis.compute_chain_id() == chain_id, "{} belongs to another chain", directory.display());
+    if let Some(path) = checkpoint {
+        let trusted: Committee = read_json_file(&path)?;
+        let is_reached = history.find_committee(trusted.epoch).is_some_and(|found| **found == trusted);
+        ensure!(is_reached, "the change proofs of the endpoint do not lead to the set in {}", path.display());
+    }
+    let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
+    bind_chain(&*disk, chain_id)?;
+    let store = ChangeProofStore::open(disk, &home.genesis)?;
+    let mut merged = store.get_history();
+    for proof in history.get_proofs() {
+        Arc::make_mut(&mut merged).add_proof(proof)?;
+    }
+    store.insert_proofs(merged.get_proofs().iter().map(Arc::as_ref))?;
+    print_committee(session, merged.get_latest())
+}
+
+pub async fn run_validators(command: ValidatorsCommand) -> Result<()> {
+    match command {
+        ValidatorsCommand::List { save_checkpoint, session } => {
+            let session = Session::new(&session)?;
+            let history = session.client.get_validator_history().await?;
+            save_checkpoint.map(|path| write_json_file(&path, &**history.get_latest())).transpose()?;
+            print_committee(&session, history.get_latest())
+        }
+        ValidatorsCommand::Propose(arguments) => {
+            propose_change(&Session::new(&arguments.session)?, &arguments).await
+        }
+        ValidatorsCommand::Sign(arguments) => sign_change(&arguments),
+        ValidatorsCommand::Submit { change, approvals, session } => {
+            submit_change(&Session::new(&session)?, &change, &approvals).await
+        }
+        ValidatorsCommand::Import { home, mut session } => {
+            // A node needs every proof from the genesis on.
+            let checkpoint = session.checkpoint.take();
+            import_changes(&Session::new(&session)?, &home, checkpoint).await
+        }
+    }
+}

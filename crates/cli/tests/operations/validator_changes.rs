@@ -1,0 +1,95 @@
+//! A validator joins, one leaves and one rotates its key, under load.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::network::Operator;
+use crate::support::{Cluster, Workspace, parse_output, start_cluster, wait_until};
+
+fn create_joining_home(workspace: &Workspace, name: &str) -> Operator {
+    let operator = Operator::create_home(workspace, name);
+    workspace.run_json(&format!("genesis install --home {name} --from net"));
+    operator
+}
+
+/// Proposes `arguments` as `NAME.json`, and returns the command that submits it with approvals of `homes`.
+fn sign_change(workspace: &Workspace, name: &str, arguments: &str, homes: &[&str]) -> String {
+    workspace.run_json(&format!("validators propose {arguments} --output {name}.json"));
+    let sign_as = |home: &&str| {
+        let path = format!("{home}/{name}.approval");
+        workspace
+            .run_json(&format!("validators sign {name}.json --key {home}/validator.key --output {path}"));
+        path
+    };
+    format!("validators submit {name}.json {}", homes.iter().map(sign_as).collect::<Vec<_>>().join(" "))
+}
+
+fn list_names(set: &Value) -> Vec<&str> {
+    set["validators"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|validator| validator["name"].as_str().unwrap())
+        .collect()
+}
+
+fn wait_for_vote(operator: &Operator, set: &Value) {
+    operator.wait_for_metric("last_vote_height", set["firstHeight"].as_f64().unwrap());
+}
+
+#[test]
+fn set_changes_under_load_without_a_halt() {
+    let Cluster { localnet, workspace } = &mut start_cluster();
+    let homes = ["net/validator-0", "net/validator-1", "net/validator-2", "net/validator-3"];
+    let (mut added, mut rotated) =
+        (create_joining_home(workspace, "added"), create_joining_home(workspace, "rotated"));
+    added.start_node(workspace);
+    let load_command = "load --accounts 1000 --rate 300 --duration 8s --history history.jsonl --json";
+    let mut load = workspace.build_command(&format!(
+        "{load_command} --genesis net/genesis.json --endpoints {}",
+        workspace.endpoints
+    ));
+    let load = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+
+    let addition = "--add added/validator.json";
+    workspace
+        .assert_failure(&sign_change(workspace, "add", addition, &homes[..2]), "2 approvals, but needs 3");
+    workspace.assert_failure(&sign_change(workspace, "add", addition, &["added"]), "not a validator");
+    let rival = sign_change(workspace, "rival", "--remove validator-3", &homes[1..]);
+    let set = workspace.run_json(&sign_change(workspace, "add", addition, &homes[1..]));
+    workspace.assert_failure(&rival, "another change ended epoch 0");
+    wait_for_vote(&added, &set);
+
+    // Validator 2 is down for this change, and the chain then needs it for the next.
+    localnet.kill_validator(2).unwrap();
+    let signers = [homes[1], homes[2], homes[3], "added"];
+    workspace.run_json(&sign_change(workspace, "remove", "--remove validator-0", &signers));
+    localnet.start_validator(2).unwrap();
+    let rotation =
+        sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
+    let set = workspace.run_json(&rotation);
+    assert_eq!(list_names(&set), ["validator-2", "validator-3", "added", "rotated"]);
+    assert_eq!(workspace.run_json("validators list --save-checkpoint checkpoint.json"), set);
+    assert_eq!(workspace.run_json("validators import --home rotated --checkpoint checkpoint.json"), set);
+    rotated.start_node(workspace);
+    wait_for_vote(&rotated, &set);
+    wait_until("the removed validators are refused", || {
+        rotated.read_metric("height") > Some(set["firstHeight"].as_f64().unwrap() + 20.0)
+            && added.read_metric("network_rejected_handshakes_total") > Some(0.0)
+    });
+
+    let report = parse_output(load.wait_with_output().unwrap());
+    assert_eq!((&report["violations"], &report["confirmed"]), (&json!([]), &report["offered"]), "{report}");
+    // The two new validators now complete every quorum.
+    localnet.kill_validator(3).unwrap();
+    workspace.endpoints = format!("127.0.0.1:{}", rotated.rpc_port);
+    for options in ["--state-dir empty", "--checkpoint checkpoint.json"] {
+        workspace.run_json(&format!("tx transfer --account 900 --to 2 --amount 1 {options}"));
+    }
+    localnet.kill_all().unwrap();
+    [&mut added, &mut rotated].into_iter().for_each(Operator::stop_node);
+    let check = workspace
+        .run_json(&format!("check --history history.jsonl --home {} added rotated", homes.join(" ")));
+    assert_eq!(check["violations"], json!([]));
+}

@@ -1,0 +1,136 @@
+//! The engine and its verifier at the boundary of an epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::*;
+use jonquil_mempool::Mempool;
+use jonquil_types::testing::*;
+use jonquil_types::*;
+
+/// The last height of epoch 0.
+const LAST_HEIGHT: Height = Height(10);
+
+struct Fixture {
+    genesis: Genesis,
+    old: Committee,
+    /// Validator 3 is replaced.
+    new: Committee,
+    proof: ChangeProof,
+    verifier: Verifier,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let genesis = build_genesis(0, 4, Duration::from_millis(200), Hash::default());
+        let old = genesis.to_committee();
+        let removed = vec![old.validators.as_slice()[3].public_key];
+        let change = ValidatorChange::new(&old, removed, vec![build_added_validator(0, 4, "host:1".into())]);
+        let new = change.build_next_committee(&old, LAST_HEIGHT).unwrap();
+        let proof =
+            ChangeProof::from_block(&certify_empty_block(0, &old, LAST_HEIGHT, Some(change))).unwrap();
+        Self { verifier: Verifier::new(old.clone()), genesis, old, new, proof }
+    }
+
+    fn build_proof_message(&self) -> Message {
+        Message::SyncResponse(SyncResponse::ChangeProofs(vec![self.proof.clone()]))
+    }
+
+    fn verify_messages<const COUNT: usize>(
+        &self,
+        messages: [Message; COUNT],
+    ) -> [Option<VerifiedMessage>; COUNT] {
+        let events =
+            self.verifier.verify_messages(messages.map(|message| (ValidatorIndex(1), message)).into());
+        let get_message =
+            |event| if let Event::Message { message, .. } = event { Some(message) } else { None };
+        events.into_iter().map(get_message).collect::<Vec<_>>().try_into().unwrap()
+    }
+
+    /// Starts validator 0 without a vote log, connected to validators 1 to 3.
+    fn start_engine(&self) -> Engine {
+        let boot = BootState {
+            history: Arc::new(ValidatorHistory::from_genesis(&self.genesis)),
+            signing_state: None,
+            recent_blocks: Vec::new(),
+            undecided_blocks: Vec::new(),
+            mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
+        };
+        let key = derive_validator_key(0, ValidatorIndex(0));
+        let mut engine = Engine::new(EngineConfig::default(), &self.genesis, key, boot, 0, Now::default());
+        (1..4)
+            .for_each(|peer| engine.handle_event(Event::PeerConnected(ValidatorIndex(peer)), Now::default()));
+        engine
+    }
+
+    fn deliver_message(&self, engine: &mut Engine, from: u16, message: Message) {
+        let event = self.verifier.verify_messages(vec![(ValidatorIndex(from), message)]).remove(0);
+        engine.handle_event(event, Now::default());
+    }
+}
+
+fn build_commit(committee: &Committee, height: Height) -> Certificate {
+    certify_empty_block(0, committee, height, None).certificate
+}
+
+fn find_challenge(actions: &[Action]) -> Option<Hash> {
+    actions.iter().find_map(|action| match action {
+        Action::Send { message: Message::Challenge(challenge), .. } => Some(*challenge),
+        _ => None,
+    })
+}
+
+#[test]
+fn verifier_switches_sets_at_the_proof_inside_one_batch() {
+    let fixture = Fixture::new();
+    let [retired, current] =
+        [&fixture.old, &fixture.new].map(|set| Message::Certificate(build_commit(set, LAST_HEIGHT + 1)));
+    let [before_proof, too_early] = fixture.verify_messages([retired.clone(), current.clone()]);
+    let old_history = fixture.verifier.get_history();
+    // The signatures of `retired` are now in the cache.
+    let [proof, after_proof, current] =
+        fixture.verify_messages([fixture.build_proof_message(), retired, current]);
+    assert!(too_early.is_none() && proof.is_some() && after_proof.is_none());
+    let histories = [old_history, fixture.verifier.get_history()];
+    for (message, expected) in [(before_proof, [true, false]), (current, [false, true])] {
+        assert_eq!(histories.each_ref().map(|it| message.as_ref().unwrap().is_verified_under(it)), expected);
+    }
+}
+
+#[test]
+fn verifier_replaces_a_known_proof_with_its_own_copy() {
+    let mut fixture = Fixture::new();
+    let (genuine, genuine_message) = (fixture.proof.clone(), fixture.build_proof_message());
+    fixture.proof.certificate.signatures.clear();
+    let forged = fixture.build_proof_message();
+    let [unknown, _, known] = fixture.verify_messages([forged.clone(), genuine_message, forged]);
+    assert!(unknown.is_none());
+    let message = known.unwrap().into_message();
+    assert!(
+        matches!(message, Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) if proofs == [genuine])
+    );
+}
+
+/// Had the old set decided `LAST_HEIGHT - 1`, the lost log could hold votes of any later height.
+#[test]
+fn handshake_is_repeated_only_if_the_next_epoch_may_have_begun() {
+    for (certified_height, is_repeated) in [(LAST_HEIGHT - 2, false), (LAST_HEIGHT - 1, true)] {
+        let fixture = Fixture::new();
+        let mut engine = fixture.start_engine();
+        let challenge = find_challenge(&engine.drain_actions()).unwrap();
+        let certificate = Some(build_commit(&fixture.old, certified_height));
+        let answer = Box::new(ChallengeAnswer { challenge, certificate, vote: None, proposal: None });
+        (1..4).for_each(|peer| {
+            fixture.deliver_message(&mut engine, peer, Message::ChallengeAnswer(answer.clone()))
+        });
+        fixture.deliver_message(&mut engine, 1, fixture.build_proof_message());
+
+        let actions = engine.drain_actions();
+        let stored_state = actions.iter().rev().find_map(|action| match action {
+            Action::WriteVoteLog { state, .. } => Some(state),
+            _ => None,
+        });
+        assert_eq!(stored_state.unwrap().is_rolled_back, is_repeated);
+        assert_eq!(find_challenge(&actions).is_some_and(|new| new != challenge), is_repeated);
+    }
+}
