@@ -10,6 +10,12 @@ timeout. That counted as a drop by its first node, and three of them avoid a nod
 **Change.** A late confirmation counts as a drop only if its block was proposed after the resend. The resend timeout also
 grows with a block interval above 200 ms.
 
-**Not shown.** `scenario gossip-lag` at 16 validators does not reproduce the problem: the p99 was 924 ms before the change
-and 940 ms after. The change has not run at 100 validators. The tails with uneven ingress, a million pending and 33
-validators down may have the same cause.
+`scenario gossip-lag` at 16 validators does not reproduce the problem: the p99 was 924 ms before that change and 940 ms after.
+
+**Second change.** The counters of the capped and lossy runs confirmed the crowding: half as many gossip batches as usual.
+A transaction that is merely slow can also land in a block proposed after its resend, so the first rule is not enough.
+The node that receives the resend knows the difference, and now says `wasPending`. A lying second node can cover for the
+first, but only for the transactions that reach it. A regression test fails without this rule.
+
+Rejected by reasoning: a cap on the share of avoided endpoints, since a client's whole region may lie; and a threshold
+relative to the client's overall drop rate, which a third of liars can raise.

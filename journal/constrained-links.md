@@ -38,6 +38,21 @@ the machines did. Cells are submit-to-commit p50 / p99 in ms, then pulls.
 - **Redundant pulls.** In the gossip test with five of six relays 150 ms late, the origin sends 11 copies of its
   transactions instead of 37.
 
+## On the machines
+
+100 validators, MTU 1,500 and 0.5% loss between regions, with the gossip changes and without the client's `wasPending`
+rule, one run each.
+
+| Rate | `tcp_slow_start_after_idle` | Confirmed | Confirm p50 / p99 | Gap p99 |
+|---|---|---|---|---|
+| 20,000 | 1 | 95% | 1,580 / refused | 1,210 |
+| 8,000 | 1 | 100% | 437 / 664 | 302 |
+| 8,000 | 0 | 100% | 446 / 734 | 357 |
+
+At 20,000 tx/s the median machine was 97% busy while the validator used 0.65 of its two cores. The rest is the tunnel and
+the kernel, per packet. So that row measures a starved validator, not loss, and the first guess, that congestion-window
+restarts matter, has no support: turning them off gained nothing at 8,000 tx/s. Parts are cut to fit the initial window.
+
 ## What failed
 
 - A lower limit on pull replies, 4 MiB/s. With a third of 400 relays dropping, pulls are needed, and 444 deliveries were
