@@ -48,3 +48,15 @@ because it reads no state. No speed-up bounds a block in which 20 orders sweep a
 
 With one shared limit, an aborted batch or a cancel-all that only skips could use it up in every block and lose nothing. So each
 kind of work has its own, and every transaction has 16 steps outside them, which keeps small takers working behind a sweep.
+
+The match limit was first 65,536. Four validators, each pinned to 2 cores of an otherwise idle machine, ran with emulated latency
+and 170 ms blocks. A trace placed a million orders of 100,000 makers, of which 12-20% were refused at 42,000 tx/s, and then sent
+20,000 transfers a second with a sweep every 2 s. The longest commit gap in ms at each sweep, in three runs:
+
+| Sweeps of 50,000 at once | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| One | 550, 351, 259, 335 | 334, 364, 330, 337 | 355, 271, 341, 361 |
+| Four, with a limit of 65,536 | 500, 400, 398, 330 | 392, 335, 369, 374 | 414, 315, 385, 326 |
+
+The limit is therefore 51,200, so that several sweeps cost about what one does. The first two sweeps of run 1 were far slower than
+the rest, and the cause was not found.

@@ -91,12 +91,15 @@ runs. The state roots of all variants were equal. A sweep takes 50,000 distinct 
 | 8,000 | 24 (23-24) | 23 (22-34) | 20 (19-29) | 21 (20-24) |
 | 30,000 | 101 (87-137) | 81 (76-111) | 73 (67-85) | 59 (59-62) |
 | 4,000 and one sweep | 249 (204-274) | 202 (195-281) | 165 (149-183) | 159 (145-160) |
-| 4,000 and four sweeps | 269 (260-277) | 273 (252-381) | 212 (186-225) | 200 (183-205) |
+| 4,000 and four sweeps, cut to 65,536 matches | 269 (260-277) | 273 (252-381) | 212 (186-225) | 200 (183-205) |
 
 Step 1 alone gains nothing, and step 2 gains nothing measurable for a sweep. Helpers cost CPU time: 26 ms with one and 30 ms
 with three instead of 23 at 8,000 transactions. So blocks below a size stay on one thread, and that size is three times larger
 with one helper than with three. At 8,000 transactions, execution and the roots take about 18 ms; the goal of 30 ms on a
 host half as fast is not met.
+
+Forcing the key builders inline, so that their copies have constant lengths, gained nothing (26.1, 29.7 and 28.2 ms before;
+27.3, 29.3 and 28.4 after) and was removed.
 
 ## Not tried
 

@@ -61,8 +61,8 @@ There 16-17% of the cancels were refused, against 63% of all transactions. The r
 - A node that is slower than the rest throttles only its own clients, and repairs what it has not verified.
 - One run at 30,000 tx/s, on a busy machine, refused 9,000 transactions in its second second. The cause was not found.
 - `jonquil-chaos scenario overload` with 300,000 tx/s, at load average 50-95, missed its 1 s answer limit (1.4 s).
-- **An order that sweeps 50,000 of a million resting orders breaks the 400 ms gap:** 374-570 ms over eight sweeps. The
-  million orders alone do not: the longest gap of a second was 220-320 ms. The profile of the execution thread is flat.
+- **An order that sweeps 50,000 of a million resting orders broke the 400 ms gap:** 374-570 ms over eight sweeps. The
+  million orders alone do not: the longest gap of a second was 220-320 ms. [batches-and-events.md](batches-and-events.md#work-limits) has the later figures.
 
 ## Cancels at the onset
 

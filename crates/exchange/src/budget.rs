@@ -2,8 +2,9 @@
 //!
 //! Each kind of work has its own limit, so that work which costs its sender nothing cannot stop a sweep.
 
-/// Resting orders that the takers of one block can fill, or cancel as self-trades.
-pub const MAX_BLOCK_MATCHES: u32 = 65_536;
+/// Resting orders that the takers of one block can fill, or cancel as self-trades. It admits a sweep of
+/// 50,000, which takes a 2-core validator most of the 400 ms between commits; see `journal/batches-and-events.md`.
+pub const MAX_BLOCK_MATCHES: u32 = 51_200;
 /// Orders that the cancel-all operations of one block can cancel.
 pub const MAX_BLOCK_CANCELS: u32 = 16_384;
 /// Orders of other markets that the cancel-all operations of one block can skip.

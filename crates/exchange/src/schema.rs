@@ -79,8 +79,6 @@ pub struct GrantCounters {
     pub last_grant_id: GrantId,
 }
 
-/// Inlined, so that each copy has a constant length.
-#[inline(always)]
 fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
     let mut bytes = InlineBytes::new();
     for part in parts {
@@ -151,7 +149,6 @@ impl LevelId {
         Ok(Self { market: MarketId::from_be_bytes(market), side, price })
     }
 
-    #[inline(always)]
     fn build_key(self, tag: u8, suffix: &[u8]) -> InlineBytes {
         let rank = convert_price_rank(self.side, self.price).to_be_bytes();
         concatenate_parts(&[&[tag], &self.market.to_be_bytes(), &[self.side as u8], &rank, suffix])
