@@ -35,7 +35,8 @@ pub fn store_changes(path: &Path, verifier: &Verifier) -> Result<()> {
         let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
         serde_json::to_writer(&mut file, &proofs)?;
         file.as_file().sync_all()?;
-        anyhow::Ok(drop(file.persist(path)?))
+        file.persist(path)?;
+        anyhow::Ok(())
     };
     replace_file().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,7 +1,6 @@
 //! The `validators` commands: one operator proposes a change, each signs it offline, and anyone submits it.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,7 +10,6 @@ use jonquil_node::{load_follower_home, read_key_file, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
 use jonquil_types::{
     Committee, Hash, PublicKey, Signature, SignedChange, ValidatorChange, ValidatorRecord, ValidatorSet,
-    strip_byte_order_mark,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -108,8 +106,7 @@ struct Approval {
 }
 
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read_value = || anyhow::Ok(serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?);
-    read_value().with_context(|| format!("cannot read {}", path.display()))
+    jonquil_types::read_json_file(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// The file may come from anyone, so its text is escaped.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use jonquil_types::{ChainId, Committee, Genesis, Height};
+use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, hash_value};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -47,13 +47,13 @@ pub(crate) struct ChainCache {
     pub id_lists: IdListCache,
 }
 
-static CHAIN_CACHES: Mutex<BTreeMap<ChainId, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
+static CHAIN_CACHES: Mutex<BTreeMap<Hash, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
 
 /// Clients with different roots of trust share nothing.
 fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
     let mut caches = CHAIN_CACHES.lock();
     caches.retain(|_, cache| cache.strong_count() > 0);
-    let entry = caches.entry(trusted.epoch_id).or_default();
+    let entry = caches.entry(hash_value("committee", &trusted)).or_default();
     entry.upgrade().unwrap_or_else(|| {
         let cache = Arc::new(ChainCache {
             verifier: Verifier::from_checkpoint(trusted),

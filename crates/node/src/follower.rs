@@ -17,7 +17,7 @@ use jonquil_rpc::Admission;
 use jonquil_storage::FileSystemDisk;
 use jonquil_types::{
     BlockRecord, CachingVerifier, CertifiedBlock, Committee, EngineStatus, Transaction, ValidatorHistory,
-    strip_byte_order_mark,
+    read_json_file,
 };
 use jonquil_workers::ServingWorker;
 use parking_lot::RwLock;
@@ -180,8 +180,7 @@ fn load_trusted_checkpoint(
     let Some(path) = &config.trusted_checkpoint else { return Ok(home.genesis.to_committee()) };
     let path = home.directory.join(path);
     let read_file = || {
-        let trusted: Committee =
-            serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(&path)?))?;
+        let trusted: Committee = read_json_file(&path)?;
         ensure!(trusted.chain_id == home.genesis.compute_chain_id(), "it belongs to another chain");
         check_trusted_checkpoint(stored, &trusted).context("the data directory conflicts with it")?;
         Ok(trusted)

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
-use jonquil_types::{Committee, Genesis, Height, strip_byte_order_mark};
+use jonquil_types::{Committee, Genesis, Height, read_json_file};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -23,10 +23,8 @@ pub struct NativeClient {
 }
 
 fn read_checkpoint(path: &Path) -> PyResult<Committee> {
-    let build_error =
-        |reason: String| build_value_error(format!("trusted_checkpoint {}: {reason}", path.display()));
-    let text = std::fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
-    serde_json::from_str(strip_byte_order_mark(&text)).map_err(|error| build_error(error.to_string()))
+    read_json_file(path)
+        .map_err(|error| build_value_error(format!("trusted_checkpoint {}: {error}", path.display())))
 }
 
 fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, ChainId, Epoch, Hash, Height, ValidatorSet, hash_value};
@@ -22,7 +23,7 @@ pub struct Genesis {
 }
 
 /// The validators of one epoch. Its JSON form is a trusted checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Committee {
     pub chain_id: ChainId,
@@ -44,9 +45,7 @@ pub struct GenesisError {
 impl Genesis {
     pub fn read_file(path: &Path) -> Result<Self, GenesisError> {
         let build_error = |reason: String| GenesisError { path: path.display().to_string(), reason };
-        let text = std::fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
-        let genesis: Self = serde_json::from_str(crate::strip_byte_order_mark(&text))
-            .map_err(|error| build_error(error.to_string()))?;
+        let genesis: Self = crate::read_json_file(path).map_err(|error| build_error(error.to_string()))?;
         genesis.check_parameters().map_err(build_error)?;
         Ok(genesis)
     }

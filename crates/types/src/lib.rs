@@ -61,3 +61,8 @@ pub fn encode_value<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 pub fn strip_byte_order_mark(text: &str) -> &str {
     text.strip_prefix('\u{feff}').unwrap_or(text)
 }
+
+/// Reads a JSON file that a user may have edited. The error does not name `path`.
+pub fn read_json_file<T: serde::de::DeserializeOwned>(path: &std::path::Path) -> std::io::Result<T> {
+    Ok(serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(path)?))?)
+}

@@ -15,7 +15,7 @@ pub type Counters = BTreeMap<String, u64>;
 )]
 #[serde(rename_all = "snake_case")]
 pub enum NodePhase {
-    /// The start-up handshake is incomplete. The node neither signs nor serves.
+    /// The start-up handshake is incomplete, or the key is not in the set. The node neither signs nor serves.
     #[default]
     Recovering,
     /// A higher certified block exists than the node has committed, and it is fetching blocks.

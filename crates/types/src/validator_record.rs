@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Validator,
-    build_signed_bytes, encode_value, strip_byte_order_mark,
+    build_signed_bytes, encode_value, read_json_file,
 };
 
 const MAX_LABEL_BYTES: usize = 64;
@@ -79,7 +79,7 @@ impl ValidatorRecord {
     /// Reads a JSON file, and verifies it.
     pub fn read_file(path: &Path) -> Result<Self, RecordError> {
         let read_record = || -> Result<Self, Box<dyn std::error::Error>> {
-            let record: Self = serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(path)?))?;
+            let record: Self = read_json_file(path)?;
             record.verify_fields()?;
             Ok(record)
         };

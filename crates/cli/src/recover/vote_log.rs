@@ -4,7 +4,6 @@
 //! and their highest lock is for the block that may have committed at that height.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +12,7 @@ use jonquil_node::{KEY_FILE_NAME, read_key_file};
 use jonquil_storage::{VoteLog, VoteLogContent};
 use jonquil_types::{
     Ballot, ChainId, ChangeProof, Height, PublicKey, Round, SigningKey, SigningState, ValidatorHistory, Vote,
-    strip_byte_order_mark,
+    read_json_file,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -55,7 +54,7 @@ pub fn export_votes(home: &Path) -> Result<()> {
 
 /// Verifies every signature that matters, and adds the validator changes to `history`.
 fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<(PublicKey, SigningState)> {
-    let export: VoteExport = serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
+    let export: VoteExport = read_json_file(path)?;
     ensure!(export.chain_id == history.get_latest().chain_id, "it belongs to the chain {}", export.chain_id);
     export
         .validator_changes
@@ -106,6 +105,8 @@ fn derive_state(
         locked_decision: locked.and_then(|(_, state)| state.locked_decision),
         vote_bound: height - 1,
         proposal_bound: height + 1,
+        // The exports cover this set and all later ones, so the end of the epoch needs no new bounds.
+        bound_epoch: committee.epoch,
         ..SigningState::default()
     };
     Ok((state, vote))
@@ -136,8 +137,10 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
 mod tests {
     use std::time::Duration;
 
-    use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
-    use jonquil_types::{BlockId, Hash, ValidatorIndex};
+    use jonquil_types::testing::{
+        build_added_validator, build_genesis, certify_empty_block, derive_validator_key, sign_certificate,
+    };
+    use jonquil_types::{BlockId, Hash, ValidatorChange, ValidatorIndex};
 
     use super::*;
 
@@ -164,5 +167,26 @@ mod tests {
         let repeated = [exports[0].clone(), exports[1].clone(), exports[1].clone()];
         let error = derive_state(&repeated, &history, &get_key(6)).unwrap_err();
         assert!(error.to_string().contains("exports of 3 validators, found 2"), "{error}");
+    }
+
+    #[test]
+    fn rebuilt_bounds_belong_to_the_epoch_of_the_exports() {
+        let mut history =
+            ValidatorHistory::from_genesis(&build_genesis(0, 4, Duration::ZERO, Hash::default()));
+        let change = ValidatorChange::new(
+            history.get_latest(),
+            Vec::new(),
+            vec![build_added_validator(0, 4, "a:1".into())],
+        );
+        history.add_block(&certify_empty_block(0, history.get_latest(), Height(5), Some(change))).unwrap();
+        let get_key = |index| derive_validator_key(0, ValidatorIndex(index));
+        let exports = [0, 1].map(|index| {
+            let vote = Vote { height: Height(9), round: Round(0), ballot: Ballot::Prevote(None) };
+            let votes =
+                vec![vote.sign_as(ValidatorIndex(index), &get_key(index), history.get_latest().epoch_id)];
+            (get_key(index).get_public_key(), SigningState { votes, ..SigningState::default() })
+        });
+        let (state, _) = derive_state(&exports, &history, &get_key(4)).unwrap();
+        assert_eq!((state.bound_epoch, state.vote_bound), (history.get_epoch(), Height(8)));
     }
 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use jonquil_types::{ChainId, Counters, Timestamp, strip_byte_order_mark};
+use jonquil_types::{ChainId, Counters, Timestamp, read_json_file};
 use serde::{Deserialize, Serialize};
 
 pub use self::blocks::BlockFigures;
@@ -331,9 +331,7 @@ impl Report {
     }
 
     pub fn read_file(path: &Path) -> Result<Self> {
-        let parse_file =
-            || anyhow::Ok(serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(path)?))?);
-        parse_file().with_context(|| format!("cannot read report {}", path.display()))
+        read_json_file(path).with_context(|| format!("cannot read report {}", path.display()))
     }
 
     pub fn write_file(&self, path: &Path) -> Result<()> {
