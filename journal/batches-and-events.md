@@ -58,5 +58,13 @@ and 170 ms blocks. A trace placed a million orders of 100,000 makers, of which 1
 | One | 550, 351, 259, 335 | 334, 364, 330, 337 | 355, 271, 341, 361 |
 | Four, with a limit of 65,536 | 500, 400, 398, 330 | 392, 335, 369, 374 | 414, 315, 385, 326 |
 
-The limit is therefore 51,200, so that several sweeps cost about what one does. The first two sweeps of run 1 were far slower than
-the rest, and the cause was not found.
+The limit is therefore 51,200, so that several sweeps cost about what one does. Three runs with it, not alternated with those
+above, on a host whose CPUs were contended; 28-32% of the orders were refused:
+
+| Sweeps of 50,000 at once | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| One | 571, 446, 411, 363 | 386, 313, 359, 331 | 332, 380, 338, 375 |
+| Four, with a limit of 51,200 | 455, 383, 398, 337 | 354, 337, 355, 300 | 353, 364, 335, 348 |
+
+Several sweeps now cost what one does, but 400 ms is not held in every case. In both series the first sweeps of the first run
+were the slowest, and the cause was not found.
