@@ -1,0 +1,75 @@
+# Followers
+
+**Problem.** Clients connected to validators, whose two cores serve consensus. Two million users need nodes that serve
+verified data and cannot slow a vote.
+
+All runs: one 32-core virtual machine shared with other builds, loopback, 4 validators with emulated regions, 2 million
+accounts, 20,000 offered tx/s. The timings are noisy.
+
+## Where the blocks come from
+
+| Option | Verdict |
+|---|---|
+| The engine without a key, in the mesh | Not built. It would receive gossip, verify every signature, and open the mesh to strangers |
+| Polling `getBlock` | Not built. It adds a poll interval, base64 and a receipt tree per request on the validator |
+| A feed that pushes certificates; the follower then requests the body | Kept as the fallback |
+| The feed also pushes the body when the upstream begins to execute it | Chosen |
+
+Commit time minus the upstream validator's, over the same 459 blocks:
+
+| Follower | p50, ms | p90 | p99 |
+|---|---|---|---|
+| Pushed bodies | 4.8 | 15.0 | 39.6 |
+| Pushed bodies, second hop | 6.1 | 21.5 | 58.9 |
+| Certificates only | 31.6 | 73.1 | 154.2 |
+
+The last row ran behind a Python relay that removed `PushBodies`, so it includes that relay's copy of each block. On a
+real link the fallback also costs a round trip. A second hop adds only 1.3 ms at the median because a node publishes a job
+before it performs it. All 527 blocks arrived by push, and no overlay was discarded.
+
+Confirmation p50 / p99 in ms, in alternating 9 s runs with one endpoint. The differences are within the noise, and all
+180,000 transactions of each run were confirmed with no resend by a follower.
+
+| Endpoint | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Validator | 365 / 576 | 419 / 652 | 384 / 491 |
+| Follower | 421 / 675 | 438 / 705 | 365 / 488 |
+| Follower of a follower | 380 / 580 | 427 / 590 | 368 / 496 |
+
+The first follower used 44.5 CPU seconds in all. Less 0.15 cores for following, that is about 30 µs for each of the
+1,080,000 transactions that it forwarded. It sent its own follower 409 MB in 90 s.
+
+A pushed body carries no proposer signature: checking one needs the election state, and would not stop a lying proposer.
+The follower instead bounds the waste to two executions per height and changes its source.
+
+The feed is off by default because it is an open port that costs an upload per follower. `archive` is off by default
+because its catch-up grows with the chain.
+
+## Sync
+
+The engine's sync is driven by the round machine and by `f + 1` equal answers of known validators, and a follower has
+neither. So the follower has its own short control loop, over the same requests, verifier, serving worker, restorer, block
+log and checkpoints. All chunks of a snapshot come from the sender of its manifest, because the chunk count is not
+certified and a false one would make honest chunks invalid. A restore of 134 chunks and 512 blocks took 10.8 s, nearly all
+of it the history at the feed's 48 MB/s.
+
+## Forwarding
+
+An unanswered batch is reported as pending and not as refused, because it may commit and a refusal invites a second
+payment. A duplicate of a transaction in delivery is acknowledged and not sent again, which ends the loop between two
+followers that list each other.
+
+## The serving bottleneck
+
+With the validator's default of one RPC thread, a follower left its second core idle. A profile was flat: 54% of that
+thread in the kernel, and no function of ours above 2%. The default is now one thread per core. Three alternating runs on
+2 pinned cores, with 10,000 connections:
+
+| RPC threads | Reads/s achieved of 20,000, beside 10,000 account streams | Fan-out p50 of 10,000 block streams, ms |
+|---|---|---|
+| 1 | 1,862; 12,354; 13,926 | 175; 186; 181 |
+| 2 | 19,994; 19,992; 19,695 | 105; 92; 101 |
+
+Past saturation the rate collapses and does not level off: clients time out after 1.5 s and reconnect, and the handshakes
+compete with the reads. The node has limits per address but sheds no load as a whole. That remains open, as does the
+certificate that an idle account stream receives every 2 s.
