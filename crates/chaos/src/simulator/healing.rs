@@ -62,7 +62,9 @@ impl Simulation<'_> {
         });
         self.network.rules.clear();
         for index in 0..self.nodes.len() {
-            self.heal_node(index, quorum.contains(&index), is_exact);
+            // Operators stop a removed validator once the next set has committed.
+            let is_removed = !is_changing && !self.is_member(index, &self.get_latest_set());
+            self.heal_node(index, quorum.contains(&index), is_exact || is_removed);
         }
         if is_exact {
             self.count_effect("exact_quorum_healings");
@@ -79,7 +81,7 @@ impl Simulation<'_> {
         self.possible_sets.iter().all(|(_, set)| self.count_members(&intact, set) >= set.get_quorum())
     }
 
-    fn heal_node(&mut self, index: NodeIndex, is_in_quorum: bool, is_exact: bool) {
+    fn heal_node(&mut self, index: NodeIndex, is_in_quorum: bool, is_optional: bool) {
         let node = &mut self.nodes[index];
         node.repair_writes();
         (node.crash_trigger, node.slow_disk, node.slow_execution) =
@@ -88,7 +90,7 @@ impl Simulation<'_> {
             node.clock_offset_micros =
                 node.clock_offset_micros.clamp(-MAX_HEALED_SKEW_MICROS, MAX_HEALED_SKEW_MICROS);
         }
-        node.is_excluded = is_exact && !is_in_quorum && node.role == Role::Honest;
+        node.is_excluded = is_optional && !is_in_quorum && node.role == Role::Honest;
         if node.is_excluded {
             self.stop_process(index, true);
         }
