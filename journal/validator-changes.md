@@ -48,6 +48,13 @@ suspended (crashes and partitions included).
 The median elsewhere was 154 ms. The gains of sending the proof first and of publishing recent transactions again were not
 measured by themselves. Nothing was measured above eight validators.
 
+The simulator ran 15,000 seeds with 4 to 16 validators and 16,926 changes, and 40 seeds with 26 to 31 validators, without a
+violation. They mixed changes with crashes, lost and old disks, pruning, partitions, liars and Twins. Removed validators still
+ran after the healing then. With them stopped, 3,000 further seeds passed, and one needed an import of the proofs.
+
+With the repeated handshake disabled, 700 seeds found nothing: the schedule needs a lost disk and a lagging old quorum at one
+boundary. Only `engine/tests/epochs.rs` guards that rule, and the models do not cover epochs.
+
 ## What went wrong
 
 - The start-up handshake bounds lost votes by `m + 2`. That is false across a change: a quorum of the old set can be at
