@@ -11,10 +11,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
-from formats import BLOCK_INTERVAL_MS
-from record import Expectation, Record
+from record import Network, Record
 
 ACCOUNT_COUNT = 30_000
+BLOCK_INTERVAL_MS = 200
 FRAME_HEADER_BYTES = 12
 RECEIPTS_KIND = 1
 
@@ -25,11 +25,9 @@ class Binaries:
     chaos: Path
 
 
-class Cluster:
+class Cluster(Network):
     def __init__(self, binaries: Binaries, directory: Path, validator_count: int, base_port: int) -> None:
         self.binaries, self.directory = binaries, directory
-        self.nodes = list(range(validator_count))
-        self.rpc_ports = [base_port + 2 * node + 1 for node in self.nodes]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.load_process: subprocess.Popen[bytes] | None = None
         options = [
@@ -41,10 +39,8 @@ class Cluster:
             "--emulate-latency",
         ]
         subprocess.run([binaries.jonquil, "testnet", *options], check=True, stdout=subprocess.DEVNULL)
-        self.record = Record(json.loads((directory / "genesis.json").read_text()))
-
-    def record_expectation(self, description: str, is_met: bool) -> None:
-        self.record.expectations.append(Expectation(description, is_met))
+        endpoints = [("127.0.0.1", base_port + 2 * node + 1) for node in range(validator_count)]
+        super().__init__(endpoints, Record(json.loads((directory / "genesis.json").read_text())))
 
     def get_home(self, node: int) -> Path:
         return self.directory / f"validator-{node}"
@@ -67,7 +63,7 @@ class Cluster:
     def start_nodes(self, nodes: Iterable[int], *chaos_options: str) -> None:
         program = self.binaries.chaos if chaos_options else self.binaries.jonquil
         for node in nodes:
-            self.record.starts.append((node, time.monotonic()))
+            self.record.starts.append((node, time.monotonic(), time.monotonic()))
             command = [str(program), "node", f"--home={self.get_home(node)}", *chaos_options]
             with self.get_log_path(node).open("ab") as log:
                 # The child inherits the ignored SIGXFSZ, so a write past the file size limit returns EFBIG.
@@ -92,7 +88,7 @@ class Cluster:
             str(self.binaries.jonquil),
             "load",
             f"--genesis={self.directory / 'genesis.json'}",
-            f"--endpoints={','.join(f'127.0.0.1:{port}' for port in self.rpc_ports)}",
+            f"--endpoints={','.join(f'{host}:{port}' for host, port in self.endpoints)}",
             f"--accounts={ACCOUNT_COUNT}",
             f"--rate={rate}",
             "--duration=6m",

@@ -5,6 +5,7 @@ Each `verify_*` function returns only what a certificate proves, and raises `Inv
 
 import hashlib
 import io
+import re
 import struct
 from base64 import b64decode
 from collections.abc import Iterator
@@ -18,7 +19,7 @@ from nacl.signing import SigningKey, VerifyKey
 
 Json = Any
 BECH32M_CONSTANT = 0x2BC830A3
-BLOCK_INTERVAL_MS = 200
+MICROSECONDS_BY_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
 FRAGMENT_LENGTH = 64
 HEADER_LAYOUT = "<QIH32sQII32s32s"
 SUCCESS_RECEIPT = bytes(17)
@@ -112,7 +113,9 @@ def derive_test_key(role: str, index: int) -> SigningKey:
 def build_committee(genesis: Json) -> Committee:
     validators = genesis["validators"]
     public_keys = tuple(decode_address(validator["public_key"]) for validator in validators)
-    encoding = encode_string(genesis["chain_name"]) + (BLOCK_INTERVAL_MS * 1000).to_bytes(16, "little")
+    parts = re.findall(r"(\d+)([a-z]+)", genesis["block_interval"])
+    block_interval: int = sum(int(count) * MICROSECONDS_BY_UNIT[unit] for count, unit in parts)
+    encoding = encode_string(genesis["chain_name"]) + block_interval.to_bytes(16, "little")
     encoding += bytes.fromhex(genesis["state_root"]) + struct.pack("<I", len(validators))
     for validator, public_key in zip(validators, public_keys, strict=True):
         encoding += encode_string(validator["name"]) + public_key + encode_string(validator["region"])

@@ -1,6 +1,7 @@
 """Verifies every answer of a record, and keeps the facts that certificates and proofs show."""
 
 from base64 import b64decode
+from copy import copy
 from dataclasses import dataclass
 
 import formats
@@ -28,7 +29,24 @@ class History:
         self.confirmations: list[Confirmation] = []
         self.balances: list[tuple[Call, int, tuple[int, int]]] = []
         self.equivocators: set[int] = set()
-        for call in record.calls:
+        self.own_positions: dict[str, tuple[int, int]] = {}
+        """The own transfers in the chain, in execution order."""
+        self.own_indexes: dict[int, list[tuple[int, str]]] = {}
+        self.add_calls(record.calls)
+
+    def apply_mutation(self, record: Record) -> "History":
+        """Returns the history of `record`. Calls that it only appends are verified without the others."""
+        call_count = len(self.record.calls)
+        if record.calls[:call_count] != self.record.calls:
+            return History(record)
+        history = copy(self)
+        vars(history).update({name: copy(value) for name, value in vars(self).items()})
+        history.record, history.transfers = record, {transfer.id: transfer for transfer in record.transfers}
+        history.add_calls(record.calls[call_count:])
+        return history
+
+    def add_calls(self, calls: list[Call]) -> None:
+        for call in calls:
             try:
                 if call.error is None:
                     self.verify_answer(call)
@@ -36,11 +54,9 @@ class History:
                 self.invalid_answers.append(f"{describe_call(call)}: {error!r}")
         self.own_positions = {
             transaction_id: (height, index)
-            for height, (_, ids) in sorted(self.blocks.items())
-            for index, transaction_id in enumerate(ids)
-            if transaction_id in self.transfers
+            for height, items in sorted(self.own_indexes.items())
+            for index, transaction_id in items
         }
-        """The own transfers in the chain, in execution order."""
 
     def get_transaction_id(self, call: Call) -> str | None:
         return call.parameters.get("id") or self.submitted_ids.get(call.parameters.get("transaction"))
@@ -61,6 +77,8 @@ class History:
             if call.parameters.get("detail") == "transactionIds":
                 formats.verify_transaction_ids(commit, result["transactionIds"])
                 self.blocks[commit.height] = commit, result["transactionIds"]
+                items = enumerate(result["transactionIds"])
+                self.own_indexes[commit.height] = [item for item in items if item[1] in self.transfers]
         elif call.method == "getAccount":
             commit, owner = (
                 self.verify_commit(call, result),

@@ -56,8 +56,9 @@ def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, 
     # A transfer to its own sender changes no balance, whatever its amount.
     payment_ids = {item.id for item in record.transfers if item.sender != item.recipient}
     payments = (item for item in history.confirmations if item.id in payment_ids and item.receipt[0] == 0)
-    confirmed = next(item for item in payments if item.call.node == 0)
+    confirmed = next(item for item in payments if item.call.node not in record.liars)
     call, batch, height = confirmed.call, confirmed.call.result["confirmation"], confirmed.position[0]
+    node = call.node
     certified = b64decode(batch["certifiedHeader"])
     subject, signatures = certified[:SIGNATURES_OFFSET], certified[SIGNATURES_OFFSET + 4 :]
     count = 2 * len(history.committee.public_keys) // 3
@@ -87,14 +88,14 @@ def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, 
         early_read, parameters=early_read.parameters | {"minHeight": late_read.result["height"]}
     )
     yield "a read below minHeight", verdicts.check_reads, add_call(stale_read)
-    old_read = replace(early_read, node=0, sent_at=record.healed_at + 2)
-    restarted = replace(add_call(old_read), starts=[(0, record.healed_at + 1)])
+    old_read = replace(early_read, node=node, sent_at=record.healed_at + 2)
+    restarted = replace(add_call(old_read), starts=[(node, record.healed_at + 1, record.healed_at + 1)])
     yield "an old state after a restart", verdicts.check_restarts, restarted
-    stall = Stall(call.sent_at, call.sent_at + 6, [0])
+    stall = Stall(call.sent_at, call.sent_at + 6, [node])
     yield "service without a quorum", verdicts.check_stalls, replace(record, stalls=[stall])
 
     votes = [struct.pack("<QIBB", 1, 0, 0, 1) + bytes([byte] * 32) for byte in (1, 2)]
-    evidence = [{"votes": encode_base64(b"".join(vote + sign_vote(history, vote, 0) for vote in votes))}]
+    evidence = [{"votes": encode_base64(b"".join(vote + sign_vote(history, vote, node) for vote in votes))}]
     yield (
         "an honest equivocation",
         verdicts.check_evidence,
@@ -106,8 +107,8 @@ def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, 
 
 
 def run_mutations(history: History) -> dict[str, bool]:
-    """Returns, by mutation, whether its check reported a violation that the true record does not have."""
+    """Returns, by mutation, whether its check reported a violation. `history` has passed every check."""
     return {
-        name: bool(set(check(History(mutated))) - set(check(history)))
+        name: any(check(history.apply_mutation(mutated)))
         for name, check, mutated in generate_mutations(history)
     }

@@ -59,16 +59,35 @@ class Record:
     has_retention: bool = False
     damaged_nodes: list[int] = field(default_factory=list)
     """Nodes whose block log may still hold a damaged block, which a node does not fetch again."""
+    first_height: int = 1
+    """The first block whose transaction IDs are read. No own transaction is in an earlier block."""
     healed_at: float = 0.0
     calls: list[Call] = field(default_factory=list)
     transfers: list[Transfer] = field(default_factory=list)
     stalls: list[Stall] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
-    starts: list[tuple[int, float]] = field(default_factory=list)
-    """The node index and the time of each process start."""
+    starts: list[tuple[int, float, float]] = field(default_factory=list)
+    """The node index, and the earliest and the latest possible time, of each process start."""
+    omissions: list[str] = field(default_factory=list)
+    """What this record cannot show."""
 
     def write_file(self, path: Path) -> None:
         path.write_bytes(gzip.compress(json.dumps(self, default=vars).encode(), compresslevel=1))
+
+
+@dataclass
+class Network:
+    """The RPC host and port of each node, and the record of the calls to them."""
+
+    endpoints: list[tuple[str, int]]
+    record: Record
+
+    @property
+    def nodes(self) -> list[int]:
+        return list(range(len(self.endpoints)))
+
+    def record_expectation(self, description: str, is_met: bool) -> None:
+        self.record.expectations.append(Expectation(description, is_met))
 
 
 def read_record(path: Path) -> Record:

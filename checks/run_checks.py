@@ -45,6 +45,7 @@ def judge_record(name: str, record: Record) -> bool:
         f"{len(history.confirmations)} confirmations, {len(history.balances)} balance reads, "
         f"{len(record.stalls)} stalls",
         *(f"    {item.description}" for item in record.expectations if item.is_met),
+        *(f"  not checked: {omission}" for omission in record.omissions),
     ]
     has_passed = True
     for check in CHECKS:

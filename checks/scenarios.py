@@ -52,7 +52,7 @@ class Run:
 
     def start_traffic(self, rate: int = LOAD_RATE) -> None:
         self.wait_for_progress("start", block_count=3)
-        self.clients.fund_accounts()
+        self.clients.fund_accounts([0])
         self.cluster.start_load(rate)
         self.wait_for_progress("load")
 

@@ -133,7 +133,9 @@ def check_restarts(history: History) -> Iterator[str]:
     get_shown_height = build_height_lookup(history)
     for call, height, _ in history.balances:
         start_times = (
-            time for node, time in history.record.starts if node == call.node and time < call.sent_at
+            earliest
+            for node, earliest, latest in history.record.starts
+            if node == call.node and latest <= call.sent_at
         )
         shown_height = get_shown_height(max(start_times, default=0))
         if height + 1 < shown_height and call.node not in history.record.liars:
@@ -179,7 +181,7 @@ def check_coverage(history: History) -> Iterator[str]:
         (commit.height for call, commit in history.commits if call.sent_at < history.record.healed_at),
         default=0,
     )
-    if missing_heights := set(range(1, top_height + 1)) - set(history.blocks):
+    if missing_heights := set(range(history.record.first_height, top_height + 1)) - set(history.blocks):
         yield f"no node served {len(missing_heights)} blocks from height {min(missing_heights)}"
     counts = Counter(confirmation.receipt for confirmation in history.confirmations)
     sample_counts = counts[SUCCESS_RECEIPT], counts[INSUFFICIENT_BALANCE_RECEIPT], len(history.balances)
