@@ -49,8 +49,12 @@ pub async fn repair_blocks(home: &Path, endpoints: &[String], is_json: bool) -> 
     let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
     let mut log = BlockLog::open(disk, load_config(home)?.storage.segment_bytes)?;
     let reader = log.get_reader().clone();
-    let (first, last) =
+    let (first, mut last) =
         reader.get_earliest_height().zip(reader.get_last_height()).context("no block is stored")?;
+    // An interrupted repair has written a lower height last.
+    while !matches!(reader.read_commit(last + 1), Ok(None)) {
+        last = last + 1;
+    }
     let damaged = find_damaged_heights(&reader, first, last)?;
     let is_repairing = !endpoints.is_empty() && !damaged.is_empty();
     if is_repairing {

@@ -1,18 +1,20 @@
 //! Rebuilds a lost vote log from the logs that remain. `journal/lost-vote-logs.md` has the argument.
 //!
 //! The exporters intersect every quorum. So no certificate exists above their newest height and round,
-//! and their highest lock is for the block that may have committed at that height.
+//! and their highest lock is for the block that may have committed at that height. If that block changes
+//! the validators, the exporters must also intersect every quorum of the next set.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use jonquil_api::Encoded;
 use jonquil_node::{KEY_FILE_NAME, read_key_file};
-use jonquil_storage::{VoteLog, VoteLogContent};
+use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, VoteLog, VoteLogContent};
 use jonquil_types::{
-    Ballot, ChainId, ChangeProof, Height, PublicKey, Round, SigningKey, SigningState, ValidatorHistory, Vote,
-    read_json_file,
+    Ballot, ChainId, ChangeProof, Committee, Height, PublicKey, Round, SigningKey, SigningState,
+    ValidatorChange, ValidatorHistory, Vote, read_json_file,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -27,6 +29,15 @@ struct VoteExport {
     public_key: PublicKey,
     signing_state: Encoded<SigningState>,
     validator_changes: Encoded<Vec<ChangeProof>>,
+    /// Of the locked block, unless the exporter has committed that height.
+    locked_change: Option<ValidatorChange>,
+}
+
+#[derive(Clone)]
+struct VerifiedExport {
+    public_key: PublicKey,
+    state: SigningState,
+    locked_change: Option<ValidatorChange>,
 }
 
 /// Returns the state if it accounts for the newest vote of its key.
@@ -37,9 +48,23 @@ fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
     (!state.is_rolled_back && has_passed_bound).then_some(state)
 }
 
+fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Option<ValidatorChange>> {
+    let get_subject = |vote: Vote| Some((vote.height, vote.ballot.get_block_id()?));
+    let Some((height, block_id)) = state.lock.as_ref().and_then(|lock| get_subject(lock.vote)) else {
+        return Ok(None);
+    };
+    let log = BlockLog::open(disk, DEFAULT_SEGMENT_BYTES)?;
+    if log.get_reader().get_last_height() >= Some(height) {
+        return Ok(None);
+    }
+    let block = log.read_undecided_block(block_id)?;
+    let block = block.with_context(|| format!("the block log lacks the locked block {block_id}"))?;
+    Ok(block.get_metadata().validator_change.as_ref().map(|signed| signed.change.clone()))
+}
+
 pub fn export_votes(home: &Path) -> Result<()> {
     let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
-    let state = get_complete_state(VoteLog::open(disk)?.1)
+    let state = get_complete_state(VoteLog::open(disk.clone())?.1)
         .context("this vote log was lost or rolled back; rebuild it with `recover vote-log`")?;
     let export = VoteExport {
         chain_id: genesis.compute_chain_id(),
@@ -48,12 +73,13 @@ pub fn export_votes(home: &Path) -> Result<()> {
         validator_changes: Encoded::from_value(
             &history.get_proofs().iter().map(|proof| ChangeProof::clone(proof)).collect(),
         ),
+        locked_change: read_locked_change(disk, &state)?,
     };
     print_output(true, &export, "")
 }
 
 /// Verifies every signature that matters, and adds the validator changes to `history`.
-fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<(PublicKey, SigningState)> {
+fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<VerifiedExport> {
     let export: VoteExport = read_json_file(path)?;
     ensure!(export.chain_id == history.get_latest().chain_id, "it belongs to the chain {}", export.chain_id);
     export
@@ -68,41 +94,50 @@ fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<(PublicKey
         let is_valid = check.is_some_and(|check| check.public_key == export.public_key && check.is_valid());
         ensure!(is_valid, "the vote at height {} is not signed by {}", signed.vote.height, export.public_key);
     }
-    Ok((export.public_key, state))
+    Ok(VerifiedExport { public_key: export.public_key, state, locked_change: export.locked_change })
+}
+
+fn check_coverage(exports: &[VerifiedExport], committee: &Committee) -> Result<()> {
+    let Committee { epoch, validators, .. } = committee;
+    let exporters: BTreeSet<_> =
+        exports.iter().filter_map(|it| validators.find_index(it.public_key)).collect();
+    let (found, required) = (exporters.len(), validators.get_count() - validators.get_quorum() + 1);
+    ensure!(
+        found >= required,
+        "a safe position needs the exports of {required} validators of epoch {epoch}, found {found}"
+    );
+    Ok(())
 }
 
 /// Returns the state, and the first vote that it holds.
 fn derive_state(
-    exports: &[(PublicKey, SigningState)],
+    exports: &[VerifiedExport],
     history: &ValidatorHistory,
     key: &SigningKey,
 ) -> Result<(SigningState, Vote)> {
-    let votes = exports.iter().flat_map(|(_, state)| &state.votes);
+    let votes = exports.iter().flat_map(|export| &export.state.votes);
     let (height, round) =
         votes.map(|signed| (signed.vote.height, signed.vote.round)).max().unwrap_or((Height(1), Round(0)));
     let committee = history.get_committee(height).context("the validator history has no such height")?;
-    let exporters: BTreeSet<_> = exports.iter().map(|(public_key, _)| *public_key).collect();
     for later in history.get_committees().iter().filter(|later| later.epoch >= committee.epoch) {
-        let validators = &later.validators;
-        let found = exporters.iter().filter(|exporter| validators.find_index(**exporter).is_some()).count();
-        let required = validators.get_count() - validators.get_quorum() + 1;
-        ensure!(
-            found >= required,
-            "a safe position needs the exports of {required} validators, found {found}"
-        );
+        check_coverage(exports, later)?;
     }
     let get_lock_round = |state: &SigningState| {
         state.lock.as_ref().filter(|lock| lock.vote.height == height).map(|lock| lock.vote.round)
     };
-    let locked =
-        exports.iter().filter_map(|(_, state)| Some((get_lock_round(state)?, state))).max_by_key(|it| it.0);
+    let locks = exports.iter().filter_map(|export| Some((get_lock_round(&export.state)?, export)));
+    let locked = locks.max_by_key(|(round, _)| *round).map(|(_, export)| export);
+    // The block may have committed without any exporter, and the next set may then have committed others.
+    if let Some(change) = locked.and_then(|export| export.locked_change.as_ref()) {
+        check_coverage(exports, &change.build_next_committee(committee, height)?)?;
+    }
     // The signer refuses every position before its newest vote.
     let vote = Vote { height, round: round + 1, ballot: Ballot::Prevote(None) };
     let own_index = committee.validators.find_index(key.get_public_key());
     let state = SigningState {
         votes: own_index.map(|index| vote.sign_as(index, key, committee.epoch_id)).into_iter().collect(),
-        lock: locked.and_then(|(_, state)| state.lock.clone()),
-        locked_decision: locked.and_then(|(_, state)| state.locked_decision),
+        lock: locked.and_then(|export| export.state.lock.clone()),
+        locked_decision: locked.and_then(|export| export.state.locked_decision),
         vote_bound: height - 1,
         proposal_bound: height + 1,
         // The exports cover this set and all later ones, so the end of the epoch needs no new bounds.
@@ -123,7 +158,7 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
     };
     let exports = export_paths.iter().map(read_file).collect::<Result<Vec<_>>>()?;
     let key = read_key_file(&home.join(KEY_FILE_NAME))?;
-    let is_own = |(exporter, _): &(PublicKey, _)| *exporter == key.get_public_key();
+    let is_own = |export: &VerifiedExport| export.public_key == key.get_public_key();
     ensure!(!exports.iter().any(is_own), "an export of this validator predates the loss of its log");
     let (state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
     log.append_state(&state)?;
@@ -140,7 +175,7 @@ mod tests {
     use jonquil_types::testing::{
         build_added_validator, build_genesis, certify_empty_block, derive_validator_key, sign_certificate,
     };
-    use jonquil_types::{BlockId, Hash, ValidatorChange, ValidatorIndex};
+    use jonquil_types::{BlockId, Hash, ValidatorIndex};
 
     use super::*;
 
@@ -157,16 +192,16 @@ mod tests {
                 lock: Some(sign_certificate(0, chain_id, build_vote(lock_round), (0..5).map(ValidatorIndex))),
                 ..SigningState::default()
             };
-            (get_key(index).get_public_key(), state)
+            VerifiedExport { public_key: get_key(index).get_public_key(), state, locked_change: None }
         };
         let exports = [build_export(0, 9, 4, 1), build_export(1, 9, 2, 2), build_export(2, 8, 7, 7)];
         let (state, vote) = derive_state(&exports, &history, &get_key(6)).unwrap();
         assert_eq!((vote.height, vote.round, state.vote_bound), (Height(9), Round(5), Height(8)));
-        assert_eq!((&state.lock, state.votes[0].vote), (&exports[1].1.lock, vote));
+        assert_eq!((&state.lock, state.votes[0].vote), (&exports[1].state.lock, vote));
 
         let repeated = [exports[0].clone(), exports[1].clone(), exports[1].clone()];
         let error = derive_state(&repeated, &history, &get_key(6)).unwrap_err();
-        assert!(error.to_string().contains("exports of 3 validators, found 2"), "{error}");
+        assert!(error.to_string().contains("exports of 3 validators of epoch 0, found 2"), "{error}");
     }
 
     #[test]
@@ -184,7 +219,8 @@ mod tests {
             let vote = Vote { height: Height(9), round: Round(0), ballot: Ballot::Prevote(None) };
             let votes =
                 vec![vote.sign_as(ValidatorIndex(index), &get_key(index), history.get_latest().epoch_id)];
-            (get_key(index).get_public_key(), SigningState { votes, ..SigningState::default() })
+            let state = SigningState { votes, ..SigningState::default() };
+            VerifiedExport { public_key: get_key(index).get_public_key(), state, locked_change: None }
         });
         let (state, _) = derive_state(&exports, &history, &get_key(4)).unwrap();
         assert_eq!((state.bound_epoch, state.vote_bound), (history.get_epoch(), Height(8)));

@@ -2,6 +2,7 @@
 
 mod monitoring;
 mod network;
+mod offline_recovery;
 mod runbook;
 mod setup;
 #[path = "../support/mod.rs"]
