@@ -135,8 +135,10 @@ impl Client {
         self.context.raise_highest_height(height);
     }
 
+    /// A change proof is a verified height too.
     pub(crate) fn get_min_height(&self) -> Height {
-        self.min_height.unwrap_or_else(|| self.get_highest_height())
+        let get_decided_height = || self.get_verifier().get_history().get_decided_height();
+        self.min_height.unwrap_or_else(|| self.get_highest_height().max(get_decided_height()))
     }
 
     /// Returns the index of the preferred endpoint among those that are not in `tried`, or `None`

@@ -30,6 +30,8 @@ pub enum ClientError {
     ChangeTimeout,
     #[error("the trusted checkpoint belongs to another chain than the genesis file")]
     ForeignCheckpoint,
+    #[error("a confirmation is outside the validity window of its transaction, so its signers are faulty")]
+    OutsideWindow,
 }
 
 impl ClientError {

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::BlockDetail;
-use jonquil_types::{Height, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Epoch, Height, Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, ClientError, Confirmation, Outcome, TransactionLookup, VerifiedHeader};
+use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 
 /// 64 MB. Past either limit, the lowest heights are evicted.
 const MAX_CACHED_IDS: usize = 8 << 20;
@@ -25,7 +25,8 @@ type PrefixList = Arc<[u64]>;
 
 #[derive(Default)]
 pub(crate) struct IdListCache {
-    lists: Mutex<BTreeMap<Height, PrefixList>>,
+    /// Also by the latest epoch that was known, because a change proof voids what the retired set signed after it.
+    lists: Mutex<BTreeMap<(Epoch, Height), PrefixList>>,
     /// Selected by height, so that many expiring transactions cause one download of each block.
     fetch_locks: [tokio::sync::Mutex<()>; FETCH_LOCK_COUNT],
 }
@@ -35,16 +36,16 @@ fn get_prefix(id: &TransactionId) -> u64 {
 }
 
 impl IdListCache {
-    fn get_list(&self, height: Height) -> Option<PrefixList> {
-        self.lists.lock().get(&height).cloned()
+    fn get_list(&self, key: (Epoch, Height)) -> Option<PrefixList> {
+        self.lists.lock().get(&key).cloned()
     }
 
-    fn insert_list(&self, height: Height, ids: &[TransactionId]) -> PrefixList {
+    fn insert_list(&self, key: (Epoch, Height), ids: &[TransactionId]) -> PrefixList {
         let mut prefixes: Vec<_> = ids.iter().map(get_prefix).collect();
         prefixes.sort_unstable();
         let list = PrefixList::from(prefixes);
         let mut lists = self.lists.lock();
-        lists.insert(height, list.clone());
+        lists.insert(key, list.clone());
         let mut id_count: usize = lists.values().map(|list| list.len()).sum();
         while id_count > MAX_CACHED_IDS || lists.len() > MAX_CACHED_LISTS {
             id_count -= lists.pop_first().map_or(0, |(_, evicted)| evicted.len());
@@ -89,35 +90,42 @@ impl Client {
         resolution.await.unwrap_or(Outcome::Unknown(last_error))
     }
 
-    /// Returns `None` while no certified block is past the window, or no node gives the receipt.
+    /// Returns `None` while no certified block is past the window, if no node gives the receipt, or if a change
+    /// proof arrived during the scan.
     async fn scan_window(&self, transaction: &Transaction) -> Result<Option<Outcome>, ClientError> {
-        let (id, window) = (transaction.get_id(), transaction.get_window());
+        let (id, window, epoch) =
+            (transaction.get_id(), transaction.get_window(), self.get_verifier().get_epoch());
         let get_cached =
             || self.get_verifier().get_highest_header().filter(|top| top.header.time >= window.expires_at);
         let cache = &self.context.chain.id_lists;
         let latest = cache.fetch_once(Height(0), get_cached, self.fetch_header(None)).await?;
         if latest.header.time < window.expires_at {
             // The chain may have stalled after it included the transaction.
-            return Ok(self.find_confirmation(id, Height(0)).await.map(Outcome::Confirmed));
+            return Ok(self.find_confirmation(transaction, Height(0)).await);
         }
         let end = self.find_first_height(window.expires_at, latest.get_height()).await?;
         let start = self.find_first_height(window.valid_from, end).await?;
         for height in (start.0..end.0).map(Height) {
             let fetch = async {
                 let block = self.get_block(Some(height), BlockDetail::TransactionIds).await?;
-                Ok(cache.insert_list(height, &block.transaction_ids.expect("verify_block requires the IDs")))
+                Ok(cache.insert_list(
+                    (epoch, height),
+                    &block.transaction_ids.expect("verify_block requires the IDs"),
+                ))
             };
-            let list = cache.fetch_once(height, || cache.get_list(height), fetch).await?;
+            let list = cache.fetch_once(height, || cache.get_list((epoch, height)), fetch).await?;
             if list.binary_search(&get_prefix(&id)).is_ok() {
-                return Ok(self.find_confirmation(id, height).await.map(Outcome::Confirmed));
+                return Ok(self.find_confirmation(transaction, height).await);
             }
         }
-        Ok(Some(Outcome::Expired))
+        Ok((self.get_verifier().get_epoch() == epoch).then_some(Outcome::Expired))
     }
 
-    async fn find_confirmation(&self, id: TransactionId, min_height: Height) -> Option<Confirmation> {
-        match self.with_min_height(min_height).get_transaction(id).await {
-            Ok(TransactionLookup::Confirmed(confirmation)) => Some(confirmation),
+    async fn find_confirmation(&self, transaction: &Transaction, min_height: Height) -> Option<Outcome> {
+        match self.with_min_height(min_height).get_transaction(transaction.get_id()).await {
+            Ok(TransactionLookup::Confirmed(confirmation)) => {
+                Some(Outcome::from_confirmation(transaction, confirmation))
+            }
             _ => None,
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::{Notification, PROGRESS_INTERVAL, RetryHint};
-use jonquil_types::Height;
+use jonquil_types::{Height, Timestamp};
 use jsonrpsee::core::client::{Subscription, SubscriptionCloseReason};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -18,6 +18,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The timeout doubles this often while no endpoint delivers, so that a slow link gets a large update.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// A node whose updates fall this many timeouts behind the block times is suspended. By default that is 8 s,
+/// which exceeds what the clock tolerance of the proposers can cause.
+const MAX_DELAY_TIMEOUT_COUNT: u32 = 4;
 
 /// Verified updates in ascending order of height, at most one per height. Dropping it unsubscribes.
 pub struct Stream<T> {
@@ -36,6 +39,10 @@ struct Source {
     deadline: Option<Instant>,
     /// Notifications received since the transport dropped one, because its queue was full.
     count_since_overflow: usize,
+    /// Of the previous update.
+    block_time: Option<Timestamp>,
+    /// By how much the waits for updates have exceeded the advance of their block times.
+    delay: Duration,
     _connection: Arc<Connection>,
 }
 
@@ -50,6 +57,14 @@ struct Outage {
 }
 
 impl Source {
+    /// Returns the new `delay`. It needs no synchronized clock, and a slow caller does not raise it.
+    fn record_update(&mut self, wait_duration: Duration, block_time: Timestamp) -> Duration {
+        let advance =
+            self.block_time.replace(block_time).map_or(wait_duration, |previous| block_time - previous);
+        self.delay = (self.delay + wait_duration).saturating_sub(advance);
+        self.delay
+    }
+
     /// Whether the notification just received is known to follow its predecessor. After an overflow the
     /// transport may queue later ones, but only behind the full queue.
     fn check_continuity(&mut self) -> bool {
@@ -155,6 +170,8 @@ impl<T> Stream<T> {
             subscription,
             deadline: None,
             count_since_overflow: 0,
+            block_time: None,
+            delay: Duration::ZERO,
             _connection: connection,
         })
     }
@@ -168,6 +185,8 @@ impl<T> Stream<T> {
         };
         let deadline = *source.deadline.get_or_insert_with(|| Instant::now() + timeout);
         let received = timeout_at(deadline, source.subscription.next()).await;
+        // From the deadline, so that it includes the waits of cancelled calls.
+        let wait_duration = timeout.saturating_sub(deadline.saturating_duration_since(Instant::now()));
         source.deadline = None;
         if !source.check_continuity() {
             self.source = None;
@@ -185,7 +204,14 @@ impl<T> Stream<T> {
         };
         let epoch = self.client.get_verifier().get_epoch();
         match self.verify_notification(&notification) {
-            Ok(update) => Ok(Some(update)),
+            Ok(update) => {
+                let (block_time, max_delay) = (update.header.header.time, timeout * MAX_DELAY_TIMEOUT_COUNT);
+                if self.source.take_if(|it| it.record_update(wait_duration, block_time) > max_delay).is_some()
+                {
+                    endpoint.record_overdue(Instant::now());
+                }
+                Ok(Some(update))
+            }
             Err(error) => {
                 // The next call subscribes again, so a cancellation during the fetch loses no update.
                 self.source = None;

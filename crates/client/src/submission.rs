@@ -81,6 +81,17 @@ struct Submission {
     has_spread: bool,
 }
 
+impl Outcome {
+    /// A retired set can certify only times before its end, and so no transaction that was signed later.
+    pub(crate) fn from_confirmation(transaction: &Transaction, confirmation: Confirmation) -> Self {
+        if transaction.get_window().contains_time(confirmation.header.header.time) {
+            Self::Confirmed(confirmation)
+        } else {
+            Self::Unknown(ClientError::OutsideWindow)
+        }
+    }
+}
+
 impl Waiters {
     pub fn deliver_confirmations(&self, confirmations: Vec<Confirmation>) {
         // Separate passes overlap the cache misses of the lookups, and take the lock once.
@@ -180,7 +191,7 @@ impl Client {
             {
                 endpoint.record_drop();
             }
-            (Outcome::Confirmed(confirmation), submission.accepted_at)
+            (Outcome::from_confirmation(&submission.transaction, confirmation), submission.accepted_at)
         }
     }
 }
@@ -230,7 +241,7 @@ impl Submission {
             match result {
                 AttemptResult::Confirmed(confirmation) => {
                     context.raise_highest_height(confirmation.get_height());
-                    return Outcome::Confirmed(confirmation);
+                    return Outcome::from_confirmation(&self.transaction, confirmation);
                 }
                 AttemptResult::Unconfirmed => {
                     may_be_pending = true;

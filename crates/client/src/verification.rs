@@ -162,11 +162,14 @@ impl Verifier {
         self.history.read().get_epoch()
     }
 
-    /// Verifies `proof`, which must end a known epoch. The retired set can then certify no later height.
+    /// Verifies `proof`, which must end a known epoch. The retired set can then certify no later height or time.
     pub fn add_change_proof(&self, proof: &ChangeProof) -> Result<(), VerificationError> {
         let (mut history, height) = (self.history.write(), proof.header.height);
         match Arc::make_mut(&mut history).add_proof(proof) {
-            Ok(true) => drop(self.headers.write().split_off(&(height + 1))),
+            Ok(true) => self.headers.write().retain(|_, cached| {
+                cached.get_height() <= height
+                    && history.check_epoch_end(&cached.header, cached.result.compute_hash()).is_ok()
+            }),
             Ok(false) => {}
             Err(ChangeError::ConflictingProofs(_)) => {
                 return Err(VerificationError::ConflictingCertificates(height));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_types::limits::{MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW};
 use jonquil_types::{
-    Certificate, ChangeError, ChangeProof, Committee, Epoch, Height, SignatureCheck, SignedChange,
+    Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, SignatureCheck, SignedChange,
     SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex, verify_signatures,
 };
 use parking_lot::{Mutex, RwLock};
@@ -274,11 +274,13 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             certificates.extend(&answer.certificate);
         }
         Message::SyncResponse(SyncResponse::Block(certified)) => {
-            certified.certificate.commits_header(certified.block.get_header()).then_some(())?;
+            check_commit(certified.block.get_header(), &certified.certificate, history)?;
             certificates.push(&certified.certificate);
         }
         Message::SyncResponse(SyncResponse::Manifest(Some(manifest))) => {
             is_consistent_manifest(manifest).then_some(())?;
+            check_commit(&manifest.checkpoint.header, &manifest.checkpoint.certificate, history)?;
+            check_commit(&manifest.history_header, &manifest.history_certificate, history)?;
             certificates.extend([&manifest.checkpoint.certificate, &manifest.history_certificate]);
         }
         Message::Propagation(message) => {
@@ -299,6 +301,12 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
     statements.into_iter().map(|signed| signed.to_statement(history)).collect()
 }
 
+/// Verifies no signature.
+fn check_commit(header: &Header, certificate: &Certificate, history: &ValidatorHistory) -> Option<()> {
+    certificate.commits_header(header).then_some(())?;
+    history.check_epoch_end(header, certificate.get_decision()?.result_hash).ok()
+}
+
 /// A batch has at most a prevote and a precommit of each validator.
 fn is_plausible_batch(votes: &[SignedVote], history: &ValidatorHistory) -> bool {
     let committee = votes.first().and_then(|signed| history.get_committee(signed.vote.height));
@@ -311,5 +319,4 @@ fn is_consistent_manifest(manifest: &SnapshotManifest) -> bool {
     (covers_window || first.height == Height(1))
         && (1..=MAX_CHUNK_COUNT).contains(&manifest.chunk_count)
         && manifest.checkpoint.check_subject().is_ok()
-        && manifest.history_certificate.commits_header(first)
 }

@@ -37,6 +37,8 @@ pub enum CertificateError {
     WrongSubject,
     #[error("height {0} precedes the trusted checkpoint")]
     BeforeCheckpoint(Height),
+    #[error("the block at height {0} contradicts the last block of its validator set")]
+    ContradictsProof(Height),
 }
 
 impl Certificate {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::limits::MAX_PROOFS_PER_PAGE;
 use crate::{
     Certificate, CertificateError, CertifiedBlock, CertifiedHeader, ChangeError, ChangeProof, Committee,
-    Epoch, Genesis, Height,
+    Epoch, Genesis, Hash, Header, Height,
 };
 
 /// The committees from a trusted one on. The latest applies to all later heights until a proof ends it.
@@ -43,6 +43,11 @@ impl ValidatorHistory {
         self.get_latest().epoch
     }
 
+    /// Returns the last height of the previous epoch, which is therefore decided.
+    pub fn get_decided_height(&self) -> Height {
+        self.get_latest().first_height - 1
+    }
+
     /// Returns `None` if `height` precedes the trusted committee.
     pub fn get_committee(&self, height: Height) -> Option<&Arc<Committee>> {
         let count =
@@ -74,7 +79,23 @@ impl ValidatorHistory {
     }
 
     pub fn verify_header(&self, certified: &CertifiedHeader) -> Result<(), CertificateError> {
-        certified.verify_commit(self.require_committee(certified.header.height)?)
+        certified.verify_commit(self.require_committee(certified.header.height)?)?;
+        self.check_epoch_end(&certified.header, certified.result.compute_hash())
+    }
+
+    /// Checks a block of an ended epoch against the last block of that epoch. Retired keys can then certify
+    /// neither another last block nor a later time.
+    pub fn check_epoch_end(&self, header: &Header, result_hash: Hash) -> Result<(), CertificateError> {
+        let index = self.proofs.partition_point(|proof| proof.header.height < header.height);
+        let is_consistent = self.proofs.get(index).is_none_or(|last| {
+            if header.height < last.header.height {
+                header.time <= last.header.time
+            } else {
+                *header == last.header
+                    && last.certificate.get_decision().is_some_and(|it| it.result_hash == result_hash)
+            }
+        });
+        if is_consistent { Ok(()) } else { Err(CertificateError::ContradictsProof(header.height)) }
     }
 
     /// Verifies `proof` and begins the next epoch. Returns `false` if its epoch is known to have ended.

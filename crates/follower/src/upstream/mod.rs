@@ -139,14 +139,14 @@ impl Upstreams {
         })
     }
 
-    /// Returns the highest verified height among the connected upstreams. A certificate no longer counts
-    /// once its signers are known to have retired before its height.
+    /// Returns the highest height that a connected upstream or a change proof shows. A certificate no longer
+    /// counts once its signers are known to have retired before its height.
     pub(crate) fn get_highest_height(&self) -> Height {
         let get_height = |member: &Upstream| {
             let UpstreamState { height, epoch, .. } = *member.state.lock();
             (epoch == self.get_epoch_at(height)).then_some(height)
         };
-        self.members.iter().filter_map(get_height).max().unwrap_or_default()
+        self.members.iter().filter_map(get_height).fold(self.get_history().get_decided_height(), Ord::max)
     }
 
     /// Counts the upstreams that have proven a height, and claim that it is the newest one.

@@ -91,3 +91,30 @@ impl Upstreams {
         Ok(!proofs.is_empty())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use jonquil_engine::Verifier;
+    use jonquil_types::testing::{build_added_validator, build_genesis, certify_empty_block};
+    use jonquil_types::{Hash, ValidatorChange};
+
+    use super::*;
+
+    /// An upstream can supply the proofs up to a checkpoint, and then present an old height as the newest.
+    #[tokio::test]
+    async fn change_proof_sets_the_target_height_and_the_last_block_of_its_epoch() {
+        let old = build_genesis(0, 4, Duration::ZERO, Hash::default()).to_committee();
+        let change = ValidatorChange::new(&old, Vec::new(), vec![build_added_validator(0, 4, "a:1".into())]);
+        let (verifier, runtime) = (Arc::new(Verifier::new(old.clone())), tokio::runtime::Handle::current());
+        let (upstreams, _pushes) = Upstreams::start_sessions(&[], old.clone(), verifier, &runtime);
+        let is_valid_block = |height, change| {
+            let certified = certify_empty_block(0, &old, Height(height), change);
+            upstreams.is_valid_message(&Message::SyncResponse(SyncResponse::Block(certified)))
+        };
+        assert!(is_valid_block(50, Some(change)));
+        let actual = (upstreams.get_highest_height(), is_valid_block(49, None), is_valid_block(50, None));
+        assert_eq!(actual, (Height(50), true, false));
+    }
+}

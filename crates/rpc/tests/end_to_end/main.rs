@@ -9,6 +9,8 @@ mod openrpc;
 mod protocol;
 mod proxy;
 mod rate_limits;
+mod retired_sets;
+mod slow_streams;
 mod streams;
 mod submissions;
 mod validator_changes;
