@@ -40,6 +40,7 @@ impl ToPython for ClientError {
             Self::ExpiryTimeout | Self::ChangeTimeout => {
                 return build_exception(py, "ExpiryTimeoutError", &message);
             }
+            Self::OutsideWindow => return build_exception(py, "VerificationError", &message),
             Self::Unreachable { endpoint, .. } => ("UnreachableError", endpoint),
             Self::QueueFull { endpoint } => ("QueueFullError", endpoint),
             Self::NoResponse { endpoint, .. } => ("NoResponseError", endpoint),
