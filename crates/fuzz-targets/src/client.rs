@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jonquil_api::*;
 use jonquil_client::{TransactionLookup, VerifiedHeader, Verifier};
-use jonquil_exchange::{AccountQuery, OpenOrdersQuery, OrderBookQuery, Query};
+use jonquil_exchange::{AccountQuery, MarketEvents, OpenOrdersQuery, OrderBookQuery, Query};
 use jonquil_types::{Height, Transaction, TransactionId};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -16,7 +16,7 @@ use crate::fixture::{ADDRESSES, GENESIS, RECORDING, RecordedHeight, TRANSACTIONS
 
 const BOOK_QUERY: OrderBookQuery = OrderBookQuery { market: 0, depth: 2 };
 /// JSON pointers to the base64 members of the answers.
-const BINARY_MEMBERS: [&str; 7] = [
+const BINARY_MEMBERS: [&str; 11] = [
     "/certifiedHeader",
     "/proof",
     "/contents",
@@ -24,6 +24,10 @@ const BINARY_MEMBERS: [&str; 7] = [
     "/confirmation/certifiedHeader",
     "/confirmation/proof",
     "/confirmation/transactions/0/receipt",
+    "/markets/0/events",
+    "/markets/0/proof",
+    "/confirmations/proof",
+    "/transactions/0",
 ];
 
 /// Returns `None` if the client rejects the answer.
@@ -61,6 +65,8 @@ pub fn run_parameters(input: &[u8]) -> bool {
         parse_json::<GetTransactionParameters>(input).map(drop),
         parse_json::<GetBlockParameters>(input).map(drop),
         parse_json::<GetBlockTimelinesParameters>(input).map(drop),
+        parse_json::<GetAccountHistoryParameters>(input).map(drop),
+        parse_json::<SubscribeFillsParameters>(input).map(drop),
     ];
     outcomes.contains(&Some(()))
 }
@@ -76,6 +82,8 @@ pub fn build_parameter_seeds() -> Vec<Vec<u8>> {
         json!({"id": TRANSACTIONS[0].get_id()}),
         json!({"height": 3, "detail": "transactionIds"}),
         json!({"fromHeight": 3}),
+        json!({"address": ADDRESSES[1], "cursor": "3:1", "limit": 2}),
+        json!({"market": 0, "fromHeight": 3}),
     ];
     seeds.map(|seed| seed.to_string().into_bytes()).into()
 }
@@ -128,6 +136,26 @@ fn check_evidence(verifier: &Verifier, text: &[u8]) -> Option<()> {
     Some(())
 }
 
+fn check_events(verifier: &Verifier, text: &[u8]) -> Option<()> {
+    let verified = verifier.verify_events(&parse_json(text)?).ok()?;
+    let expected = &check_header(&verified.header).contents.1.events;
+    for (market, events) in verified.value {
+        assert_eq!(events, MarketEvents::from_bytes(expected.get_events(market.into())).unwrap());
+    }
+    Some(())
+}
+
+fn check_account_batch(verifier: &Verifier, text: &[u8]) -> Option<()> {
+    let transactions = RECORDING.get_last_height().1.contents.0.get_transactions();
+    for entry in verifier.verify_account_batch(transactions[1].get_signer(), &parse_json(text)?).ok()? {
+        let (block, receipts) = &check_header(&entry.confirmation.header).contents;
+        let index = entry.confirmation.index as usize;
+        assert_eq!(entry.transaction, block.get_transactions()[index]);
+        assert_eq!(receipts.get_receipt(index), Some(entry.confirmation.receipt_bytes.as_slice()));
+    }
+    Some(())
+}
+
 fn build_answers() -> Vec<(Value, AnswerCheck)> {
     let (height, recorded) = RECORDING.get_last_height();
     let (certified_header, ids) =
@@ -140,6 +168,15 @@ fn build_answers() -> Vec<(Value, AnswerCheck)> {
         transactions: vec![ConfirmedTransaction { index: 1, id: ids[1], receipt }],
         proof: Encoded::from_value(&receipts.build_tree(block).build_proof(&[1]).unwrap()),
     });
+    let transactions = [Base64::from_bytes(block.get_transactions()[1].as_bytes())];
+    let account_batch = json!({"confirmations": confirmation, "transactions": transactions});
+    let markets = [0, 1].map(|market: u16| ProvenEvents {
+        market,
+        events: Base64::from_bytes(receipts.events.get_events(market.into())),
+        proof: Encoded::from_value(&receipts.events.build_tree().build_proof(market.into())),
+        value: None,
+    });
+    let events = EventBatch { height, certified_header: certified_header.clone(), markets: markets.into() };
     let transaction = TransactionResult {
         id: ids[1],
         status: TransactionStatus::Confirmed,
@@ -162,6 +199,8 @@ fn build_answers() -> Vec<(Value, AnswerCheck)> {
             check_block(verifier, text, BlockDetail::Full)
         }),
         (json!({"validator": 3, "height": 1, "round": 0, "votes": votes}), check_evidence),
+        (json!(events), check_events),
+        (account_batch, check_account_batch),
     ]
 }
 

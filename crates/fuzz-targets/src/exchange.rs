@@ -1,8 +1,8 @@
 //! Execution of arbitrary payloads, and the decoding of receipts.
 
 use jonquil_exchange::{
-    AccountQuery, Exchange, MAX_QUERY_LIMIT, OpenOrdersQuery, Payload, QUOTE_ASSET, Query, Receipt, Side,
-    compute_asset_totals,
+    AccountQuery, BatchMode, Delegation, Exchange, MAX_QUERY_LIMIT, OpenOrdersQuery, Operation, Payload,
+    QUOTE_ASSET, Query, Receipt, Side, compute_asset_totals,
 };
 use jonquil_state::{State, execute_block};
 use jonquil_types::{
@@ -61,11 +61,26 @@ pub fn run_payloads(mut input: &[u8]) -> bool {
 }
 
 pub fn build_payload_seeds() -> Vec<Vec<u8>> {
-    let encode_record = |index: u64| {
-        let payload = Payload::from(build_operation(index)).to_bytes();
-        [encode_records([(index % 5) as u8, payload.len() as u8]), payload].concat()
+    let encode_record = |account: u64, payload: Payload| {
+        let payload = payload.to_bytes();
+        [encode_records([account as u8, payload.len() as u8]), payload].concat()
     };
-    [7, 20, 60].map(|count| (0..count).flat_map(encode_record).collect()).into()
+    let build_orders =
+        |count| (0..count).flat_map(|index| encode_record(index % 5, build_operation(index).into()));
+    let build_batch = |mode| {
+        let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
+        let items = [build_operation(22), build_operation(23), cancel_all, build_operation(26)].into();
+        let delegation = Some(Delegation { account: ADDRESSES[1], grant_id: 1 });
+        Payload { delegation, ..Operation::Batch { mode, items }.into() }
+    };
+    let delegated_records = [
+        (1, Operation::GrantKey { key: ADDRESSES[7] }.into()),
+        (7, build_batch(BatchMode::AllOrNothing)),
+        (7, build_batch(BatchMode::PerItem)),
+        (1, Operation::RevokeKey { key: ADDRESSES[7] }.into()),
+    ];
+    let suffix = delegated_records.map(|(account, payload)| encode_record(account, payload)).concat();
+    [7, 20, 60].map(|count| build_orders(count).chain(suffix.clone()).collect()).into()
 }
 
 pub fn run_receipt(input: &[u8]) -> bool {

@@ -1,6 +1,7 @@
 //! The bodies and seed inputs of the fuzz targets. `fuzz/` runs them under libFuzzer, and this crate's
 //! tests run them on stable Rust. A target panics on a wrong verdict. See `docs/fuzzing.md`.
 
+mod changes;
 mod client;
 mod cluster;
 mod disk;
@@ -37,6 +38,8 @@ define_targets! {
     transaction: wire::{run_transaction, build_transaction_seeds},
     signature: signature::{run_signatures, build_signature_seeds},
     message: wire::{run_message, build_message_seeds},
+    validator_change: changes::{run_change_message, build_change_seeds},
+    feed: changes::{run_feed_frame, build_feed_seeds},
     engine: engine::{run_script, build_script_seeds},
     exchange: exchange::{run_payloads, build_payload_seeds},
     receipt: exchange::{run_receipt, build_receipt_seeds},
