@@ -82,6 +82,7 @@ def record_network(network: Network, correct_nodes: list[int], ends_at: float) -
         return
     network.record.first_height = max(status.result["height"], 1)
     clients = Clients(network, max(0.2, len(network.nodes) / ROUNDS_PER_SECOND), ARCHIVE_TIMEOUT)
+    clients.start_threads()
     try:
         clients.fund_accounts(correct_nodes[:FUNDING_NODE_COUNT])
         time.sleep(max(0, ends_at - time.time()))

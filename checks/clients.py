@@ -6,25 +6,22 @@ import sys
 import threading
 import time
 from base64 import b64encode
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from http.client import HTTPConnection, HTTPException
 
 from nacl.signing import SigningKey
 
-from formats import (
-    Json,
-    build_committee,
-    decode_address,
-    derive_test_key,
-    encode_address,
-    hash_bytes,
-    sign_transfer,
-)
-from record import Call, Network, Transfer
+from formats import Json, build_committee, derive_test_key, encode_address, hash_bytes
+from record import Call, Network, Transaction, build_transfer_operation
+from transactions import sign_transaction
 
 OWN_ACCOUNT_COUNT = 8
 FUNDING_ACCOUNT_INDEX = 9_999
+FUNDING_KEY = derive_test_key("account", FUNDING_ACCOUNT_INDEX)
 ARCHIVER_THREAD_COUNT = 16
+MAX_THREAD_COUNT = 1024
 INITIAL_BALANCE = 1000
 MAX_AMOUNT = 600
 """Large enough that many transfers fail, so that the balances depend on the order."""
@@ -38,6 +35,21 @@ def intern_certificate(answer: Json) -> Json:
     return answer
 
 
+def parse_response(text: str | bytes) -> tuple[Json, str | None]:
+    """Returns the result or the name of the error of a response or a notification."""
+    response = json.loads(text, object_hook=intern_certificate)
+    is_notification = "params" in response
+    if is_notification:
+        response = response["params"]["result"]
+    if error := response.get("error"):
+        return None, error.get("data", {}).get("name", error["message"])
+    return response if is_notification else response["result"], None
+
+
+def get_address(key: SigningKey) -> str:
+    return encode_address(bytes(key.verify_key))
+
+
 class Connection:
     def __init__(self, network: Network, node: int, timeout: float = 2.0) -> None:
         self.record, self.node = network.record, node
@@ -48,10 +60,7 @@ class Connection:
         sent_at, result, error = time.monotonic(), None, None
         try:
             self.http.request("POST", "/", body.encode(), {"Content-Type": "application/json"})
-            response = json.loads(self.http.getresponse().read(), object_hook=intern_certificate)
-            result = response.get("result")
-            if "error" in response:
-                error = response["error"].get("data", {}).get("name", response["error"]["message"])
+            result, error = parse_response(self.http.getresponse().read())
         except (OSError, HTTPException):
             self.http.close()
             error = "Unreachable"
@@ -66,81 +75,105 @@ class Clients:
     def __init__(self, network: Network, round_interval: float = 0.2, archive_timeout: float = 0.5) -> None:
         self.network, self.record = network, network.record
         self.round_interval, self.archive_timeout = round_interval, archive_timeout
-        self.chain_id = build_committee(self.record.genesis).chain_id
+        self.chain_id = build_committee(self.record.genesis).epoch_id
         keys = [SigningKey.generate() for _ in range(OWN_ACCOUNT_COUNT)]
-        self.keys = {encode_address(bytes(key.verify_key)): key for key in keys}
+        self.keys = {get_address(key): key for key in keys}
         self.record.accounts = list(self.keys)
         self.shown_height = 0
         self.archived_heights: set[int] = set()
         self.confirmed_ids: set[str] = set()
         self.statuses: dict[int, Call] = {}
         self.lock, self.stop_event = threading.Lock(), threading.Event()
-        self.executor = ThreadPoolExecutor(len(network.nodes) + 1)
-        self.futures = [self.executor.submit(self.run_client, node) for node in network.nodes]
-        self.futures.append(self.executor.submit(self.run_archiver))
+        self.executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
+        self.futures: list[Future[None]] = []
+        self.transfers: list[Transaction] = []
+        """The transactions of `keys`, and those that fund them."""
+
+    def start_thread(self, target: Callable[[], None]) -> None:
+        self.futures.append(self.executor.submit(target))
+
+    def start_threads(self) -> None:
+        for node in self.network.nodes:
+            self.start_thread(partial(self.run_client, node))
+        self.start_thread(self.run_archiver)
 
     def stop_threads(self) -> None:
         self.stop_event.set()
         for future in self.futures:
             future.result()
 
-    def build_transfer(
+    def build_transaction(
         self,
         key: SigningKey,
-        recipient: str,
-        amount: int,
-        nonce: int,
+        payload: Json,
         seconds: float,
+        nonce: int | None = None,
         is_forged: bool = False,
-    ) -> Transfer:
+    ) -> Transaction:
+        """`seconds` is the length of the validity window."""
         valid_from = time.time_ns() // 1000 - 1_000_000
         window = valid_from, valid_from + int(seconds * 1e6)
-        chain_id = bytes(32) if is_forged else self.chain_id
-        data = sign_transfer(key, chain_id, nonce, window, decode_address(recipient), amount)
-        identity = hash_bytes(data).hex(), b64encode(data).decode(), encode_address(bytes(key.verify_key))
-        transfer = Transfer(*identity, recipient, amount, nonce, *window, time.monotonic(), is_forged)
-        self.record.transfers.append(transfer)
-        return transfer
+        nonce = random.getrandbits(64) if nonce is None else nonce
+        data = sign_transaction(key, bytes(32) if is_forged else self.chain_id, nonce, window, payload)
+        identity = hash_bytes(data).hex(), b64encode(data).decode(), get_address(key)
+        flags = is_forged, key == FUNDING_KEY
+        transaction = Transaction(*identity, payload, nonce, *window, time.monotonic(), *flags)
+        self.record.transactions.append(transaction)
+        return transaction
+
+    def list_fundings(self) -> list[Json]:
+        return [build_transfer_operation(address, INITIAL_BALANCE) for address in self.keys]
+
+    def submit_operation(self, key: SigningKey, operation: Json, seconds: float, nodes: list[int]) -> None:
+        """Sends one transaction to each of `nodes`, in order."""
+        transaction = self.build_transaction(key, {"operation": operation}, seconds)
+        self.transfers.append(transaction)
+        for node in nodes:
+            Connection(self.network, node).call_method("sendTransaction", transaction=transaction.encoded)
 
     def fund_accounts(self, nodes: list[int]) -> None:
-        key = derive_test_key("account", FUNDING_ACCOUNT_INDEX)
-        for address in self.keys:
-            transfer = self.build_transfer(key, address, INITIAL_BALANCE, random.getrandbits(64), 30)
-            for node in nodes:
-                Connection(self.network, node).call_method("sendTransaction", transaction=transfer.encoded)
+        for operation in self.list_fundings():
+            self.submit_operation(FUNDING_KEY, operation, 30, nodes)
 
     def submit_transfer(self, nodes: list[int]) -> None:
-        """Sends one valid transfer to each of `nodes`, in order."""
         address, key = next(iter(self.keys.items()))
-        transfer = self.build_transfer(key, address, 1, random.getrandbits(64), 3)
-        for node in nodes:
-            Connection(self.network, node).call_method("sendTransaction", transaction=transfer.encoded)
+        self.submit_operation(key, build_transfer_operation(address, 1), 3, nodes)
 
-    def draw_transfer(self, generator: random.Random) -> Transfer:
-        """One in ten reuses the sender and the nonce of a recent transfer, and one in twenty is forged."""
+    def draw_transfer(self, generator: random.Random) -> Transaction:
+        """One in ten reuses the signer and the nonce of a recent transfer, and one in twenty is forged."""
         sender, recipient = generator.choices(self.record.accounts, k=2)
-        nonce, recent = generator.getrandbits(64), self.record.transfers[-10:]
-        if recent and generator.random() < 0.1 and (rival := generator.choice(recent)).sender in self.keys:
-            sender, nonce = rival.sender, rival.nonce
-        amount, seconds = generator.randint(1, MAX_AMOUNT), generator.choice(WINDOW_SECONDS)
-        return self.build_transfer(
-            self.keys[sender], recipient, amount, nonce, seconds, generator.random() < 0.05
-        )
+        nonce, recent = None, self.transfers[-10:]
+        if recent and generator.random() < 0.1 and (rival := generator.choice(recent)).signer in self.keys:
+            sender, nonce = rival.signer, rival.nonce
+        payload = {"operation": build_transfer_operation(recipient, generator.randint(1, MAX_AMOUNT))}
+        seconds, is_forged = generator.choice(WINDOW_SECONDS), generator.random() < 0.05
+        transfer = self.build_transaction(self.keys[sender], payload, seconds, nonce, is_forged)
+        self.transfers.append(transfer)
+        return transfer
 
-    def observe_answer(self, call: Call) -> None:
+    def observe_height(self, height: int) -> None:
+        with self.lock:
+            self.shown_height = max(self.shown_height, height)
+
+    def call_node(self, connection: Connection, method: str, **parameters: Json) -> Call:
+        """Also remembers the certified height and the confirmation in the answer."""
+        call = connection.call_method(method, **parameters)
         certified = call.result and call.result.get("confirmation", call.result)
         if certified and "certifiedHeader" in certified:
-            with self.lock:
-                self.shown_height = max(self.shown_height, certified["height"])
-                if "transactions" in certified:
+            self.observe_height(certified["height"])
+            if "transactions" in certified:
+                with self.lock:
                     self.confirmed_ids.add(call.result["id"])
+        elif certified and certified.get("batches"):
+            self.observe_height(certified["batches"][0]["confirmations"]["height"])
+        return call
 
     def run_client(self, node: int) -> None:
         connection, generator = Connection(self.network, node), random.Random(node)
 
         def call_method(method: str, **parameters: Json) -> None:
             if not self.stop_event.is_set():
-                self.observe_answer(connection.call_method(method, **parameters))
+                self.call_node(connection, method, **parameters)
 
         delay = generator.uniform(0, self.round_interval)
         while not self.stop_event.wait(delay):
@@ -151,14 +184,14 @@ class Clients:
                 continue
             call_method("getAccount", address=generator.choice(self.record.accounts))
             call_method("sendTransaction", transaction=self.draw_transfer(generator).encoded)
-            recent, transfers = self.record.transfers[-100:], self.record.transfers
+            recent, transactions = self.transfers[-100:], self.record.transactions
             call_method("getTransaction", id=generator.choice(recent).id, minHeight=self.shown_height)
             call_method(
                 "getAccount", address=generator.choice(self.record.accounts), minHeight=self.shown_height
             )
-            earlier = generator.choice(generator.choice([recent, transfers]))
+            earlier = generator.choice(generator.choice([recent, transactions]))
             call_method("sendTransaction", transaction=earlier.encoded)
-            call_method("getTransaction", id=generator.choice(transfers).id)
+            call_method("getTransaction", id=generator.choice(transactions).id)
 
     def archive_block(self, height: int) -> None:
         """Fetches the transaction IDs at `height` from any node that answers and has not pruned it."""
@@ -208,10 +241,9 @@ class Clients:
         with self.lock:
             confirmed_ids = sorted(self.confirmed_ids)[node :: len(self.network.nodes)]
         for transaction_id in draw_sample(list(accepted_ids.union(confirmed_ids))):
-            self.observe_answer(
-                connection.call_method("getTransaction", id=transaction_id, minHeight=final_height)
-            )
+            self.call_node(connection, "getTransaction", id=transaction_id, minHeight=final_height)
         for address in self.record.accounts:
             connection.call_method("getAccount", address=address, minHeight=final_height)
         connection.call_method("getEvidence")
+        connection.call_method("getValidatorChanges", fromEpoch=0)
         connection.call_method("getStatus")

@@ -1,5 +1,6 @@
 """Validator and load processes on loopback, and the faults of processes and disks."""
 
+import itertools
 import json
 import re
 import resource
@@ -11,10 +12,16 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from clients import FUNDING_ACCOUNT_INDEX
+from formats import Json
 from record import Network, Record
 
 ACCOUNT_COUNT = 30_000
 BLOCK_INTERVAL_MS = 200
+OWN_MARKETS = (32, 33)
+"""The load uses the markets below these."""
+LOAD_SELLER_COUNT = 3256
+"""The load's market makers and traders are the first accounts."""
 FRAME_HEADER_BYTES = 12
 RECEIPTS_KIND = 1
 
@@ -25,40 +32,102 @@ class Binaries:
     chaos: Path
 
 
+def write_genesis_trace(path: Path) -> None:
+    """Adds OWN_MARKETS to those of the load. An account of a trace holds each asset that it transfers."""
+    market_count = OWN_MARKETS[-1] + 1
+    header = {"version": 1, "account_count": ACCOUNT_COUNT, "initial_balance": 10**12}
+    lines = [header | {"asset_count": market_count + 1, "market_count": market_count}]
+    holdings = [(FUNDING_ACCOUNT_INDEX, market + 1) for market in OWN_MARKETS]
+    holdings += itertools.product(range(LOAD_SELLER_COUNT), range(1, OWN_MARKETS[0] + 1))
+    transfer: Json = {"at_us": 0, "region": 0, "endpoint": 0, "op": "transfer", "to": 0, "amount": 1}
+    lines += [transfer | {"account": account, "asset": asset} for account, asset in holdings]
+    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The nodes are the validators of the genesis, then the followers or the validators that join."""
+
+    validator_count: int
+    follower_count: int = 0
+    joining_count: int = 0
+
+
 class Cluster(Network):
-    def __init__(self, binaries: Binaries, directory: Path, validator_count: int, base_port: int) -> None:
+    def __init__(self, binaries: Binaries, directory: Path, layout: Layout, base_port: int) -> None:
         self.binaries, self.directory = binaries, directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.load_process: subprocess.Popen[bytes] | None = None
-        options = [
-            f"--hosts={','.join(['127.0.0.1'] * validator_count)}",
-            f"--accounts={ACCOUNT_COUNT}",
+        self.validator_count = layout.validator_count
+        node_count = layout.validator_count + layout.follower_count + layout.joining_count
+        self.followers = list(range(layout.validator_count, layout.validator_count + layout.follower_count))
+        self.retired_nodes: set[int] = set()
+        directory.mkdir()
+        write_genesis_trace(directory / "trace.jsonl")
+        self.run_command(
+            "testnet",
+            *["--hosts=127.0.0.1"] * layout.validator_count,
+            *["--followers=127.0.0.1"] * layout.follower_count,
+            f"--trace={directory / 'trace.jsonl'}",
             f"--base-port={base_port}",
             f"--block-interval={BLOCK_INTERVAL_MS}ms",
             f"--output-dir={directory}",
             "--emulate-latency",
-        ]
-        subprocess.run([binaries.jonquil, "testnet", *options], check=True, stdout=subprocess.DEVNULL)
-        endpoints = [("127.0.0.1", base_port + 2 * node + 1) for node in range(validator_count)]
+        )
+        endpoints = [("127.0.0.1", base_port + 2 * node + 1) for node in range(node_count)]
         super().__init__(endpoints, Record(json.loads((directory / "genesis.json").read_text())))
+        for node in range(node_count - layout.joining_count, node_count):
+            self.create_joining_home(node)
+        self.record.history_nodes = sorted({*self.nodes[::2], *self.followers})
+        self.configure_nodes(self.record.history_nodes, "rpc", account_history=True)
+
+    def run_command(self, *arguments: str) -> None:
+        subprocess.run([self.binaries.jonquil, *arguments], check=True, stdout=subprocess.DEVNULL)
+
+    def create_joining_home(self, node: int) -> None:
+        home, (host, rpc_port) = self.get_home(node), self.endpoints[node]
+        peer_address = f"{host}:{rpc_port - 1}"
+        self.run_command(
+            "init",
+            f"--home={home}",
+            f"--name={home.name}",
+            "--region=europe",
+            f"--peer-address={peer_address}",
+            f"--peer-listen={peer_address}",
+            f"--rpc-listen={host}:{rpc_port}",
+        )
+        self.run_command("genesis", "install", f"--home={home}", f"--from={self.directory}")
+        self.configure_nodes([node], "monitoring", listen_address=None)
+        lines = (home / "validator.key").read_text().splitlines()
+        (secret,) = [line for line in lines if line and not line.startswith("#")]
+        self.record.added_secrets[self.read_validator_record(node)["public_key"]] = secret
+
+    def read_validator_record(self, node: int) -> Json:
+        return json.loads((self.get_home(node) / "validator.json").read_text())
 
     def get_home(self, node: int) -> Path:
-        return self.directory / f"validator-{node}"
+        name = f"follower-{node - self.validator_count}" if node in self.followers else f"validator-{node}"
+        return self.directory / name
 
     def get_data_directory(self, node: int) -> Path:
         return self.get_home(node) / "data"
 
     def get_log_path(self, node: int) -> Path:
-        return self.directory / f"validator-{node}.log"
+        return self.get_home(node).with_suffix(".log")
+
+    def configure_nodes(self, nodes: list[int], table: str, **settings: Json) -> None:
+        """Sets keys of `table` in config.toml. A value of `None` removes its key."""
+        for node in nodes:
+            path = self.get_home(node) / "config.toml"
+            before, _, rest = path.read_text().partition(f"[{table}]\n")
+            body, bracket, after = rest.partition("\n[")
+            for key, value in settings.items():
+                body = re.sub(rf"(?m)^{key} = (\[[^]]*\]|.*)\n?", "", body)
+                body = body if value is None else f"{key} = {json.dumps(value)}\n{body}"
+            path.write_text(f"{before}[{table}]\n{body}{bracket}{after}")
 
     def configure_storage(self, **settings: int) -> None:
-        for node in self.nodes:
-            path = self.get_home(node) / "config.toml"
-            text = path.read_text()
-            for key, value in settings.items():
-                text = re.sub(rf"(?m)^{key} = .*\n", "", text)
-                text = text.replace("[storage]\n", f"[storage]\n{key} = {value}\n")
-            path.write_text(text)
+        self.configure_nodes(self.nodes, "storage", **settings)
 
     def start_nodes(self, nodes: Iterable[int], *chaos_options: str) -> None:
         program = self.binaries.chaos if chaos_options else self.binaries.jonquil
@@ -82,13 +151,15 @@ class Cluster(Network):
             if exit_code != -signal.SIGKILL and node not in self.record.liars:
                 self.record_expectation(f"node {node} runs until it is killed; exit code {exit_code}", False)
 
-    def start_load(self, rate: int) -> None:
+    def start_load(self, rate: int, nodes: list[int] | None = None) -> None:
+        """Sends through `nodes`, by default all that run."""
         self.stop_load()
+        endpoints = [self.endpoints[node] for node in nodes or sorted(self.processes)]
         command = [
             str(self.binaries.jonquil),
             "load",
             f"--genesis={self.directory / 'genesis.json'}",
-            f"--endpoints={','.join(f'{host}:{port}' for host, port in self.endpoints)}",
+            f"--endpoints={','.join(f'{host}:{port}' for host, port in endpoints)}",
             f"--accounts={ACCOUNT_COUNT}",
             f"--rate={rate}",
             "--duration=6m",

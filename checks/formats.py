@@ -22,8 +22,7 @@ BECH32M_CONSTANT = 0x2BC830A3
 MICROSECONDS_BY_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
 FRAGMENT_LENGTH = 64
 HEADER_LAYOUT = "<QIH32sQII32s32s"
-SUCCESS_RECEIPT = bytes(17)
-INSUFFICIENT_BALANCE_RECEIPT = bytes([1, 7])
+HEADER_BYTES = struct.calcsize(HEADER_LAYOUT)
 
 
 class InvalidAnswerError(Exception):
@@ -32,8 +31,10 @@ class InvalidAnswerError(Exception):
 
 @dataclass(frozen=True)
 class Committee:
-    chain_id: bytes
+    epoch_id: bytes
+    """In epoch 0, the chain ID."""
     public_keys: tuple[bytes, ...]
+    epoch: int = 0
 
 
 @dataclass(frozen=True)
@@ -126,20 +127,11 @@ def build_signed_bytes(tag: bytes, chain_id: bytes, message: bytes) -> bytes:
     return bytes([len(tag) + 32]) + tag + chain_id + message
 
 
-def sign_transfer(
-    key: SigningKey, chain_id: bytes, nonce: int, window: tuple[int, int], recipient: bytes, amount: int
-) -> bytes:
-    message = struct.pack(
-        "<B32sQQQB32sHQI", 1, bytes(key.verify_key), nonce, *window, 0, recipient, 0, amount, 0
-    )
-    return message + key.sign(build_signed_bytes(b"jonquil/transaction", chain_id, message)).signature
-
-
 @cache
 def verify_vote(committee: Committee, vote: bytes, signer: int, signature: bytes) -> None:
     require_valid(signer < len(committee.public_keys), f"signer {signer} is not a validator")
     try:
-        signed_bytes = build_signed_bytes(b"jonquil/vote", committee.chain_id, vote)
+        signed_bytes = build_signed_bytes(b"jonquil/vote", committee.epoch_id, vote)
         VerifyKey(committee.public_keys[signer]).verify(signed_bytes, signature)
     except BadSignatureError as error:
         raise InvalidAnswerError(f"the signature of validator {signer} is invalid") from error
@@ -151,15 +143,12 @@ def read_vote(reader: Reader) -> bytes:
     return bytes(prefix + reader.read(32 * (kind + 1) * has_value))
 
 
-@cache
-def verify_certified_header(committee: Committee, encoded: str) -> Commit:
-    reader = Reader(b64decode(encoded))
-    header, result = reader.read_fields(f"{struct.calcsize(HEADER_LAYOUT)}s96s")
-    height, _, _, parent_id, time, count, _, fragments_hash, _ = struct.unpack(HEADER_LAYOUT, header)
-    block_id, vote = hash_value("header", header), read_vote(reader)
+def verify_certificate(committee: Committee, header: bytes, reader: Reader) -> bytes:
+    """Reads the vote and the signatures that end `reader`. Returns the result hash that they certify."""
+    vote = read_vote(reader)
     require_valid(vote[:8] == header[:8], "the certificate is for another height")
-    expected_ballot = b"\1\1" + block_id + hash_value("result", result)
-    require_valid(vote[12:] == expected_ballot, "the certificate does not precommit this block and result")
+    expected_ballot = b"\1\1" + hash_value("header", header)
+    require_valid(vote[12:-32] == expected_ballot, "the certificate does not precommit this block")
     pairs = [reader.read_fields("<H64s") for _ in range(reader.read_integer())]
     reader.require_end()
     signatures = dict(pairs)
@@ -168,6 +157,17 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     require_valid(has_quorum, f"{len(signatures)} distinct signers are not a quorum")
     for signer, signature in signatures.items():
         verify_vote(committee, vote, signer, signature)
+    return vote[-32:]
+
+
+@cache
+def verify_certified_header(committee: Committee, encoded: str) -> Commit:
+    reader = Reader(b64decode(encoded))
+    header, result = reader.read_fields(f"{HEADER_BYTES}s96s")
+    result_hash = verify_certificate(committee, header, reader)
+    require_valid(result_hash == hash_value("result", result), "the certificate is for another result")
+    height, _, _, parent_id, time, count, _, fragments_hash, _ = struct.unpack(HEADER_LAYOUT, header)
+    block_id = hash_value("header", header)
     return Commit(height, block_id, parent_id, time, count, fragments_hash, *struct.unpack("32s" * 3, result))
 
 
@@ -241,8 +241,8 @@ def compute_state_top(leaves: dict[int, bytes], slot_count: int, siblings: Itera
 
 
 @cache
-def verify_balance(state_root: bytes, public_key: bytes, proof: str) -> tuple[int, int]:
-    """Returns the free and the held balance of asset 0 that a `getAccount` proof shows."""
+def verify_balance(state_root: bytes, public_key: bytes, proof: str, asset: int = 0) -> tuple[int, int]:
+    """Returns the free and the held balance of `asset` that a `getAccount` proof shows."""
     reader = Reader(b64decode(proof))
     _, slot_count, first_free_slot, slot, leaf_count = reader.read_fields("<5I")
     leaves = {reader.read_integer(): reader.read(reader.read_integer()) for _ in range(leaf_count)}
@@ -257,7 +257,7 @@ def verify_balance(state_root: bytes, public_key: bytes, proof: str) -> tuple[in
             key, value = records.read(key_length), records.read(value_length)
         return key, value, next_slot
 
-    balance_key = b"\1" + public_key + b"\0\0"
+    balance_key = b"\1" + public_key + asset.to_bytes(2, "big")
     key, value, next_slot = get_record(slot)
     require_valid(key <= balance_key and (key != b"" or slot == 0), "the proof starts after the account")
     while key < balance_key and next_slot != 0:

@@ -3,54 +3,65 @@
 from base64 import b64decode
 from copy import copy
 from dataclasses import dataclass
+from functools import cached_property
 
 import formats
-from formats import Commit, InvalidAnswerError, Json, require_valid
+from formats import Commit, Committee, InvalidAnswerError, Json, require_valid
 from record import Call, Record
+from replay import Position, Replay
+from validator_sets import ChangeProof, verify_change_proof
 
 
 @dataclass(frozen=True)
 class Confirmation:
     call: Call
     id: str
-    position: tuple[int, int]
-    """The height, and the index in the block."""
+    position: Position
     receipt: bytes
 
 
 class History:
     def __init__(self, record: Record) -> None:
-        self.record, self.committee = record, formats.build_committee(record.genesis)
-        self.transfers = {transfer.id: transfer for transfer in record.transfers}
-        self.submitted_ids = {transfer.encoded: transfer.id for transfer in record.transfers}
+        self.record, self.committees = record, [formats.build_committee(record.genesis)]
+        self.transactions = {item.id: item for item in record.transactions}
+        self.submitted_ids = {item.encoded: item.id for item in record.transactions}
         self.invalid_answers: list[str] = []
         self.commits: list[tuple[Call, Commit]] = []
         self.blocks: dict[int, tuple[Commit, list[str]]] = {}
         self.confirmations: list[Confirmation] = []
-        self.balances: list[tuple[Call, int, tuple[int, int]]] = []
-        self.equivocators: set[int] = set()
-        self.own_positions: dict[str, tuple[int, int]] = {}
-        """The own transfers in the chain, in execution order."""
+        self.balances: list[tuple[Call, int, dict[int, tuple[int, int]]]] = []
+        """The height of each `getAccount` answer, and its free and held balances by asset."""
+        self.equivocators: set[bytes] = set()
+        self.change_proofs: list[tuple[Call, ChangeProof]] = []
+        self.changes: list[ChangeProof] = []
+        """The first proof that was read of each epoch."""
+        self.own_positions: dict[str, Position] = {}
+        """The own transactions in the chain, in execution order."""
         self.own_indexes: dict[int, list[tuple[int, str]]] = {}
         self.add_calls(record.calls)
 
+    @cached_property
+    def replay(self) -> Replay:
+        return Replay(self.own_positions, self.transactions)
+
     def apply_mutation(self, record: Record) -> "History":
-        """Returns the history of `record`. Calls that it only appends are verified without the others."""
-        call_count = len(self.record.calls)
-        if record.calls[:call_count] != self.record.calls:
+        """Returns the history of `record`. The facts of omitted calls remain, unless it omits all."""
+        if not record.calls:
             return History(record)
-        history = copy(self)
+        history, kept_ids = copy(self), set(map(id, self.record.calls))
         vars(history).update({name: copy(value) for name, value in vars(self).items()})
-        history.record, history.transfers = record, {transfer.id: transfer for transfer in record.transfers}
-        history.add_calls(record.calls[call_count:])
+        history.record, history.transactions = record, {item.id: item for item in record.transactions}
+        history.add_calls([call for call in record.calls if id(call) not in kept_ids])
+        vars(history).pop("replay", None)
         return history
 
     def add_calls(self, calls: list[Call]) -> None:
-        for call in calls:
+        # The change proofs determine which set must have signed each other answer.
+        for call in sorted(calls, key=lambda call: call.method != "getValidatorChanges"):
             try:
                 if call.error is None:
                     self.verify_answer(call)
-            except (InvalidAnswerError, KeyError, ValueError) as error:
+            except (InvalidAnswerError, LookupError, ValueError) as error:
                 self.invalid_answers.append(f"{describe_call(call)}: {error!r}")
         self.own_positions = {
             transaction_id: (height, index)
@@ -61,42 +72,97 @@ class History:
     def get_transaction_id(self, call: Call) -> str | None:
         return call.parameters.get("id") or self.submitted_ids.get(call.parameters.get("transaction"))
 
+    def get_committee(self, height: int) -> Committee:
+        return self.committees[sum(change.height < height for change in self.changes)]
+
+    def get_height_at_healing(self) -> int:
+        heights = (commit.height for call, commit in self.commits if call.sent_at < self.record.healed_at)
+        return max(heights, default=0)
+
+    def list_validator_keys(self) -> list[bytes]:
+        """Returns the public key of each node that is or was a validator, in node order."""
+        return [*self.committees[0].public_keys, *map(formats.decode_address, self.record.added_secrets)]
+
     def verify_commit(self, call: Call, answer: Json) -> Commit:
-        commit = formats.verify_certified_header(self.committee, answer["certifiedHeader"])
+        commit = formats.verify_certified_header(
+            self.get_committee(answer["height"]), answer["certifiedHeader"]
+        )
         require_valid(commit.height == answer["height"], "height differs from the certificate")
         self.commits.append((call, commit))
         return commit
 
+    def verify_block(self, call: Call, block: Json) -> None:
+        commit = self.verify_commit(call, block)
+        claimed = call.parameters.get("height", commit.height), block["blockId"], block["stateRoot"]
+        certified = commit.height, commit.block_id.hex(), commit.state_root.hex()
+        require_valid(claimed == certified, "height, blockId or stateRoot differs from the certificate")
+        if call.parameters.get("detail") == "transactionIds":
+            ids = block["transactionIds"]
+            formats.verify_transaction_ids(commit, ids)
+            self.blocks[commit.height] = commit, ids
+            self.own_indexes[commit.height] = [
+                item for item in enumerate(ids) if item[1] in self.transactions
+            ]
+
+    def verify_account(self, call: Call) -> None:
+        commit, owner = (
+            self.verify_commit(call, call.result),
+            formats.decode_address(call.parameters["address"]),
+        )
+        items = call.result["value"]["balances"]
+        balances = {0: (0, 0)} | {item["asset"]: (int(item["free"]), int(item["held"])) for item in items}
+        for asset, balance in balances.items():
+            proven = formats.verify_balance(commit.state_root, owner, call.result["proof"], asset)
+            require_valid(balance == proven, f"the value of asset {asset} differs from the proof")
+        self.balances.append((call, commit.height, balances))
+
+    def verify_confirmation(self, call: Call, batch: Json, expected_ids: list[str | None]) -> None:
+        commit, items = self.verify_commit(call, batch), batch["transactions"]
+        require_valid([item["id"] for item in items] == expected_ids, "it confirms other transactions")
+        formats.verify_receipts(commit, items, batch["proof"])
+        for item in items:
+            position = commit.height, item["index"]
+            self.confirmations.append(Confirmation(call, item["id"], position, b64decode(item["receipt"])))
+
+    def verify_account_batch(self, call: Call, batch: Json) -> None:
+        ids = [self.submitted_ids.get(encoded) for encoded in batch["transactions"]]
+        self.verify_confirmation(call, batch["confirmations"], ids)
+
+    def verify_changes(self, call: Call) -> None:
+        for epoch, encoded in enumerate(call.result["proofs"], call.parameters["fromEpoch"]):
+            proof = verify_change_proof(self.committees[epoch], encoded)
+            self.change_proofs.append((call, proof))
+            if epoch == len(self.changes):
+                self.changes.append(proof)
+                self.committees.append(proof.next_committee)
+
     def verify_answer(self, call: Call) -> None:
-        result = call.result
-        if call.method == "getBlock":
-            commit = self.verify_commit(call, result)
-            claimed = call.parameters["height"], result["blockId"], result["stateRoot"]
-            certified = commit.height, commit.block_id.hex(), commit.state_root.hex()
-            require_valid(claimed == certified, "height, blockId or stateRoot differs from the certificate")
-            if call.parameters.get("detail") == "transactionIds":
-                formats.verify_transaction_ids(commit, result["transactionIds"])
-                self.blocks[commit.height] = commit, result["transactionIds"]
-                items = enumerate(result["transactionIds"])
-                self.own_indexes[commit.height] = [item for item in items if item[1] in self.transfers]
-        elif call.method == "getAccount":
-            commit, owner = (
-                self.verify_commit(call, result),
-                formats.decode_address(call.parameters["address"]),
-            )
-            balance = formats.verify_balance(commit.state_root, owner, result["proof"])
-            values = [(int(item["free"]), int(item["held"])) for item in result["value"]["balances"]]
-            require_valid((values or [(0, 0)]) == [balance], "value differs from the proof")
-            self.balances.append((call, commit.height, balance))
-        elif call.method == "getEvidence":
-            self.equivocators |= {formats.verify_evidence(self.committee, item["votes"]) for item in result}
-        elif result.get("status") == "confirmed":
-            batch = result["confirmation"]
-            commit, (item,) = self.verify_commit(call, batch), batch["transactions"]
-            require_valid(item["id"] == self.get_transaction_id(call), "it confirms another transaction")
-            receipt = b64decode(item["receipt"])
-            formats.verify_receipts(commit, [item], batch["proof"])
-            self.confirmations.append(Confirmation(call, item["id"], (commit.height, item["index"]), receipt))
+        match call.method, call.result:
+            case ("getBlock", block) | (_, {"block": block}):
+                self.verify_block(call, block)
+            case "getAccount", _:
+                self.verify_account(call)
+            case ("getOpenOrders" | "getTradeKeys", answer) | (_, {"snapshot": answer}):
+                self.verify_commit(call, answer)
+            case "getAccountHistory", {"batches": batches}:
+                for batch in batches:
+                    self.verify_account_batch(call, batch)
+            case _, {"account": batch}:
+                self.verify_account_batch(call, batch)
+            case _, {"events": events}:
+                commit = self.verify_commit(call, events)
+                for item in events["markets"]:
+                    formats.verify_events(commit, item["market"], b64decode(item["events"]), item["proof"])
+            case "getValidatorChanges", _:
+                self.verify_changes(call)
+            case "getEvidence", items:
+                for item in items:
+                    committee = self.get_committee(item["height"])
+                    self.equivocators.add(
+                        committee.public_keys[formats.verify_evidence(committee, item["votes"])]
+                    )
+            case _, {"status": "confirmed"}:
+                self.verify_confirmation(call, call.result["confirmation"], [self.get_transaction_id(call)])
 
 
 def describe_call(call: Call) -> str:

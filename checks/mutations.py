@@ -1,67 +1,46 @@
 """Checks the checks: each mutation falsifies a record in one way, which the named check must report."""
 
 import struct
-from base64 import b64decode, b64encode
+from base64 import b64decode
 from collections.abc import Iterator
 from dataclasses import replace
 
 import verdicts
-from formats import HEADER_LAYOUT, build_signed_bytes, derive_test_key, hash_bytes, hash_value
+from exchange_mutations import generate_exchange_mutations
+from exchange_verdicts import check_validator_sets
+from forgery import (
+    Mutation,
+    append_call,
+    change_payload,
+    encode_base64,
+    forge_block,
+    forge_change_proof,
+    sign_vote,
+)
+from formats import HEADER_BYTES
 from history import History
 from record import Call, Expectation, Record, Stall
 
-HEADER_BYTES = struct.calcsize(HEADER_LAYOUT)
 SIGNATURES_OFFSET = HEADER_BYTES + 96 + 78
 
 
-def encode_base64(data: bytes) -> str:
-    return b64encode(data).decode()
-
-
-def sign_vote(history: History, vote: bytes, signer: int) -> bytes:
-    signed_bytes = build_signed_bytes(b"jonquil/vote", history.committee.chain_id, vote)
-    return struct.pack("<H", signer) + derive_test_key("validator", signer).sign(signed_bytes).signature
-
-
-def forge_block(history: History, height: int, ids: list[str]) -> Call:
-    """Returns a `getBlock` answer with at most 64 `ids`, certified with the keys of all validators."""
-    commit = history.blocks[height][0]
-    fragments_hash = hash_value("fragments", b"\1\0\0\0" + hash_bytes(bytes.fromhex("".join(ids))))
-    fields = height, 0, 0, commit.parent_id, commit.time, len(ids), 0, fragments_hash, bytes(32)
-    header, result = struct.pack(HEADER_LAYOUT, *fields), commit.state_root + commit.receipts_root
-    result += commit.events_root
-    block_id, signer_count = hash_value("header", header), len(history.committee.public_keys)
-    vote = struct.pack("<QIBB", height, 0, 1, 1) + block_id + hash_value("result", result)
-    signatures = b"".join(sign_vote(history, vote, signer) for signer in range(signer_count))
-    answer = {
-        "height": height,
-        "blockId": block_id.hex(),
-        "stateRoot": commit.state_root.hex(),
-        "transactionIds": ids,
-        "certifiedHeader": encode_base64(
-            header + result + vote + struct.pack("<I", signer_count) + signatures
-        ),
-    }
-    now = history.record.healed_at + 1
-    return Call(0, "getBlock", {"height": height, "detail": "transactionIds"}, now, now, answer, None)
-
-
-def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, Record]]:
+def generate_mutations(history: History) -> Iterator[Mutation]:
     record = history.record
 
     def add_call(call: Call, **result_members: object) -> Record:
-        changed = replace(call, result=call.result | result_members) if result_members else call
-        return replace(record, calls=[*record.calls, changed])
+        return append_call(record, replace(call, result=call.result | result_members))
 
-    # A transfer to its own sender changes no balance, whatever its amount.
-    payment_ids = {item.id for item in record.transfers if item.sender != item.recipient}
-    payments = (item for item in history.confirmations if item.id in payment_ids and item.receipt[0] == 0)
+    # A transfer to its own signer changes no balance, whatever its amount.
+    transfers = (item for item in record.transactions if item.signer in record.accounts)
+    payment_ids = {item.id for item in transfers if item.signer != item.payload["operation"]["to"]}
+    answers = (item for item in history.confirmations if "confirmation" in item.call.result)
+    payments = (item for item in answers if item.id in payment_ids and item.receipt[0] == 0)
     confirmed = next(item for item in payments if item.call.node not in record.liars)
     call, batch, height = confirmed.call, confirmed.call.result["confirmation"], confirmed.position[0]
     node = call.node
     certified = b64decode(batch["certifiedHeader"])
     subject, signatures = certified[:SIGNATURES_OFFSET], certified[SIGNATURES_OFFSET + 4 :]
-    count = 2 * len(history.committee.public_keys) // 3
+    count = 2 * len(history.get_committee(height).public_keys) // 3
     for name, data in [
         ("an altered signature", certified[:-9] + bytes([certified[-9] ^ 1]) + certified[-8:]),
         ("one signer too few", subject + struct.pack("<I", count) + signatures[: 66 * count]),
@@ -80,8 +59,9 @@ def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, 
     yield "a lost transaction", verdicts.check_durability, replaced_block
     repeated = add_call(forge_block(history, height + 1, [confirmed.id]))
     yield "a repeated transaction", verdicts.check_uniqueness, repeated
-    transfers = [replace(item, amount=item.amount + (item.id == confirmed.id)) for item in record.transfers]
-    yield "an amount that differs by 1", verdicts.check_balances, replace(record, transfers=transfers)
+    operation = history.transactions[confirmed.id].payload["operation"]
+    overpaid = change_payload(record, confirmed.id, operation=operation | {"amount": operation["amount"] + 1})
+    yield "an amount that differs by 1", verdicts.check_balances, overpaid
     yield "a confirmed transaction as expired", verdicts.check_statuses, add_call(call, status="expired")
 
     stale_read = replace(
@@ -94,21 +74,40 @@ def generate_mutations(history: History) -> Iterator[tuple[str, verdicts.Check, 
     stall = Stall(call.sent_at, call.sent_at + 6, [node])
     yield "service without a quorum", verdicts.check_stalls, replace(record, stalls=[stall])
 
+    committee = history.committees[0]
+    signer = next(index for index in range(len(committee.public_keys)) if index not in record.liars)
     votes = [struct.pack("<QIBB", 1, 0, 0, 1) + bytes([byte] * 32) for byte in (1, 2)]
-    evidence = [{"votes": encode_base64(b"".join(vote + sign_vote(history, vote, node) for vote in votes))}]
-    yield (
-        "an honest equivocation",
-        verdicts.check_evidence,
-        add_call(Call(0, "getEvidence", {}, 0, 0, evidence, None)),
-    )
+    signed_votes = b"".join(vote + sign_vote(history, committee, vote, signer) for vote in votes)
+    evidence = Call(0, "getEvidence", {}, 0, 0, [{"height": 1, "votes": encode_base64(signed_votes)}], None)
+    yield "an honest equivocation", verdicts.check_evidence, append_call(record, evidence)
     unmet = replace(record, expectations=[Expectation("mutation", False)])
     yield "an unmet expectation", verdicts.check_expectations, unmet
     yield "an empty record", verdicts.check_coverage, replace(record, calls=[])
 
 
+def generate_change_mutations(history: History) -> Iterator[Mutation]:
+    record, check = history.record, check_validator_sets
+    height = max(history.blocks)
+    last_committee = history.committees[-1]
+    yield (
+        "a change outside the chain",
+        check,
+        append_call(record, forge_change_proof(history, last_committee, height)),
+    )
+    if not history.changes:
+        return
+    yield "a change without approvals", check, replace(record, approved_changes=record.approved_changes[1:])
+    reads = (call for call in record.calls[::-1] if call.method == "getValidatorChanges" and call.result)
+    final_read = next(reads)
+    truncated = replace(final_read, result=final_read.result | {"proofs": final_read.result["proofs"][:-1]})
+    yield "a lost change proof", check, append_call(record, truncated)
+    retired_block = forge_block(history, history.changes[0].height + 1, ["00" * 32], history.committees[0])
+    yield "a certificate of a retired set", verdicts.check_proofs, append_call(record, retired_block)
+
+
 def run_mutations(history: History) -> dict[str, bool]:
     """Returns, by mutation, whether its check reported a violation. `history` has passed every check."""
-    return {
-        name: any(check(history.apply_mutation(mutated)))
-        for name, check, mutated in generate_mutations(history)
-    }
+    mutations = [*generate_mutations(history), *generate_change_mutations(history)]
+    if history.record.traders:
+        mutations += generate_exchange_mutations(history)
+    return {name: any(check(history.apply_mutation(mutated))) for name, check, mutated in mutations}

@@ -18,20 +18,23 @@ class Call:
     result: Json
     error: str | None
     """The name of the RPC error, or `Unreachable`."""
+    stream: str | None = None
+    """Set for a notification. The subscriptions that resume one another have the same value."""
 
 
 @dataclass(frozen=True)
-class Transfer:
+class Transaction:
     id: str
     encoded: str
-    sender: str
-    recipient: str
-    amount: int
+    signer: str
+    payload: Json
     nonce: int
     valid_from: int
     expires_at: int
     signed_at: float
     is_forged: bool
+    is_funding: bool
+    """A transfer from an account of the genesis, whose balance is not modelled."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +59,13 @@ class Record:
     genesis: Json
     liars: list[int] = field(default_factory=list)
     accounts: list[str] = field(default_factory=list)
+    traders: list[str] = field(default_factory=list)
+    history_nodes: list[int] = field(default_factory=list)
+    """The nodes with an account index."""
+    added_secrets: dict[str, str] = field(default_factory=dict)
+    """The secret key in hex of each validator that is not in the genesis, by address, in node order."""
+    approved_changes: list[str] = field(default_factory=list)
+    """In hex, the validator set changes that were sent with the approvals of a quorum."""
     has_retention: bool = False
     damaged_nodes: list[int] = field(default_factory=list)
     """Nodes whose block log may still hold a damaged block, which a node does not fetch again."""
@@ -63,13 +73,18 @@ class Record:
     """The first block whose transaction IDs are read. No own transaction is in an earlier block."""
     healed_at: float = 0.0
     calls: list[Call] = field(default_factory=list)
-    transfers: list[Transfer] = field(default_factory=list)
+    transactions: list[Transaction] = field(default_factory=list)
     stalls: list[Stall] = field(default_factory=list)
     expectations: list[Expectation] = field(default_factory=list)
     starts: list[tuple[int, float, float]] = field(default_factory=list)
     """The node index, and the earliest and the latest possible time, of each process start."""
     omissions: list[str] = field(default_factory=list)
     """What this record cannot show."""
+
+    def is_excused_error(self, node: int, error: str) -> bool:
+        """Whether `node` may answer a read with `error` after the last fault."""
+        is_pruned = error == "HistoryPruned" and self.has_retention
+        return is_pruned or (error == "InternalError" and node in self.damaged_nodes)
 
     def write_file(self, path: Path) -> None:
         path.write_bytes(gzip.compress(json.dumps(self, default=vars).encode(), compresslevel=1))
@@ -90,9 +105,18 @@ class Network:
         self.record.expectations.append(Expectation(description, is_met))
 
 
+def build_transfer_operation(recipient: str, amount: int, asset: int = 0) -> Json:
+    return {"op": "transfer", "to": recipient, "asset": asset, "amount": amount}
+
+
+def get_notification_height(notification: Json) -> int:
+    (content,) = notification.values()
+    return int(content.get("confirmations", content)["height"])
+
+
 def read_record(path: Path) -> Record:
     fields = json.loads(gzip.decompress(path.read_bytes()))
-    item_types = {"calls": Call, "transfers": Transfer, "stalls": Stall, "expectations": Expectation}
+    item_types = {"calls": Call, "transactions": Transaction, "stalls": Stall, "expectations": Expectation}
     for name, item_type in item_types.items():
         fields[name] = [item_type(**item) for item in fields[name]]
     return Record(**fields)

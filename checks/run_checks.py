@@ -14,8 +14,9 @@ from cluster import Binaries, Cluster
 from history import History
 from mutations import run_mutations
 from record import Record, read_record
-from scenarios import SCENARIOS, Run
-from verdicts import CHECKS
+from run import Run
+from scenarios import SCENARIOS
+from verdicts import list_checks
 
 PORTS_PER_SCENARIO = 20
 MAX_PRINTED_VIOLATIONS = 5
@@ -23,8 +24,8 @@ RECORD_FILE_NAME = "record.json.gz"
 
 
 def record_scenario(name: str, binaries: Binaries, directory: Path, base_port: int) -> Record:
-    validator_count, schedule = SCENARIOS[name]
-    cluster = Cluster(binaries, directory, validator_count, base_port)
+    layout, schedule = SCENARIOS[name]
+    cluster = Cluster(binaries, directory, layout, base_port)
     run = Run(cluster)
     try:
         run.run_schedule(schedule)
@@ -48,7 +49,7 @@ def judge_record(name: str, record: Record) -> bool:
         *(f"  not checked: {omission}" for omission in record.omissions),
     ]
     has_passed = True
-    for check in CHECKS:
+    for check in list_checks(history):
         violations = list(check(history))
         has_passed &= not violations
         lines.append(
@@ -70,7 +71,7 @@ def run_scenario(name: str, binaries: Binaries, output_directory: Path, base_por
     directory = output_directory / name
     has_passed = judge_record(name, record_scenario(name, binaries, directory, base_port))
     if has_passed:
-        for home in directory.glob("validator-*/"):
+        for home in directory.glob("*-*/"):
             shutil.rmtree(home)
     return has_passed
 
@@ -80,7 +81,7 @@ def main() -> int:
     parser.add_argument("jonquil", type=Path, nargs="?", help="path of the jonquil binary")
     parser.add_argument("chaos", type=Path, nargs="?", help="path of the jonquil-chaos binary")
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all, concurrently")
-    parser.add_argument("--base-port", type=int, default=6000, help="first of 80 loopback ports")
+    parser.add_argument("--base-port", type=int, default=6000, help="first of 120 loopback ports")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
     if arguments.record:

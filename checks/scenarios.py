@@ -2,91 +2,13 @@
 
 import shutil
 import signal
-import subprocess
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
-from clients import Clients, Connection
-from cluster import Cluster
-from formats import Json
-from record import Stall
-
-LOAD_RATE = 2000
-RECOVERY_TIMEOUT = 45.0
-STALL_SECONDS = 6.0
-
-
-class Run:
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster, self.clients = cluster, Clients(cluster)
-
-    def get_honest_nodes(self) -> list[int]:
-        return [node for node in self.cluster.processes if node not in self.cluster.record.liars]
-
-    def get_status(self, node: int) -> Json:
-        call = self.clients.statuses.get(node)
-        return (call and call.result) or {}
-
-    def wait_until(
-        self, description: str, condition: Callable[[], bool], timeout: float = RECOVERY_TIMEOUT
-    ) -> None:
-        started_at = time.monotonic()
-        while not condition():
-            if time.monotonic() > started_at + timeout:
-                raise TimeoutError(f"{description}, within {timeout} s")
-            time.sleep(0.1)
-        self.cluster.record_expectation(f"{description}, after {time.monotonic() - started_at:.1f} s", True)
-
-    def wait_for_progress(self, step: str, excluded: list[int] | None = None, block_count: int = 15) -> None:
-        """Waits until each running honest node outside `excluded` votes `block_count` heights further."""
-        nodes = [node for node in self.get_honest_nodes() if node not in (excluded or [])]
-        height = self.clients.shown_height + block_count
-
-        def is_voting(node: int) -> bool:
-            status = self.get_status(node)
-            return bool(status.get("phase") == "active" and status["lastVoteHeight"] >= height)
-
-        self.wait_until(f"{step}: all vote at height {height}", lambda: all(map(is_voting, nodes)))
-
-    def start_traffic(self, rate: int = LOAD_RATE) -> None:
-        self.wait_for_progress("start", block_count=3)
-        self.clients.fund_accounts([0])
-        self.cluster.start_load(rate)
-        self.wait_for_progress("load")
-
-    def hold_stall(self, paused: list[int] | None = None) -> None:
-        started_at = time.monotonic()
-        time.sleep(STALL_SECONDS)
-        nodes = [node for node in self.get_honest_nodes() if node not in (paused or [])]
-        self.cluster.record.stalls.append(Stall(started_at, time.monotonic(), nodes))
-
-    def restart_nodes(self, nodes: list[int], *chaos_options: str) -> None:
-        self.cluster.kill_nodes(nodes)
-        self.cluster.start_nodes(nodes, *chaos_options)
-
-    def expect_counter(self, node: int, counter: str) -> None:
-        value = self.get_status(node).get("counters", {}).get(counter, 0)
-        self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
-
-    def run_schedule(self, schedule: Callable[["Run"], None]) -> None:
-        """A timeout ends the schedule, and is recorded as a violation."""
-        try:
-            schedule(self)
-            self.cluster.stop_load()
-            self.wait_for_progress("end", block_count=5)
-        except (TimeoutError, subprocess.TimeoutExpired) as error:
-            self.cluster.record_expectation(str(error), False)
-
-    def read_final_state(self) -> None:
-        self.clients.stop_threads()
-        self.clients.archive_shown_blocks()
-        self.cluster.record.healed_at = time.monotonic()
-        read_node = partial(self.clients.read_final_state, final_height=self.clients.shown_height)
-        with ThreadPoolExecutor() as executor:
-            list(executor.map(read_node, self.get_honest_nodes()))
-        self.clients.archive_shown_blocks()
+from change_scenario import run_changes
+from clients import Connection
+from cluster import Layout
+from run import LOAD_RATE, Run
 
 
 def run_outages(run: Run) -> None:
@@ -258,10 +180,68 @@ def run_retention(run: Run) -> None:
     run.wait_for_progress("6 restarted from pruned disks", block_count=10)
 
 
-SCENARIOS: dict[str, tuple[int, Callable[[Run], None]]] = {
-    "outages": (10, run_outages),
-    "disks": (7, run_disks),
-    "liars": (10, run_liars),
-    "retention": (7, run_retention),
+def run_followers(run: Run) -> None:
+    """4 validators. The load goes through 3 followers, of which the last follows only the other two."""
+    cluster = run.cluster
+    validators, followers = [0, 1, 2, 3], cluster.followers
+    feeds = [f"{host}:{rpc_port - 1}" for host, rpc_port in cluster.endpoints[4:6]]
+    cluster.configure_nodes([6], "follower", upstreams=feeds)
+    cluster.configure_storage(checkpoint_interval=32)
+    cluster.configure_nodes([5], "engine.sync", snapshot_threshold=64)
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic(nodes=followers)
+    cluster.save_disk(4)
+    for node in [0, 2, 4]:
+        cluster.kill_nodes([node])
+        run.wait_for_progress(f"upstream {node} killed")
+        cluster.start_nodes([node])
+        run.wait_for_progress(f"upstream {node} restarted")
+    for node in [0, 5]:
+        cluster.send_signal([node], signal.SIGSTOP)
+        run.wait_for_progress(f"upstream {node} paused", excluded=[node], block_count=30)
+        cluster.send_signal([node], signal.SIGCONT)
+    run.restart_nodes(followers)
+    run.wait_for_progress("all followers killed")
+    cluster.kill_nodes([4, 5])
+    cluster.restore_saved_disk(4)
+    cluster.erase_disk(5)
+    cluster.start_nodes([4, 5])
+    run.wait_for_progress("followers with an old and an empty disk")
+    run.expect_counter(5, "restored_snapshots")
+    cluster.kill_nodes([1, 3])
+    run.hold_stall()
+    cluster.kill_nodes([0, 2])
+    run.hold_stall()
+    cluster.start_nodes(validators)
+    run.wait_for_progress("all validators killed")
+    run.restart_nodes(cluster.nodes)
+    run.wait_for_progress("all nodes killed")
+    run_upgrade(run)
+
+
+def run_upgrade(run: Run) -> None:
+    cluster, halt_height = run.cluster, run.clients.shown_height + 40
+    cluster.configure_nodes(cluster.nodes, "engine", halt_height=halt_height)
+    run.restart_nodes(cluster.nodes)
+    run.wait_until(
+        f"all reach the halt height {halt_height}",
+        lambda: all(run.get_status(node).get("height", 0) >= halt_height for node in cluster.nodes),
+    )
+    run.hold_stall()
+    height = run.clients.shown_height
+    cluster.record_expectation(f"the halted chain is at height {height}", height == halt_height)
+    cluster.configure_nodes(cluster.nodes, "engine", halt_height=None)
+    for node in cluster.nodes:
+        run.restart_nodes([node])
+        time.sleep(0.5)
+    run.wait_for_progress("the halt height removed")
+
+
+SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
+    "outages": (Layout(10), run_outages),
+    "disks": (Layout(7), run_disks),
+    "liars": (Layout(10), run_liars),
+    "retention": (Layout(7), run_retention),
+    "followers": (Layout(4, follower_count=3), run_followers),
+    "changes": (Layout(4, joining_count=4), run_changes),
 }
-"""The validator count and the schedule, by name."""

@@ -8,7 +8,7 @@ import struct
 from nacl.bindings import crypto_core_ed25519_add
 from nacl.exceptions import BadSignatureError
 from nacl.exceptions import RuntimeError as NaclError
-from nacl.signing import VerifyKey
+from nacl.signing import SigningKey, VerifyKey
 
 from formats import InvalidAnswerError, Json, Reader, build_signed_bytes, decode_address, require_valid
 
@@ -63,11 +63,18 @@ def encode_operation(operation: Json) -> bytes:
 
 
 def encode_payload(payload: Json) -> bytes:
-    prefix, memo = b"", bytes.fromhex(payload["memo"])
+    prefix, memo = b"", bytes.fromhex(payload.get("memo", ""))
     if delegation := payload.get("delegation"):
         account = decode_address(delegation["account"])
         prefix = struct.pack("<B32sQ", DELEGATION_TAG, account, int(delegation["grantId"]))
     return prefix + encode_operation(payload["operation"]) + struct.pack("<I", len(memo)) + memo
+
+
+def sign_transaction(
+    key: SigningKey, chain_id: bytes, nonce: int, window: tuple[int, int], payload: Json
+) -> bytes:
+    message = struct.pack(ENVELOPE_LAYOUT, 1, bytes(key.verify_key), nonce, *window) + encode_payload(payload)
+    return message + key.sign(build_signed_bytes(TRANSACTION_TAG, chain_id, message)).signature
 
 
 def is_small_order(point: bytes) -> bool:

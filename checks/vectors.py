@@ -36,18 +36,18 @@ def check_cases(cases: list[Json], verify: Callable[[Json], Json]) -> None:
 
 def check_signing(committee: Committee, vectors: Json) -> None:
     key = SigningKey(bytes.fromhex(vectors["secretKey"]))
-    require_equal("chainId", committee.chain_id.hex(), vectors["chainId"])
+    require_equal("chainId", committee.epoch_id.hex(), vectors["chainId"])
     require_equal("address", formats.encode_address(bytes(key.verify_key)), vectors["address"])
 
     def verify_transaction(case: Json) -> str:
-        transactions.verify_transaction(committee.chain_id, b64decode(case["transaction"]))
+        transactions.verify_transaction(committee.epoch_id, b64decode(case["transaction"]))
         return formats.hash_bytes(b64decode(case["transaction"])).hex()
 
     for case in vectors["signing"]:
         fields = (1, bytes(key.verify_key), int(case["nonce"]), case["validFrom"], case["expiresAt"])
         message = struct.pack(transactions.ENVELOPE_LAYOUT, *fields)
         message += transactions.encode_payload(case["payload"])
-        signed_bytes = formats.build_signed_bytes(transactions.TRANSACTION_TAG, committee.chain_id, message)
+        signed_bytes = formats.build_signed_bytes(transactions.TRANSACTION_TAG, committee.epoch_id, message)
         actual = (signed_bytes.hex(), message + key.sign(signed_bytes).signature, verify_transaction(case))
         require_equal(case["name"], actual, (case["signedBytes"], b64decode(case["transaction"]), case["id"]))
     check_cases(vectors["transactions"], verify_transaction)

@@ -5,13 +5,16 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import accumulate
 
-from formats import INSUFFICIENT_BALANCE_RECEIPT, SUCCESS_RECEIPT, Commit
+from exchange_model import SUCCESS_RECEIPT, encode_failure
+from exchange_verdicts import EXCHANGE_CHECKS, check_validator_sets, compare_receipts
+from formats import Commit
 from history import History, describe_call
 
 REFUSAL_DELAY = 3.0
 """Seconds from the loss of the quorum until every node must refuse submissions (docs/scenarios.md)."""
 SIGNAL_DELAY = 0.5
 MIN_SAMPLE_COUNT = 100
+STATE_READS = ("getAccount", "getTransaction", "getOpenOrders", "getTradeKeys")
 
 
 def check_proofs(history: History) -> Iterator[str]:
@@ -23,7 +26,7 @@ def check_agreement(history: History) -> Iterator[str]:
     for call, commit in history.commits:
         if chain.setdefault(commit.height, commit) != commit:
             yield f"{describe_call(call)}: a second block or result at height {commit.height}"
-    parent_ids = {0: history.committee.chain_id} | {
+    parent_ids = {0: history.committees[0].epoch_id} | {
         height: commit.block_id for height, commit in chain.items()
     }
     for height, commit in chain.items():
@@ -43,9 +46,7 @@ def check_durability(history: History) -> Iterator[str]:
             yield f"{confirmation.id} was confirmed at {confirmation.position}, and is at {position}"
     for call in history.record.calls:
         is_final_read = call.sent_at > healed_at and "minHeight" in call.parameters
-        is_excused = call.error == "HistoryPruned" and history.record.has_retention
-        is_excused |= call.error == "InternalError" and call.node in history.record.damaged_nodes
-        if is_final_read and call.error and not is_excused:
+        if is_final_read and call.error and not history.record.is_excused_error(call.node, call.error):
             yield f"{describe_call(call)} {call.parameters}: {call.error} after the last fault"
 
 
@@ -54,33 +55,23 @@ def check_uniqueness(history: History) -> Iterator[str]:
     yield from (f"{key} is in the chain {count} times" for key, count in counts.items() if count > 1)
     nonce_expiries: dict[tuple[str, int], int] = {}
     for transaction_id, (height, _) in history.own_positions.items():
-        transfer, block_time = history.transfers[transaction_id], history.blocks[height][0].time
-        if transfer.is_forged or not transfer.valid_from <= block_time < transfer.expires_at:
+        transaction, block_time = history.transactions[transaction_id], history.blocks[height][0].time
+        if transaction.is_forged or not transaction.valid_from <= block_time < transaction.expires_at:
             yield f"{transaction_id} at height {height} is forged or outside its validity window"
-        if block_time < nonce_expiries.get((transfer.sender, transfer.nonce), 0):
+        if block_time < nonce_expiries.get((transaction.signer, transaction.nonce), 0):
             yield f"{transaction_id} at height {height} reuses a nonce that has not expired"
-        nonce_expiries[transfer.sender, transfer.nonce] = transfer.expires_at
+        nonce_expiries[transaction.signer, transaction.nonce] = transaction.expires_at
 
 
 def check_balances(history: History) -> Iterator[str]:
-    """Replays the own transfers in block order, and compares each receipt and each proven balance."""
-    model = {address: [(0, 0)] for address in history.record.accounts}
-    receipts = {}
-    for transaction_id, (height, _) in history.own_positions.items():
-        transfer = history.transfers[transaction_id]
-        is_funded = transfer.sender not in model or model[transfer.sender][-1][1] >= transfer.amount
-        receipts[transaction_id] = SUCCESS_RECEIPT if is_funded else INSUFFICIENT_BALANCE_RECEIPT
-        for address, change in [(transfer.sender, -transfer.amount), (transfer.recipient, transfer.amount)]:
-            if is_funded and address in model:
-                model[address].append((height, model[address][-1][1] + change))
-    for confirmation in history.confirmations:
-        if confirmation.receipt != receipts.get(confirmation.id):
-            yield f"{describe_call(confirmation.call)}: unexpected receipt {confirmation.receipt.hex()}"
-    for call, height, balance in history.balances:
-        changes = model[call.parameters["address"]]
-        expected = changes[bisect_right(changes, height, key=lambda change: change[0]) - 1][1]
-        if height in history.blocks and balance != (expected, 0):
-            yield f"{describe_call(call)}: balance {balance} at height {height}, expected {expected}"
+    """Each receipt and each proven balance is that of the model, which replays the own transactions."""
+    yield from compare_receipts(history, lambda _: True)
+    for call, height, balances in history.balances:
+        state, address = history.replay.get_state(height), call.parameters["address"]
+        for asset in {asset for owner, asset in state.totals if owner == address}.union(balances):
+            actual, expected = balances.get(asset, (0, 0)), state.get_balance(address, asset)
+            if height in history.blocks and actual != expected:
+                yield f"{describe_call(call)}: {actual} of asset {asset} at {height}, expected {expected}"
 
 
 def check_statuses(history: History) -> Iterator[str]:
@@ -113,7 +104,7 @@ def check_statuses(history: History) -> Iterator[str]:
 
 def check_reads(history: History) -> Iterator[str]:
     for call in history.record.calls:
-        is_state_read = call.method in ("getAccount", "getTransaction") and call.result
+        is_state_read = call.method in STATE_READS and call.result
         if is_state_read and call.result["height"] < call.parameters.get("minHeight", 0):
             yield f"{describe_call(call)}: height {call.result['height']} is below {call.parameters}"
 
@@ -145,7 +136,7 @@ def check_restarts(history: History) -> Iterator[str]:
 def check_stalls(history: History) -> Iterator[str]:
     for stall in history.record.stalls:
         for item in history.confirmations:
-            signed_at = history.transfers[item.id].signed_at
+            signed_at = history.transactions[item.id].signed_at
             if stall.started_at + SIGNAL_DELAY < signed_at and item.call.received_at < stall.ended_at:
                 yield f"{describe_call(item.call)}: confirmed without a quorum"
         get_shown_height, refusal_time = build_height_lookup(history), stall.started_at + REFUSAL_DELAY
@@ -157,7 +148,7 @@ def check_stalls(history: History) -> Iterator[str]:
                 call.method == "sendTransaction"
                 and refusal_time < call.sent_at < call.received_at < stall.ended_at
             ):
-                is_new = history.transfers[history.get_transaction_id(call) or ""].signed_at > refusal_time
+                is_new = history.transactions[history.get_transaction_id(call) or ""].signed_at > refusal_time
                 if call.error == "ChainStalled":
                     refusing_nodes.add(call.node)
                 elif call.error is None and is_new and call.node in stall.nodes:
@@ -167,7 +158,9 @@ def check_stalls(history: History) -> Iterator[str]:
 
 
 def check_evidence(history: History) -> Iterator[str]:
-    for node in history.equivocators - set(history.record.liars):
+    for node in set(map(history.list_validator_keys().index, history.equivocators)) - set(
+        history.record.liars
+    ):
         yield f"honest validator {node} signed conflicting votes"
 
 
@@ -177,14 +170,15 @@ def check_expectations(history: History) -> Iterator[str]:
 
 def check_coverage(history: History) -> Iterator[str]:
     """A record with too little in it must not pass."""
-    top_height = max(
-        (commit.height for call, commit in history.commits if call.sent_at < history.record.healed_at),
-        default=0,
-    )
+    top_height = history.get_height_at_healing()
     if missing_heights := set(range(history.record.first_height, top_height + 1)) - set(history.blocks):
         yield f"no node served {len(missing_heights)} blocks from height {min(missing_heights)}"
     counts = Counter(confirmation.receipt for confirmation in history.confirmations)
-    sample_counts = counts[SUCCESS_RECEIPT], counts[INSUFFICIENT_BALANCE_RECEIPT], len(history.balances)
+    sample_counts = (
+        counts[SUCCESS_RECEIPT],
+        counts[encode_failure("insufficient_balance")],
+        len(history.balances),
+    )
     if min(sample_counts) < MIN_SAMPLE_COUNT:
         yield f"too few successful transfers, failed transfers or reads: {sample_counts}"
     if sum(len(ids) for _, ids in history.blocks.values()) < 10 * len(history.own_positions):
@@ -203,6 +197,11 @@ CHECKS: list[Check] = [
     check_restarts,
     check_stalls,
     check_evidence,
+    check_validator_sets,
     check_expectations,
     check_coverage,
 ]
+
+
+def list_checks(history: History) -> list[Check]:
+    return [*CHECKS, *EXCHANGE_CHECKS] if history.record.traders else CHECKS

@@ -1,0 +1,238 @@
+"""A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
+
+It has no fee and no work limit: the test genesis sets no fee, and the own books stay small.
+"""
+
+import struct
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+
+from formats import Json, decode_address
+from transactions import ENUMERATIONS, ORDER_OPERATIONS
+
+REASONS = {
+    "malformed_payload": 1,
+    "zero_amount": 5,
+    "insufficient_balance": 7,
+    "duplicate_order_id": 8,
+    "order_not_found": 9,
+    "post_only_crosses": 10,
+    "unauthorized_key": 11,
+    "duplicate_key": 12,
+    "key_not_found": 13,
+}
+SUCCESS_RECEIPT = bytes(17)
+FAILURE_TAG, CANCELLED_ALL_TAG, BATCH_TAG, BATCH_ABORTED_TAG, KEY_GRANTED_TAG = 1, 3, 4, 5, 6
+SIDES = ENUMERATIONS["side"]
+
+
+def encode_failure(reason: str) -> bytes:
+    return bytes([FAILURE_TAG, REASONS[reason]])
+
+
+def encode_list(items: list[bytes]) -> bytes:
+    return struct.pack("<I", len(items)) + b"".join(items)
+
+
+class OperationError(Exception):
+    """The argument is a key of `REASONS`."""
+
+
+def require_condition(condition: bool, reason: str) -> None:
+    if not condition:
+        raise OperationError(reason)
+
+
+@dataclass(frozen=True)
+class Order:
+    owner: str
+    order_id: int
+    market: int
+    side: str
+    price: int
+    quantity: int
+    time_in_force: str
+
+    def get_hold(self) -> tuple[int, int]:
+        """Returns the asset and the amount."""
+        return (0, self.price * self.quantity) if self.side == "buy" else (self.market + 1, self.quantity)
+
+    def get_rank(self) -> int:
+        """Ascends from the best price."""
+        return -self.price if self.side == "buy" else self.price
+
+
+@dataclass(frozen=True)
+class Trade:
+    market: int
+    parties: tuple[str, str]
+    encoding: bytes
+
+
+@dataclass
+class State:
+    totals: Counter[tuple[str, int]] = field(default_factory=Counter)
+    """Free plus held, by address and asset."""
+    orders: dict[tuple[str, int], Order] = field(default_factory=dict)
+    """By owner and order ID, oldest first."""
+    grants: dict[tuple[str, str], int] = field(default_factory=dict)
+    """The grant ID, by account and trade key."""
+    grant_counts: Counter[str] = field(default_factory=Counter)
+    trades: list[Trade] = field(default_factory=list)
+    """Of the current block."""
+    transaction_index: int = 0
+
+    def copy_state(self) -> "State":
+        containers = self.totals.copy(), self.orders.copy(), self.grants.copy(), self.grant_counts.copy()
+        return State(*containers, self.trades.copy(), self.transaction_index)
+
+    def get_balance(self, address: str, asset: int) -> tuple[int, int]:
+        """Returns the free and the held amount."""
+        holds = (order.get_hold() for order in self.orders.values() if order.owner == address)
+        held = sum(amount for held_asset, amount in holds if held_asset == asset)
+        return self.totals[address, asset] - held, held
+
+    def list_levels(self, market: int) -> dict[tuple[str, int], tuple[int, int]]:
+        """Returns the quantity and the order count, by side and price."""
+        levels: dict[tuple[str, int], tuple[int, int]] = {}
+        for order in self.orders.values():
+            if order.market == market:
+                quantity, count = levels.get((order.side, order.price), (0, 0))
+                levels[order.side, order.price] = quantity + order.quantity, count + 1
+        return levels
+
+    def move_funds(self, sender: str, recipient: str, asset: int, amount: int) -> None:
+        self.totals[sender, asset] -= amount
+        self.totals[recipient, asset] += amount
+
+    def remove_order(self, owner: str, operation: Json) -> Order:
+        key = owner, int(operation["orderId"])
+        is_open = key in self.orders and self.orders[key].market == operation["market"]
+        require_condition(is_open, "order_not_found")
+        return self.orders.pop(key)
+
+    def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
+        """Returns the encoding of the fill."""
+        buyer, seller = (taker.owner, maker.owner) if taker.side == "buy" else (maker.owner, taker.owner)
+        self.move_funds(buyer, seller, 0, maker.price * quantity)
+        self.move_funds(seller, buyer, maker.market + 1, quantity)
+        remaining = maker.quantity - quantity
+        self.orders[maker.owner, maker.order_id] = replace(maker, quantity=remaining)
+        if remaining == 0:
+            del self.orders[maker.owner, maker.order_id]
+        fields = decode_address(maker.owner), maker.order_id, SIDES.index(maker.side), maker.price, quantity
+        fill = struct.pack("<32sQBQQ", *fields)
+        prefix = struct.pack("<I32sQ", self.transaction_index, decode_address(taker.owner), taker.order_id)
+        encoding = prefix + fill + struct.pack("<Q", remaining)
+        self.trades.append(Trade(maker.market, (taker.owner, maker.owner), encoding))
+        return fill
+
+    def place_order(self, order: Order, is_post_only: bool) -> bytes:
+        require_condition(order.price > 0 and order.quantity > 0, "zero_amount")
+        require_condition((order.owner, order.order_id) not in self.orders, "duplicate_order_id")
+        asset, hold = order.get_hold()
+        require_condition(self.get_balance(order.owner, asset)[0] >= hold, "insufficient_balance")
+        makers = [
+            maker
+            for maker in self.orders.values()
+            if maker.market == order.market and maker.side != order.side
+            if maker.get_rank() + order.get_rank() <= 0
+        ]
+        require_condition(not (is_post_only and makers), "post_only_crosses")
+        fills, self_trade_ids, remaining = [], [], order.quantity
+        for maker in sorted(makers, key=Order.get_rank):
+            if remaining == 0:
+                break
+            if maker.owner == order.owner:
+                del self.orders[maker.owner, maker.order_id]
+                self_trade_ids.append(struct.pack("<Q", maker.order_id))
+            else:
+                quantity = min(remaining, maker.quantity)
+                fills.append(self.fill_order(order, maker, quantity))
+                remaining -= quantity
+        resting = 0 if order.time_in_force == "ioc" else remaining
+        if resting:
+            self.orders[order.owner, order.order_id] = replace(order, quantity=resting)
+        return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
+
+    def cancel_orders(self, owner: str, market: int | None, from_order_id: int) -> bytes:
+        keys = [
+            key
+            for key, order in self.orders.items()
+            if order.owner == owner and market in (None, order.market) and order.order_id >= from_order_id
+        ]
+        for key in keys:
+            del self.orders[key]
+        return struct.pack("<BIB", CANCELLED_ALL_TAG, len(keys), 0)
+
+    def execute_batch(self, account: str, mode: str, items: list[Json]) -> bytes:
+        require_condition(all(item["op"] in ORDER_OPERATIONS for item in items), "malformed_payload")
+        before, receipts = self.copy_state(), []
+        for index, item in enumerate(items):
+            receipts.append(receipt := self.execute_operation(account, item))
+            if mode == "all_or_nothing" and receipt[0] == FAILURE_TAG:
+                vars(self).update(vars(before))
+                return struct.pack("<BIB", BATCH_ABORTED_TAG, index, receipt[1])
+        return bytes([BATCH_TAG]) + encode_list(receipts)
+
+    def apply_operation(self, account: str, operation: Json) -> bytes:
+        match operation:
+            case {"op": "transfer", "to": recipient, "asset": asset, "amount": amount}:
+                require_condition(self.get_balance(account, asset)[0] >= amount, "insufficient_balance")
+                self.move_funds(account, recipient, asset, amount)
+            case {"op": "place", "timeInForce": time_in_force}:
+                fields = [operation[name] for name in ("orderId", "market", "side", "price", "quantity")]
+                return self.place_order(Order(account, *fields, time_in_force), time_in_force == "post_only")  # type: ignore[call-arg]
+            case {"op": "replace", "newOrderId": order_id, "price": price, "quantity": quantity}:
+                old_order = self.remove_order(account, operation)
+                order = replace(old_order, order_id=order_id, price=price, quantity=quantity)
+                return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
+            case {"op": "cancel"}:
+                self.remove_order(account, operation)
+            case {"op": "cancel_all", "market": market, "fromOrderId": from_order_id}:
+                return self.cancel_orders(account, market, from_order_id)
+            case {"op": "batch", "mode": mode, "items": items}:
+                return self.execute_batch(account, mode, items)
+            case {"op": "grant_key", "key": key}:
+                require_condition((account, key) not in self.grants, "duplicate_key")
+                self.grant_counts[account] += 1
+                self.grants[account, key] = self.grant_counts[account]
+                return struct.pack("<BQ", KEY_GRANTED_TAG, self.grants[account, key])
+            case {"op": "revoke_key", "key": key}:
+                require_condition(self.grants.pop((account, key), None) is not None, "key_not_found")
+        return SUCCESS_RECEIPT
+
+    def execute_operation(self, account: str, operation: Json) -> bytes:
+        """Returns the receipt. An operation that fails changes nothing."""
+        before = self.copy_state()
+        try:
+            return self.apply_operation(account, operation)
+        except OperationError as error:
+            vars(self).update(vars(before))
+            return encode_failure(error.args[0])
+
+    def execute_payload(self, signer: str, payload: Json) -> bytes:
+        delegation, operation = payload.get("delegation"), payload["operation"]
+        if delegation is None:
+            return self.execute_operation(signer, operation)
+        is_granted = self.grants.get((delegation["account"], signer)) == delegation["grantId"]
+        if not is_granted or operation["op"] not in {*ORDER_OPERATIONS, "batch"}:
+            return encode_failure("unauthorized_key")
+        return self.execute_operation(delegation["account"], operation)
+
+
+def encode_events(before: State, after: State, market: int) -> bytes:
+    old_levels, new_levels = before.list_levels(market), after.list_levels(market)
+    keys = [key for key in old_levels | new_levels if old_levels.get(key) != new_levels.get(key)]
+    changes = []
+    for side, price in sort_levels(keys):
+        quantity, count = new_levels.get((side, price), (0, 0))
+        changes.append(struct.pack("<BQQQI", SIDES.index(side), price, quantity, 0, count))
+    trades = [trade.encoding for trade in after.trades if trade.market == market]
+    return encode_list(trades) + encode_list(changes) if trades or changes else b""
+
+
+def sort_levels(keys: Iterable[tuple[str, int]]) -> list[tuple[str, int]]:
+    """Bids, then asks, each from the best price."""
+    return sorted(keys, key=lambda key: (key[0], -key[1] if key[0] == "buy" else key[1]))

@@ -1,0 +1,108 @@
+"""The mutations for the checks of exchange_verdicts.py."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+
+import exchange_verdicts as checks
+import verdicts
+from exchange_model import BATCH_ABORTED_TAG, FAILURE_TAG, encode_failure
+from forgery import Mutation, append_call, change_payload, encode_base64, substitute_call
+from formats import Json
+from history import History
+from record import Call, Transaction, build_transfer_operation
+
+
+def find_transaction(history: History, is_match: Callable[[Json, bytes], bool]) -> Transaction:
+    """Returns a confirmed transaction whose payload and receipt match."""
+    items = ((history.transactions[item.id], item.receipt) for item in history.confirmations)
+    return next(transaction for transaction, receipt in items if is_match(transaction.payload, receipt))
+
+
+def generate_execution_mutations(history: History) -> Iterator[Mutation]:
+    record = history.record
+    aborted = find_transaction(history, lambda _, receipt: receipt[0] == BATCH_ABORTED_TAG)
+    operation = aborted.payload["operation"] | {"mode": "per_item"}
+    yield (
+        "an aborted per_item batch",
+        checks.check_batches,
+        change_payload(record, aborted.id, operation=operation),
+    )
+    read = next(
+        call for call, _ in checks.list_answers(history, "getOpenOrders") if call.result["value"]["orders"]
+    )
+    value = {"orders": read.result["value"]["orders"] * 2}
+    extra_orders = append_call(record, replace(read, result=read.result | {"value": value}))
+    yield "orders that were not undone", checks.check_batches, extra_orders
+
+    refusal = encode_failure("unauthorized_key")
+    delegated = find_transaction(
+        history, lambda payload, receipt: "delegation" in payload and receipt[0] != FAILURE_TAG
+    )
+    delegation = delegated.payload["delegation"]
+    old_grant = change_payload(
+        record, delegated.id, delegation=delegation | {"grantId": delegation["grantId"] - 1}
+    )
+    yield "an order under a revoked grant", checks.check_trade_keys, old_grant
+    transfer = change_payload(record, delegated.id, operation=build_transfer_operation(delegated.signer, 1))
+    yield "a transfer by a trade key", checks.check_trade_keys, transfer
+    refused = find_transaction(history, lambda _, receipt: receipt == refusal)
+    yield (
+        "a refusal of an account's own key",
+        verdicts.check_balances,
+        change_payload(record, refused.id, delegation=None),
+    )
+
+
+def generate_history_mutations(history: History) -> Iterator[Mutation]:
+    pages = (call for call, _ in checks.list_answers(history, "getAccountHistory"))
+    call = next(call for call in pages if len(call.result["batches"]) > 1 and call.result["nextCursor"])
+    batches = call.result["batches"]
+    changes: dict[str, Json] = {
+        "an omitted history entry": {"batches": batches[1:]},
+        "a repeated history entry": {"batches": [batches[0], *batches]},
+        "a history in ascending order": {"batches": batches[::-1]},
+        "a false last page": {"nextCursor": None},
+    }
+    for name, members in changes.items():
+        yield (
+            name,
+            checks.check_history,
+            append_call(history.record, replace(call, result=call.result | members)),
+        )
+
+
+def generate_stream_mutations(history: History) -> Iterator[Mutation]:
+    record, streams = history.record, checks.group_streams(history)
+    for stream, calls in streams.items():
+        if stream.startswith("failover"):
+            call = next(call for call in calls[1:] if checks.list_stream_items(call))
+            yield f"a gap in {stream}", checks.check_streams, substitute_call(record, call, [])
+            yield (
+                f"a duplicate in {stream}",
+                checks.check_streams,
+                substitute_call(record, call, [call, call]),
+            )
+
+    def has_events(call: Call) -> bool:
+        return bool(
+            call.stream
+            and call.result
+            and call.result.get("events", {}).get("markets", [{}])[0].get("events")
+        )
+
+    call = next(filter(has_events, record.calls))
+    events = call.result["events"]
+    markets = [item | {"events": encode_base64(bytes(8))} for item in events["markets"]]
+    uncommitted = substitute_call(
+        record, call, [replace(call, result={"events": events | {"markets": markets}})]
+    )
+    yield "events without a proof", verdicts.check_proofs, uncommitted
+    yield "events that the chain lacks", checks.check_streams, uncommitted
+
+
+def generate_exchange_mutations(history: History) -> Iterator[Mutation]:
+    yield from generate_execution_mutations(history)
+    yield from generate_history_mutations(history)
+    yield from generate_stream_mutations(history)
+    without_streams = [call for call in history.record.calls if not call.stream]
+    yield "no streams", checks.check_exchange_coverage, replace(history.record, calls=without_streams)

@@ -1,0 +1,214 @@
+"""The checks of docs/exchange.md, docs/streams.md and docs/validators.md. Each yields its violations."""
+
+from base64 import b64decode
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+import exchange_model as model
+from formats import Json
+from history import History, describe_call
+from record import Call, Transaction, get_notification_height
+from replay import Position
+from transactions import ORDER_OPERATIONS
+
+MIN_CASE_COUNT = 5
+MAX_FINAL_STREAM_LAG = 50
+"""Blocks by which a stream that fails over may be behind when the clients stop."""
+
+
+def compare_receipts(history: History, is_selected: Callable[[Transaction], bool]) -> Iterator[str]:
+    for item in history.confirmations:
+        transaction, expected = history.transactions.get(item.id), history.replay.receipts.get(item.id, b"")
+        if transaction and is_selected(transaction) and item.receipt != expected:
+            difference = f"receipt {item.receipt.hex()}, expected {expected.hex()}"
+            yield f"{describe_call(item.call)}: {transaction.payload} at {item.position} has {difference}"
+
+
+def list_answers(history: History, method: str) -> Iterator[tuple[Call, model.State]]:
+    for call in history.record.calls:
+        if call.method == method and call.result and call.result["height"] in history.blocks:
+            yield call, history.replay.get_state(call.result["height"])
+
+
+def check_batches(history: History) -> Iterator[str]:
+    """The receipts of batches, and the open orders that they leave, are those of the model."""
+    yield from compare_receipts(history, lambda item: item.payload["operation"]["op"] == "batch")
+    for call, state in list_answers(history, "getOpenOrders"):
+        orders = [order for order in state.orders.values() if order.owner == call.parameters["address"]]
+        expected = sorted(
+            (item.order_id, item.market, item.side, item.price, item.quantity) for item in orders
+        )
+        actual = [
+            (int(item["orderId"]), item["market"], item["side"], int(item["price"]), int(item["quantity"]))
+            for item in call.result["value"]["orders"]
+        ]
+        if actual != expected:
+            yield f"{describe_call(call)}: open orders {actual}, expected {expected}"
+
+
+def is_forbidden_delegation(transaction: Transaction) -> bool:
+    operation = transaction.payload["operation"]
+    names = {item["op"] for item in operation.get("items", [operation])}
+    return "delegation" in transaction.payload and not names <= ORDER_OPERATIONS
+
+
+def check_trade_keys(history: History) -> Iterator[str]:
+    """A key trades only under its current grant, and never transfers, grants or revokes."""
+    yield from compare_receipts(
+        history, lambda item: "delegation" in item.payload or "key" in item.payload["operation"]
+    )
+    for call, state in list_answers(history, "getTradeKeys"):
+        address = call.parameters["address"]
+        expected = {key: grant_id for (account, key), grant_id in state.grants.items() if account == address}
+        actual = {item["key"]: int(item["grantId"]) for item in call.result["value"]["keys"]}
+        if actual != expected:
+            yield f"{describe_call(call)}: trade keys {actual}, expected {expected}"
+
+
+def list_positions(batch: Json) -> list[Position]:
+    confirmation = batch["confirmations"]
+    return [(confirmation["height"], item["index"]) for item in confirmation["transactions"]]
+
+
+def parse_cursor(cursor: str) -> Position:
+    height, index = cursor.split(":")
+    return int(height), int(index)
+
+
+def check_history(history: History) -> Iterator[str]:
+    """A page has exactly the entries between its two cursors, from the `earliestHeight` of its node on."""
+    earliest_heights: dict[int, int] = defaultdict(int)
+    for call in history.record.calls:
+        if call.method == "getStatus" and call.result:
+            earliest_heights[call.node] = max(earliest_heights[call.node], call.result["earliestHeight"])
+    for call, _ in list_answers(history, "getAccountHistory"):
+        page, top = call.result, (call.result["height"] + 1, 0)
+        start = max((page["earliestHeight"], 0), parse_cursor(page["nextCursor"] or "0:0"))
+        end = parse_cursor(call.parameters["cursor"]) if "cursor" in call.parameters else top
+        expected = [
+            item for item in history.replay.entries[call.parameters["address"]] if start <= item < end
+        ]
+        actual = [position for batch in page["batches"][::-1] for position in list_positions(batch)]
+        if actual != expected:
+            difference = sorted(set(actual) ^ set(expected))[:5]
+            yield f"{describe_call(call)} {call.parameters}: the page is wrong at {difference}"
+        if page["earliestHeight"] > earliest_heights[call.node] and not history.record.has_retention:
+            yield f"{describe_call(call)}: the history starts at height {page['earliestHeight']}"
+
+
+def list_stream_items(call: Call) -> list[tuple[int, Json]]:
+    """Returns the heights and the contents that a notification delivers."""
+    height = get_notification_height(call.result)
+    if "account" in call.result:
+        return list(list_positions(call.result["account"]))
+    if "events" in call.result:
+        return [
+            (height, (item["market"], b64decode(item["events"]))) for item in call.result["events"]["markets"]
+        ]
+    return [(height, None)] if call.method == "subscribeBlocks" else []
+
+
+def list_expected_items(history: History, call: Call, heights: range) -> list[tuple[int, Json]]:
+    replay, address = history.replay, call.parameters.get("address")
+    if call.method == "subscribeBlocks":
+        return [(height, None) for height in heights]
+    if call.method == "subscribeAccount":
+        return [position for position in replay.entries[address] if position[0] in heights]
+
+    def list_markets(height: int) -> list[int]:
+        markets = {trade.market for trade in replay.list_trades(height) if address in trade.parties}
+        return sorted(markets) if address else [call.parameters["market"]]
+
+    return [
+        (height, (market, replay.build_events(height, market)))
+        for height in heights
+        for market in list_markets(height)
+    ]
+
+
+def compare_snapshot(history: History, call: Call) -> Iterator[str]:
+    snapshot = call.result["snapshot"]
+    levels = history.replay.get_state(snapshot["height"]).list_levels(call.parameters["market"])
+    expected = [(*key, *levels[key]) for key in model.sort_levels(levels)]
+    actual = [
+        (side, int(level["price"]), int(level["quantity"]), level["orderCount"])
+        for side, name in [("buy", "bids"), ("sell", "asks")]
+        for level in snapshot["value"][name]
+    ]
+    if actual != expected:
+        yield f"{describe_call(call)}: book {actual}, expected {expected}"
+
+
+def group_streams(history: History) -> dict[str, list[Call]]:
+    streams = defaultdict(list)
+    for call in history.record.calls:
+        if call.stream and call.result:
+            streams[call.stream].append(call)
+    return streams
+
+
+def check_streams(history: History) -> Iterator[str]:
+    """Across nodes, a stream delivers the data of the chain, with no gap, duplicate or addition."""
+    for stream, calls in group_streams(history).items():
+        heights = [get_notification_height(call.result) for call in calls]
+        for call, (previous, height) in zip(calls[1:], pairwise(heights), strict=True):
+            if height <= previous:
+                yield f"{describe_call(call)}: {stream} has height {height} after {previous}"
+        if "snapshot" in calls[0].result:
+            yield from compare_snapshot(history, calls[0])
+        covered_heights = range(calls[0].parameters.get("fromHeight", heights[0] + 1), heights[-1] + 1)
+        expected = list_expected_items(history, calls[0], covered_heights)
+        actual = [item for call in calls for item in list_stream_items(call)]
+        if actual != expected:
+            wrong_heights = sorted({height for height, _ in set(actual) ^ set(expected)})
+            yield f"{stream} ({calls[0].method}) differs from the chain at heights {wrong_heights[:5]}"
+
+
+def check_validator_sets(history: History) -> Iterator[str]:
+    """Each epoch ends once, in the committed chain, with a change that a quorum of its set approved.
+
+    `check_proofs` rejects a certificate of any other set than that of its height.
+    """
+    for call, proof in history.change_proofs:
+        epoch = proof.next_committee.epoch - 1
+        if proof != history.changes[epoch]:
+            yield f"{describe_call(call)}: a second change of epoch {epoch}"
+        if proof.change.hex() not in history.record.approved_changes:
+            yield f"{describe_call(call)}: the change of epoch {epoch} was not approved by a quorum"
+        if proof.height not in history.blocks or history.blocks[proof.height][0].block_id != proof.block_id:
+            yield f"{describe_call(call)}: the change at height {proof.height} is not in the chain"
+    for call in history.record.calls:
+        is_final_read = call.method == "getValidatorChanges" and call.sent_at > history.record.healed_at
+        if is_final_read and call.result and len(call.result["proofs"]) != len(history.changes):
+            yield f"{describe_call(call)}: {len(call.result['proofs'])} of {len(history.changes)} proofs"
+
+
+def check_exchange_coverage(history: History) -> Iterator[str]:
+    """A record without the cases that the other checks are for must not pass."""
+    cases: Counter[str] = Counter()
+    for transaction_id, receipt in {item.id: item.receipt for item in history.confirmations}.items():
+        is_unauthorized = receipt == model.encode_failure("unauthorized_key")
+        is_delegated = "delegation" in history.transactions[transaction_id].payload
+        cases["refused trade keys"] += is_unauthorized
+        cases["accepted trade keys"] += is_delegated and not is_unauthorized
+        cases["executed batches"] += receipt[0] == model.BATCH_TAG
+        cases["batches undone"] += receipt[0] == model.BATCH_ABORTED_TAG and receipt[1] > 0
+    cases["forbidden delegations"] = sum(map(is_forbidden_delegation, history.record.transactions))
+    cases["trades"] = sum(len(state.trades) for state in history.replay.states)
+    cases["history pages"] = sum(
+        bool(call.result["batches"]) for call, _ in list_answers(history, "getAccountHistory")
+    )
+    streams = group_streams(history)
+    cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
+    cases["streams that failed over and kept up"] = sum(
+        len({call.node for call in calls}) > 1
+        and get_notification_height(calls[-1].result) + MAX_FINAL_STREAM_LAG
+        >= history.get_height_at_healing()
+        for calls in streams.values()
+    )
+    yield from (f"only {count} {name}" for name, count in cases.items() if count < MIN_CASE_COUNT)
+
+
+EXCHANGE_CHECKS = [check_batches, check_trade_keys, check_history, check_streams, check_exchange_coverage]
+"""For the records that have traders."""

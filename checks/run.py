@@ -1,0 +1,93 @@
+"""One cluster with its recording clients, and the steps that all fault schedules share."""
+
+import subprocess
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from cluster import Cluster
+from formats import Json
+from record import Stall
+from traders import Traders
+
+LOAD_RATE = 2000
+RECOVERY_TIMEOUT = 45.0
+STALL_SECONDS = 6.0
+
+
+class Run:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.clients = cluster, Traders(cluster)
+        self.clients.start_threads()
+
+    def get_honest_nodes(self) -> list[int]:
+        excluded = self.cluster.retired_nodes.union(self.cluster.record.liars)
+        return [node for node in self.cluster.processes if node not in excluded]
+
+    def get_status(self, node: int) -> Json:
+        call = self.clients.statuses.get(node)
+        return (call and call.result) or {}
+
+    def wait_until(
+        self, description: str, condition: Callable[[], bool], timeout: float = RECOVERY_TIMEOUT
+    ) -> None:
+        started_at = time.monotonic()
+        while not condition():
+            if time.monotonic() > started_at + timeout:
+                raise TimeoutError(f"{description}, within {timeout} s")
+            time.sleep(0.1)
+        self.cluster.record_expectation(f"{description}, after {time.monotonic() - started_at:.1f} s", True)
+
+    def wait_for_progress(self, step: str, excluded: list[int] | None = None, block_count: int = 15) -> None:
+        """Waits until each running honest node outside `excluded` is `block_count` heights further.
+
+        A validator must have voted there.
+        """
+        nodes = [node for node in self.get_honest_nodes() if node not in (excluded or [])]
+        height = self.clients.shown_height + block_count
+
+        def has_progressed(node: int) -> bool:
+            status = self.get_status(node)
+            member = "height" if node in self.cluster.followers else "lastVoteHeight"
+            return bool(status.get("phase") == "active" and status[member] >= height)
+
+        self.wait_until(f"{step}: all are at height {height}", lambda: all(map(has_progressed, nodes)))
+
+    def start_traffic(self, rate: int = LOAD_RATE, nodes: list[int] | None = None) -> None:
+        self.wait_for_progress("start", block_count=3)
+        self.clients.fund_accounts([0])
+        self.cluster.start_load(rate, nodes)
+        self.wait_for_progress("load")
+
+    def hold_stall(self, paused: list[int] | None = None) -> None:
+        started_at = time.monotonic()
+        time.sleep(STALL_SECONDS)
+        nodes = [node for node in self.get_honest_nodes() if node not in (paused or [])]
+        self.cluster.record.stalls.append(Stall(started_at, time.monotonic(), nodes))
+
+    def restart_nodes(self, nodes: list[int], *chaos_options: str) -> None:
+        self.cluster.kill_nodes(nodes)
+        self.cluster.start_nodes(nodes, *chaos_options)
+
+    def expect_counter(self, node: int, counter: str) -> None:
+        value = self.get_status(node).get("counters", {}).get(counter, 0)
+        self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
+
+    def run_schedule(self, schedule: Callable[["Run"], None]) -> None:
+        """A timeout ends the schedule, and is recorded as a violation."""
+        try:
+            schedule(self)
+            self.cluster.stop_load()
+            self.wait_for_progress("end", block_count=5)
+        except (TimeoutError, subprocess.TimeoutExpired) as error:
+            self.cluster.record_expectation(str(error), False)
+
+    def read_final_state(self) -> None:
+        self.clients.stop_threads()
+        self.clients.archive_shown_blocks()
+        self.cluster.record.healed_at = time.monotonic()
+        read_node = partial(self.clients.read_final_state, final_height=self.clients.shown_height)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(read_node, self.get_honest_nodes()))
+        self.clients.archive_shown_blocks()
