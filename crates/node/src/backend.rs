@@ -66,6 +66,10 @@ impl Backend for NodeBackend {
         self.admission.queue_submission(transactions, reply);
     }
 
+    fn is_forwarding(&self) -> bool {
+        self.validator_port.is_none()
+    }
+
     fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader)) {
         let committed = self.committed_state.read_committed();
         if let Some(certified) = &committed.certified {

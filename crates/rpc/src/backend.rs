@@ -26,6 +26,10 @@ pub trait Backend: Send + Sync + 'static {
     /// which is the overflow policy of a full queue.
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 
+    /// Whether another node decides on submissions. It may lag, lie or not answer, so an acceptance does
+    /// not show that the transaction is in no committed block.
+    fn is_forwarding(&self) -> bool;
+
     /// Calls `visit` under the read lock of the committed state, with the certified header of the
     /// same height. Does not call it while there is no such header (height 0).
     fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader));

@@ -205,13 +205,20 @@ impl Service {
         results: &mut [Option<ItemResult>],
     ) {
         let mut possible_resends = Vec::new();
-        for (Candidate { index, id, registration }, decision) in candidates.into_iter().zip(decisions) {
+        let is_forwarding = self.backend.is_forwarding();
+        // Read before the lookups, which then rule out a commit up to this height.
+        let pending_height = if is_forwarding { height.min(self.index.get_indexed_height()) } else { height };
+        for (Candidate { index, id, registration }, mut decision) in candidates.into_iter().zip(decisions) {
+            // The lookup runs on this thread, because the filters of the index answer it for a new ID.
+            if is_forwarding && decision.is_ok() && matches!(self.index.find_location(&id), Ok(Some(_))) {
+                decision = Err(AdmissionError::NonceUsed.into());
+            }
             registration.record_decision(decision.is_ok());
             let was_pending = decision == Ok(Inserted::AlreadyPending);
             let pending = TransactionResult {
                 id,
                 status: TransactionStatus::Pending,
-                height,
+                height: pending_height,
                 confirmation: None,
                 was_pending,
             };

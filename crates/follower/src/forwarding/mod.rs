@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal};
 use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -64,6 +65,7 @@ pub struct Forwarder {
     unconfirmed: UnconfirmedSet,
     deliveries: FuturesUnordered<BoxFuture<'static, (Batch, Delivery)>>,
     height: Height,
+    block_time: Timestamp,
 }
 
 fn get_charged_size(transaction: &Transaction) -> usize {
@@ -106,6 +108,7 @@ impl Forwarder {
             dispatcher: Arc::new(Dispatcher::new(upstreams)),
             deliveries: FuturesUnordered::new(),
             height: Height(0),
+            block_time: Timestamp(0),
         }
     }
 
@@ -116,7 +119,9 @@ impl Forwarder {
     /// Verifies signatures on the polling thread, and never returns.
     pub async fn forward_submissions(mut self) -> anyhow::Result<()> {
         let (tip, mut publications) = self.publisher.create_receiver();
-        self.height = tip.map_or(Height(0), |tip| tip.block.get_height());
+        if let Some(tip) = tip {
+            self.handle_commit(&tip.block);
+        }
         let mut next_batch_at = Instant::now();
         loop {
             let receive_submission = async {
@@ -164,6 +169,10 @@ impl Forwarder {
         for submission in submissions {
             let results = verdicts.by_ref().take(submission.transactions.len()).map(|verdict| {
                 let Ok(verified) = verdict else { return Some(Err(Refusal::InvalidSignature)) };
+                // It may be in a deleted block, and an upstream's silence would make it pending, then expired.
+                if verified.get_window().expires_at <= self.block_time {
+                    return Some(Err(AdmissionError::Expired.into()));
+                }
                 match self.unconfirmed.begin_delivery(&verified) {
                     Tracking::Started => {
                         batch.transactions.push(verified.into_inner());
@@ -203,7 +212,7 @@ impl Forwarder {
     }
 
     fn handle_commit(&mut self, block: &Block) {
-        self.height = block.get_height();
+        (self.height, self.block_time) = (block.get_height(), block.get_header().time);
         let overdue = self.unconfirmed.record_block(block, Timestamp::read_system_clock());
         for (upstream, overdue) in overdue.into_iter().enumerate() {
             if overdue.is_dropping {

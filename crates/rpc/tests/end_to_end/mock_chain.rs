@@ -68,6 +68,8 @@ pub struct Behavior {
     /// Reports even a withheld transaction as new.
     pub is_origin: bool,
     pub skips_signatures: bool,
+    /// Acts as a follower whose upstream accepts even a committed transaction.
+    pub has_stale_upstream: bool,
     pub evidence: Vec<Evidence>,
 }
 
@@ -342,7 +344,10 @@ impl Backend for MockBackend {
             } else if item.get_window().expires_at <= block_time {
                 return Err(AdmissionError::Expired.into());
             } else if ledger.used_nonces.contains(&item.get_nonce_key()) {
-                return Err(AdmissionError::NonceUsed.into());
+                return behavior
+                    .has_stale_upstream
+                    .then_some(Inserted::New)
+                    .ok_or(AdmissionError::NonceUsed.into());
             }
             let is_pending = !behavior.is_origin && ledger.pending_nonces.contains(&item.get_nonce_key());
             if !behavior.drops_submissions && ledger.pending_nonces.insert(item.get_nonce_key()) {
@@ -354,6 +359,10 @@ impl Backend for MockBackend {
         };
         let results = transactions.into_iter().map(admit_transaction).collect();
         let _ = reply.send(Admission { height: Height(ledger.blocks.len() as u64), results });
+    }
+
+    fn is_forwarding(&self) -> bool {
+        self.behavior.lock().has_stale_upstream
     }
 
     fn visit_state(&self, visit: &mut dyn FnMut(&State, &CertifiedHeader)) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use jonquil_api::Base64;
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{
@@ -159,6 +160,54 @@ async fn a_connection_gets_one_notification_with_its_own_transactions_in_sequenc
         (&block["method"], &block["params"]["result"]["block"]["transactionCount"]),
         (&json!("block"), &json!(3))
     );
+}
+
+#[tokio::test]
+async fn a_subscriber_that_does_not_read_its_responses_is_disconnected() {
+    const CALL_COUNT: usize = 1500;
+    const BLOCK_COUNT: usize = 200;
+    let chain = Chain::new(1);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    let mut slow = RawConnection::connect_to(&node.get_endpoint()).await;
+    slow.call_method("subscribeBlocks", json!([])).await;
+    // The responses, 30 KB each, fill the socket buffers and then the queue of the connection.
+    for id in 0..CALL_COUNT {
+        slow.send_json(json!({"jsonrpc": "2.0", "id": id, "method": "rpc.discover"})).await;
+    }
+    // The server shares this thread, so each of these calls lets it work on those of `slow`.
+    let client = chain.build_client(&[node.get_endpoint()]);
+    for _ in 0..CALL_COUNT / 10 {
+        client.get_status().await.unwrap();
+    }
+    let mut blocks = client.subscribe_blocks(None).await.unwrap();
+    for _ in 0..BLOCK_COUNT {
+        let height = chain.commit_block(Vec::new());
+        assert_eq!(blocks.receive_update().await.unwrap().get_height(), height);
+    }
+    let mut is_told = false;
+    while let Some(Ok(message)) =
+        tokio::time::timeout(Duration::from_secs(30), slow.0.next()).await.expect("the connection closes")
+    {
+        is_told |= message.to_text().is_ok_and(|text| text.contains("the client reads too slowly"));
+    }
+    assert!(is_told);
+}
+
+#[tokio::test]
+async fn a_follower_confirms_a_resend_that_its_upstream_accepts_again() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().has_stale_upstream = true;
+    let committed = chain.sign_transfer(1);
+    let height = chain.commit_block(vec![committed.clone()]);
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    connection.call_method("getBlock", json!({"height": height})).await;
+    for (transaction, expected_status) in [(committed, "confirmed"), (chain.sign_transfer(2), "pending")] {
+        let parameters = json!({"transaction": encode_transaction(&transaction)});
+        let response = connection.call_method("sendTransaction", parameters).await;
+        assert_eq!(response["result"]["status"], expected_status, "{response}");
+    }
 }
 
 #[tokio::test]
