@@ -140,6 +140,7 @@ impl LyingEngine {
             GossipMessage::Publish(batch.clone()),
             GossipMessage::Backup(batch.clone()),
             GossipMessage::Missed(number),
+            GossipMessage::Reply(vec![batch.clone(); length]),
             GossipMessage::Forward(vec![batch; length]),
             GossipMessage::Head { next: number, previous_digest: 0 },
             GossipMessage::Pull { origin, epoch, sequences: vec![sequence; length] },

@@ -221,7 +221,9 @@ impl Checker {
         let Some((locked_round, locked_id)) = lock.filter(|(_, locked_id)| *locked_id != block_id) else {
             return Ok(());
         };
-        let quorum = self.validator_history.get_committee(height).map_or(0, |it| it.validators.get_quorum());
+        let committee =
+            self.validator_history.get_committee(height).expect("the history starts at the genesis");
+        let quorum = committee.validators.get_quorum();
         // The faulty validators may have prevoted anything.
         let may_have_quorum = |round: u32| {
             let honest_votes =

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use jonquil_storage::{SimulatedDisk, VOTE_LOG_PATH};
-use jonquil_types::{Channel, MonotonicTime, VoteKind};
+use jonquil_types::{Channel, Epoch, MonotonicTime, VoteKind};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -278,7 +278,10 @@ impl Simulation<'_> {
             return;
         }
         let rng = &mut self.scheduler.rng;
-        let path_prefix = choose_item(rng, &["", VOTE_LOG_PATH, "blocks/", "checkpoints/", "validators"]);
+        // Before the first change there is no proof to damage, and the node would count as damaged for nothing.
+        let has_proofs = self.verifier.get_history().get_epoch() > Epoch(0);
+        let prefixes = ["", VOTE_LOG_PATH, "blocks/", "checkpoints/", "validators"];
+        let path_prefix = choose_item(rng, &prefixes[..prefixes.len() - usize::from(!has_proofs)]);
         let path = self.nodes[node].disk.flip_random_bit(path_prefix, rng.random());
         let is_restarted = rng.random_ratio(3, 4);
         self.write_trace(format_args!("node {node} has a flipped bit in {path:?}"));

@@ -277,7 +277,8 @@ impl Simulation<'_> {
             );
             // `DurableRecords::bodies` trusts what a start reads, so a later power loss must not remove it.
             // The history of a restore supersedes it, also if the start discarded that unfinished history.
-            let decided_height = height.max(self.nodes[index].history_height);
+            // Its last certificate proves only that a quorum has stored the commits below that height.
+            let decided_height = height.max(Height(self.nodes[index].history_height.0.saturating_sub(1)));
             let locked_id = signing_state.as_ref().and_then(|state| {
                 state.lock.as_ref().filter(|lock| lock.vote.height > decided_height)?;
                 Some(state.locked_decision?.block_id)

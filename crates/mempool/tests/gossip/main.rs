@@ -46,7 +46,7 @@ fn measure_frame_rate(network: &mut Network, label: &str) -> usize {
 
 #[test]
 fn healthy_networks_deliver_once_in_order_with_few_frames() {
-    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 600), (400, 950)] {
+    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 490), (400, 880)] {
         let mut network = Network::new(count);
         assert!(measure_frame_rate(&mut network, "healthy") <= max_frame_rate);
         assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
