@@ -81,8 +81,9 @@ class Cluster(Network):
         self.record.history_nodes = sorted({*self.nodes[::2], *self.followers})
         self.configure_nodes(self.record.history_nodes, "rpc", account_history=True)
 
-    def run_command(self, *arguments: str) -> None:
-        subprocess.run([self.binaries.jonquil, *arguments], check=True, stdout=subprocess.DEVNULL)
+    def run_command(self, *arguments: str) -> bytes:
+        """Returns the standard output of `jonquil`."""
+        return subprocess.check_output([self.binaries.jonquil, *arguments])
 
     def create_joining_home(self, node: int) -> None:
         home, (host, rpc_port) = self.get_home(node), self.endpoints[node]

@@ -93,7 +93,8 @@ def check_history(history: History) -> Iterator[str]:
         if actual != expected:
             difference = sorted(set(actual) ^ set(expected))[:5]
             yield f"{describe_call(call)} {call.parameters}: the page is wrong at {difference}"
-        if page["earliestHeight"] > earliest_heights[call.node] and not history.record.has_retention:
+        max_start = max(earliest_heights[call.node], history.record.get_restored_height(call.node) + 1)
+        if page["earliestHeight"] > max_start and not history.record.has_retention:
             yield f"{describe_call(call)}: the history starts at height {page['earliestHeight']}"
 
 

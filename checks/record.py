@@ -66,6 +66,8 @@ class Record:
     """The secret key in hex of each validator that is not in the genesis, by address, in node order."""
     approved_changes: list[str] = field(default_factory=list)
     """In hex, the validator set changes that were sent with the approvals of a quorum."""
+    restores: list[tuple[int, int]] = field(default_factory=list)
+    """A node that restored a snapshot, and a height that is not below that of the snapshot."""
     has_retention: bool = False
     damaged_nodes: list[int] = field(default_factory=list)
     """Nodes whose block log may still hold a damaged block, which a node does not fetch again."""
@@ -81,9 +83,15 @@ class Record:
     omissions: list[str] = field(default_factory=list)
     """What this record cannot show."""
 
-    def is_excused_error(self, node: int, error: str) -> bool:
-        """Whether `node` may answer a read with `error` after the last fault."""
-        is_pruned = error == "HistoryPruned" and self.has_retention
+    def get_restored_height(self, node: int) -> int:
+        """Returns the height up to which `node` may lack receipts."""
+        return max((height for item, height in self.restores if item == node), default=0)
+
+    def is_excused_error(self, node: int, error: str, height: int) -> bool:
+        """Whether `node` may answer a read of `height` with `error` after the last fault."""
+        is_pruned = error == "HistoryPruned" and (
+            self.has_retention or height <= self.get_restored_height(node)
+        )
         return is_pruned or (error == "InternalError" and node in self.damaged_nodes)
 
     def write_file(self, path: Path) -> None:

@@ -63,7 +63,11 @@ class Run:
     def hold_stall(self, paused: list[int] | None = None) -> None:
         started_at = time.monotonic()
         time.sleep(STALL_SECONDS)
-        nodes = [node for node in self.get_honest_nodes() if node not in (paused or [])]
+        nodes = [
+            node
+            for node in self.cluster.processes
+            if node not in [*self.cluster.record.liars, *(paused or [])]
+        ]
         self.cluster.record.stalls.append(Stall(started_at, time.monotonic(), nodes))
 
     def restart_nodes(self, nodes: list[int], *chaos_options: str) -> None:
@@ -74,13 +78,17 @@ class Run:
         value = self.get_status(node).get("counters", {}).get(counter, 0)
         self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
 
+    def expect_restore(self, node: int) -> None:
+        self.expect_counter(node, "restored_snapshots")
+        self.cluster.record.restores.append((node, self.clients.shown_height))
+
     def run_schedule(self, schedule: Callable[["Run"], None]) -> None:
-        """A timeout ends the schedule, and is recorded as a violation."""
+        """A timeout or a failed command ends the schedule, and is recorded as a violation."""
         try:
             schedule(self)
             self.cluster.stop_load()
             self.wait_for_progress("end", block_count=5)
-        except (TimeoutError, subprocess.TimeoutExpired) as error:
+        except (TimeoutError, subprocess.SubprocessError) as error:
             self.cluster.record_expectation(str(error), False)
 
     def read_final_state(self) -> None:

@@ -171,7 +171,7 @@ def run_retention(run: Run) -> None:
     cluster.start_nodes([2])
     run.wait_for_progress("an old disk among pruned peers", block_count=10)
     for node in [2, 3, 6]:
-        run.expect_counter(node, "restored_snapshots")
+        run.expect_restore(node)
     cluster.kill_nodes([0, 1])
     run.wait_for_progress("the quorum needs all restored validators")
     # Node 6 keeps running, so the final reads test what it remembers from before its pause.
@@ -207,7 +207,7 @@ def run_followers(run: Run) -> None:
     cluster.erase_disk(5)
     cluster.start_nodes([4, 5])
     run.wait_for_progress("followers with an old and an empty disk")
-    run.expect_counter(5, "restored_snapshots")
+    run.expect_restore(5)
     cluster.kill_nodes([1, 3])
     run.hold_stall()
     cluster.kill_nodes([0, 2])
@@ -237,6 +237,40 @@ def run_upgrade(run: Run) -> None:
     run.wait_for_progress("the halt height removed")
 
 
+def run_recovery(run: Run) -> None:
+    """7 validators, of which more than f lose their disks. The runbook's offline commands repair them."""
+    cluster, intact_nodes = run.cluster, [0, 2, 4]
+    lost_nodes = [node for node in cluster.nodes if node not in intact_nodes]
+    cluster.configure_storage(checkpoint_interval=32)
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic()
+    for has_stall in (True, False, False):
+        cluster.kill_nodes(cluster.nodes)
+        for node in lost_nodes:
+            cluster.erase_disk(node)
+        if has_stall:
+            cluster.start_nodes(cluster.nodes)
+            run.hold_stall()
+            cluster.kill_nodes(cluster.nodes)
+        exports = [cluster.directory / f"{node}.votes" for node in intact_nodes]
+        for node, path in zip(intact_nodes, exports, strict=True):
+            path.write_bytes(
+                cluster.run_command("recover", "export-votes", f"--home={cluster.get_home(node)}")
+            )
+        for node in lost_nodes:
+            cluster.run_command(
+                "recover", "vote-log", f"--home={cluster.get_home(node)}", "--from", *map(str, exports)
+            )
+        cluster.start_nodes(cluster.nodes)
+        run.wait_for_progress("4 vote logs rebuilt", block_count=30)
+    cluster.kill_nodes([2])
+    cluster.corrupt_first_receipts(2)
+    host, port = cluster.endpoints[0]
+    cluster.run_command("recover", "blocks", f"--home={cluster.get_home(2)}", f"--endpoints={host}:{port}")
+    cluster.start_nodes([2])
+    run.wait_for_progress("a damaged block fetched again")
+
+
 SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "outages": (Layout(10), run_outages),
     "disks": (Layout(7), run_disks),
@@ -244,4 +278,5 @@ SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "retention": (Layout(7), run_retention),
     "followers": (Layout(4, follower_count=3), run_followers),
     "changes": (Layout(4, joining_count=4), run_changes),
+    "recovery": (Layout(7), run_recovery),
 }

@@ -147,13 +147,15 @@ class Traders(Clients):
         elif method == "subscribeBook":
             del parameters["proofOnly"]
         (host, port), sent_at = self.network.endpoints[node], time.monotonic()
+        # A replay runs on a thread of low priority, which a busy machine may not schedule for seconds.
+        timeout = STREAM_TIMEOUT if last_height is None else seconds
         url = f"ws://{host}:{port}"
-        options: Json = {"open_timeout": 1, "close_timeout": 0, "max_size": None, "proxy": None}
+        options: Json = {"open_timeout": 1, "close_timeout": 0.2, "max_size": None, "proxy": None}
         with suppress(OSError, WebSocketException), connect(url, **options) as socket:
             socket.send(json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}))
-            _, error = parse_response(socket.recv(STREAM_TIMEOUT))
+            _, error = parse_response(socket.recv(timeout))
             while error is None and time.monotonic() < sent_at + seconds:
-                result, error = parse_response(socket.recv(STREAM_TIMEOUT))
+                result, error = parse_response(socket.recv(timeout))
                 call = Call(node, method, parameters, sent_at, time.monotonic(), result, error, stream)
                 self.record.calls.append(call)
                 if error is None:
@@ -189,10 +191,11 @@ class Traders(Clients):
         connection = Connection(self.network, node, timeout=10)
         for index in range(len(self.topics)):
             error = self.replay_stream(node, index, 1, final_height)
-            status = connection.call_method("getStatus").result
-            if error == "HistoryPruned" and status and status["earliestHeight"] > 1:
-                error = self.replay_stream(node, index, status["earliestHeight"], final_height)
-            if error and not self.record.is_excused_error(node, error):
+            status = connection.call_method("getStatus").result or {"earliestHeight": 1}
+            first_height = max(status["earliestHeight"], self.record.get_restored_height(node) + 1)
+            if error == "HistoryPruned" and first_height > 1:
+                error = self.replay_stream(node, index, first_height, final_height)
+            if error and not self.record.is_excused_error(node, error, first_height):
                 self.network.record_expectation(f"node {node} replays {self.topics[index]}: {error}", False)
         if node in self.record.history_nodes:
             self.read_history([connection], self.record.traders[node % TRADER_COUNT], 1000, 1000)

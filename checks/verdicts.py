@@ -46,7 +46,13 @@ def check_durability(history: History) -> Iterator[str]:
             yield f"{confirmation.id} was confirmed at {confirmation.position}, and is at {position}"
     for call in history.record.calls:
         is_final_read = call.sent_at > healed_at and "minHeight" in call.parameters
-        if is_final_read and call.error and not history.record.is_excused_error(call.node, call.error):
+        position = history.own_positions.get(call.parameters.get("id"), (final_height, 0))
+        height = call.parameters.get("height", position[0])
+        if (
+            is_final_read
+            and call.error
+            and not history.record.is_excused_error(call.node, call.error, height)
+        ):
             yield f"{describe_call(call)} {call.parameters}: {call.error} after the last fault"
 
 
