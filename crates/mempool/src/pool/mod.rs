@@ -3,6 +3,7 @@
 //! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
 //! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
 
+mod blocks;
 mod conflicts;
 mod containers;
 mod expiry;
@@ -18,14 +19,13 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::fast::FixedState;
-use hashbrown::HashSet;
 use jonquil_types::{
     Block, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::blocks::BlockValidityError;
 use self::conflicts::ConflictStore;
 use self::containers::{Slot, SlotIndex};
 use self::expiry::ExpiryIndex;
@@ -39,8 +39,6 @@ pub use self::selection::SelectionRequest;
 
 /// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
 pub const MAX_PREFIX_CANDIDATES: usize = 8;
-/// One commit expires at most this many transactions, and activates at most this many accounts.
-const MAX_MAINTENANCE_COUNT: usize = 4096;
 /// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
 const EXPIRIES_PER_INSERTION: usize = 2;
 /// Transactions whose cache misses overlap. Their cache lines must fit in the first-level cache.
@@ -102,16 +100,6 @@ pub enum AdmissionError {
     MempoolFull,
     #[error("the account's pending transactions exceed its share of the mempool")]
     AccountLimit,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BlockValidityError {
-    #[error("the block time is outside the validity window of transaction {0}")]
-    OutsideWindow(TransactionId),
-    #[error("transaction {0} has the nonce of a committed transaction")]
-    ReplayedNonce(TransactionId),
-    #[error("transaction {0} has the nonce of an earlier transaction in the block")]
-    DuplicateNonce(TransactionId),
 }
 
 pub struct Mempool {
@@ -369,100 +357,6 @@ impl Mempool {
             candidates
                 .filter(|item| self.find_by_id(&item.get_id()).is_none())
                 .for_each(|item| visit(position, item));
-        }
-    }
-
-    /// Checks the validity windows and nonces of a child of the last committed block. The result depends
-    /// only on `block` and on the blocks that were committed in the 120 s before it.
-    pub fn check_block(&self, block: &Block) -> Result<(), BlockValidityError> {
-        let (time, transactions) = (block.get_header().time, block.get_transactions());
-        let mut nonce_keys =
-            HashSet::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
-        for chunk in transactions.chunks(PREFETCH_COUNT) {
-            self.prefetch_nonces(chunk);
-            for transaction in chunk {
-                if !transaction.get_window().contains_time(time) {
-                    return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
-                }
-                if !nonce_keys.insert(transaction.get_nonce_key()) {
-                    return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
-                }
-            }
-            if let Some(item) =
-                chunk.iter().find(|item| self.replay_set.is_nonce_used(item.get_nonce_key(), time))
-            {
-                return Err(BlockValidityError::ReplayedNonce(item.get_id()));
-            }
-        }
-        Ok(())
-    }
-
-    /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.
-    /// Call it in ascending height. Heights may jump when the replay set is rebuilt.
-    pub fn commit_block(&mut self, block: &Block) {
-        self.record_nonces(block);
-        self.remove_nonces(block.get_transactions());
-        self.remove_expired(MAX_MAINTENANCE_COUNT);
-    }
-
-    /// Like [`Self::commit_block`], but leaves the removal, which no vote waits for, to
-    /// [`Self::remove_committed`]. Until then the transactions still count as pending.
-    pub fn begin_commit(&mut self, block: Arc<Block>) {
-        self.record_nonces(&block);
-        self.removal = Some((block, 0));
-    }
-
-    pub fn has_unfinished_commit(&self) -> bool {
-        self.removal.is_some()
-    }
-
-    /// Continues the work of [`Self::begin_commit`] for at most `max_count` transactions of its block.
-    pub fn remove_committed(&mut self, max_count: usize) {
-        let Some((block, start)) = self.removal.take() else { return };
-        let remaining = &block.get_transactions()[start..];
-        self.remove_nonces(&remaining[..max_count.min(remaining.len())]);
-        if max_count < remaining.len() {
-            self.removal = Some((block, start + max_count));
-        } else {
-            self.remove_expired(MAX_MAINTENANCE_COUNT);
-        }
-    }
-
-    fn record_nonces(&mut self, block: &Block) {
-        self.remove_committed(usize::MAX);
-        self.replay_set.advance_time(block.get_header().time);
-        for chunk in block.get_transactions().chunks(PREFETCH_COUNT) {
-            self.prefetch_nonces(chunk);
-            for transaction in chunk {
-                self.replay_set
-                    .insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
-            }
-        }
-        let time = block.get_header().time;
-        self.queues.activate_accounts(time, MAX_MAINTENANCE_COUNT);
-        self.conflicts.remove_obsolete(|item| {
-            item.get_window().expires_at <= time || self.replay_set.is_nonce_used(item.get_nonce_key(), time)
-        });
-    }
-
-    /// Removes the pending transactions that have the nonce of one of `transactions`.
-    fn remove_nonces(&mut self, transactions: &[Transaction]) {
-        for chunk in transactions.chunks(PREFETCH_COUNT) {
-            // One pass per level of indirection, so that the cache misses of each level overlap.
-            chunk.iter().for_each(Transaction::prefetch_header);
-            chunk.iter().for_each(|item| self.prefetch_indexes(item));
-            for transaction in chunk {
-                if let Some(slot) = self.nonce_index.find_slots(transaction.get_nonce_key()).next() {
-                    self.queues.entries.prefetch_value(slot);
-                    self.expiry_index.prefetch_slot(slot);
-                }
-                self.queues.prefetch_account(transaction.get_signer());
-            }
-            for transaction in chunk {
-                if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {
-                    self.remove_slot(slot);
-                }
-            }
         }
     }
 
