@@ -1,4 +1,4 @@
-//! Start-up of a follower, and the feed that any node can serve.
+//! Start-up of a follower.
 //!
 //! ```text
 //! feed (upstream sessions) ─► execution ─► block-log, checkpoint, rpc, feed (own followers)
@@ -10,8 +10,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use jonquil_engine::Verifier;
 use jonquil_follower::{
-    FeedServer, FollowerConfig, Forwarder, Publisher, SubmissionQueue, SyncParameters, SyncPorts,
-    Synchronizer, Upstreams, check_trusted_checkpoint,
+    FollowerConfig, Forwarder, SubmissionQueue, SyncParameters, SyncPorts, Synchronizer, Upstreams,
+    check_trusted_checkpoint,
 };
 use jonquil_rpc::Admission;
 use jonquil_storage::FileSystemDisk;
@@ -19,57 +19,19 @@ use jonquil_types::{
     BlockRecord, CachingVerifier, CertifiedBlock, Committee, EngineStatus, Transaction, ValidatorHistory,
     read_json_file,
 };
-use jonquil_workers::ServingWorker;
 use parking_lot::RwLock;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use crate::backend::{NodeBackend, SubmissionSink};
+use crate::feed::FeedService;
 use crate::monitoring::MonitoringServer;
 use crate::node::{recover_chain, start_rpc_server};
-use crate::threads::{ThreadPriority, ThreadSet, lower_thread_priority};
+use crate::threads::{ThreadPriority, ThreadSet};
 use crate::workers::{ExecutionStage, spawn_storage};
 use crate::{Home, Node};
 
 pub type FollowerHome = Home<()>;
-
-/// The feed of one node, and the thread on which all of its connections run.
-pub(crate) struct FeedService {
-    pub(crate) publisher: Publisher,
-    pub(crate) server: Arc<FeedServer>,
-    runtime: Runtime,
-}
-
-impl FeedService {
-    /// A validator passes `ThreadPriority::Background`, so that its votes go before its followers.
-    pub(crate) fn new<Key>(
-        home: &Home<Key>,
-        tip: Option<&CertifiedBlock>,
-        verifier: Arc<Verifier>,
-        worker: &ServingWorker,
-        priority: ThreadPriority,
-    ) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("feed")
-            .on_thread_start(move || {
-                if priority == ThreadPriority::Background {
-                    lower_thread_priority();
-                }
-            })
-            .enable_all()
-            .build()
-            .context("cannot start the feed thread")?;
-        let publisher = Publisher::new(tip.cloned());
-        let server =
-            FeedServer::new(home.config.feed.clone(), verifier, publisher.clone(), worker.create_copy());
-        Ok(Self { publisher, server: Arc::new(server), runtime })
-    }
-
-    pub(crate) fn start_listening(&self, backend: Arc<NodeBackend>) -> Result<()> {
-        self.runtime.block_on(self.server.start_listening(backend))
-    }
-}
 
 impl SubmissionSink for SubmissionQueue {
     /// The validators throttle, and their refusals are passed on.

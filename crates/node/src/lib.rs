@@ -13,6 +13,7 @@ mod backend;
 mod config;
 mod cpu_quota;
 mod engine_thread;
+mod feed;
 mod follower;
 mod home;
 mod inbound;

@@ -19,7 +19,7 @@ use crate::admission::AdmissionVerifier;
 use crate::backend::NodeBackend;
 use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
-use crate::follower::FeedService;
+use crate::feed::FeedService;
 use crate::inbound::MessageDecoder;
 use crate::inbox::Inbox;
 use crate::mesh::{Mesh, build_network_config, log_membership};

@@ -1,0 +1,52 @@
+//! The feed that a validator or a follower serves to its own followers.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use jonquil_engine::Verifier;
+use jonquil_follower::{FeedServer, Publisher};
+use jonquil_types::CertifiedBlock;
+use jonquil_workers::ServingWorker;
+use tokio::runtime::Runtime;
+
+use crate::Home;
+use crate::backend::NodeBackend;
+use crate::threads::{ThreadPriority, lower_thread_priority};
+
+/// The feed of one node, and the thread on which all of its connections run.
+pub(crate) struct FeedService {
+    pub(crate) publisher: Publisher,
+    pub(crate) server: Arc<FeedServer>,
+    pub(crate) runtime: Runtime,
+}
+
+impl FeedService {
+    /// A validator passes `ThreadPriority::Background`, so that its votes go before its followers.
+    pub(crate) fn new<Key>(
+        home: &Home<Key>,
+        tip: Option<&CertifiedBlock>,
+        verifier: Arc<Verifier>,
+        worker: &ServingWorker,
+        priority: ThreadPriority,
+    ) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("feed")
+            .on_thread_start(move || {
+                if priority == ThreadPriority::Background {
+                    lower_thread_priority();
+                }
+            })
+            .enable_all()
+            .build()
+            .context("cannot start the feed thread")?;
+        let publisher = Publisher::new(tip.cloned());
+        let server =
+            FeedServer::new(home.config.feed.clone(), verifier, publisher.clone(), worker.create_copy());
+        Ok(Self { publisher, server: Arc::new(server), runtime })
+    }
+
+    pub(crate) fn start_listening(&self, backend: Arc<NodeBackend>) -> Result<()> {
+        self.runtime.block_on(self.server.start_listening(backend))
+    }
+}
