@@ -2,12 +2,11 @@
 
 use std::num::NonZeroU64;
 
-use clap::Parser;
-use jonquil::{Command, Localnet, NodeCommand};
+use jonquil::Localnet;
 use jonquil_node::{NodeConfig, load_config, write_config};
 use serde_json::Value;
 
-use crate::support::{PROGRAM, Workspace, find_port_range, wait_until};
+use crate::support::{Workspace, wait_until};
 
 pub const SNAPSHOT_THRESHOLD: u64 = 24;
 
@@ -21,16 +20,11 @@ impl Cluster {
     /// Starts no process.
     pub fn new(validator_count: u16, follower_count: u16) -> Self {
         let workspace = Workspace::new();
-        let arguments = format!(
-            "jonquil localnet --accounts 1000 --no-latency --block-interval 50ms --validators {validator_count} \
-             --followers {follower_count} --base-port {}",
-            find_port_range(3 * validator_count + 2 * follower_count)
+        let localnet = workspace.create_localnet(
+            validator_count,
+            follower_count,
+            "--accounts 1000 --block-interval 50ms",
         );
-        let Command::Localnet(mut options) = Command::parse_from(arguments.split_whitespace()) else {
-            unreachable!()
-        };
-        options.data_dir = Some(workspace.get_path("net"));
-        let localnet = Localnet::create_homes(&options, NodeCommand::new(PROGRAM)).unwrap();
         let endpoints = [localnet.get_endpoints(), localnet.get_follower_endpoints()].concat();
         let cluster = Self { localnet, workspace, endpoints };
         for index in 0..cluster.endpoints.len() {

@@ -38,6 +38,22 @@ impl Workspace {
         command
     }
 
+    /// Writes the homes in `net`, or resumes the chain there, with `arguments` of `jonquil localnet`. Starts no process.
+    pub fn create_localnet(&self, validator_count: u16, follower_count: u16, arguments: &str) -> Localnet {
+        let command = format!(
+            "jonquil localnet --no-latency --validators {validator_count} --followers {follower_count} \
+             --base-port {} {arguments}",
+            find_port_range(3 * validator_count + 2 * follower_count)
+        );
+        let jonquil::Command::Localnet(mut options) =
+            jonquil::Command::parse_from(command.split_whitespace())
+        else {
+            unreachable!()
+        };
+        options.data_dir = Some(self.get_path("net"));
+        Localnet::create_homes(&options, NodeCommand::new(PROGRAM)).unwrap()
+    }
+
     pub fn run_command(&self, arguments: &str) -> Output {
         self.build_command(arguments).output().unwrap()
     }
@@ -96,15 +112,7 @@ pub fn wait_until_active(localnet: &mut Localnet) {
 
 pub fn start_cluster() -> Cluster {
     let mut workspace = Workspace::new();
-    let arguments = format!(
-        "jonquil localnet --accounts 1000 --no-latency --block-interval 50ms --base-port {}",
-        find_base_port()
-    );
-    let jonquil::Command::Localnet(mut options) = jonquil::Command::parse_from(arguments.split(' ')) else {
-        unreachable!()
-    };
-    options.data_dir = Some(workspace.get_path("net"));
-    let mut localnet = Localnet::create_homes(&options, NodeCommand::new(PROGRAM)).unwrap();
+    let mut localnet = workspace.create_localnet(4, 0, "--accounts 1000 --block-interval 50ms");
     localnet.start_all().unwrap();
     wait_until_active(&mut localnet);
     workspace.endpoints = localnet.get_endpoints().join(",");
