@@ -13,7 +13,7 @@ use crate::{Action, Message, SyncRequest, SyncResponse};
 /// Blocks that are requested or buffered at once.
 const BLOCK_WINDOW: u64 = 16;
 /// How long reconstruction may take for a decided block before the whole block is requested.
-const RECONSTRUCTION_GRACE: Duration = Duration::from_millis(150);
+const RECONSTRUCTION_TIMEOUT: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct BlockSync {
@@ -111,7 +111,7 @@ impl Engine {
             && self
                 .current
                 .decided_at
-                .map_or(certified_height == height, |at| self.now.monotonic - at < RECONSTRUCTION_GRACE);
+                .map_or(certified_height == height, |at| self.now.monotonic - at < RECONSTRUCTION_TIMEOUT);
         self.request_blocks(
             if is_held || is_decided_recently { height + 1 } else { height },
             certified_height,
