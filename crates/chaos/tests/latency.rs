@@ -21,6 +21,7 @@ fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
         memo_bytes: 0,
         bursts: false,
         hot_ingress_percent: 0,
+        no_quarantine: true,
         outage: None,
         links: Default::default(),
     };

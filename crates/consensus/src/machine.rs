@@ -354,6 +354,11 @@ impl RoundMachine {
         self.commit_certificate.as_ref()
     }
 
+    /// Compares `signed` with the counted vote of its signer, without counting it.
+    pub fn find_conflict(&self, signed: SignedVote) -> Option<Evidence> {
+        self.tally.find_conflict(signed)
+    }
+
     pub fn iter_newest_votes(&self) -> impl Iterator<Item = SignedVote> {
         self.tally.iter_newest_votes()
     }

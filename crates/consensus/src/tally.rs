@@ -50,9 +50,8 @@ impl Tally {
             return None;
         }
         let step = self.steps.entry(get_position(&vote)).or_default();
-        if let Some(&first) = step.votes.get(&signed.signer) {
-            return (first.vote != vote)
-                .then_some(TallyEvent::Equivocation(Evidence { first, second: signed }));
+        if step.votes.contains_key(&signed.signer) {
+            return self.find_conflict(signed).map(TallyEvent::Equivocation);
         }
         step.votes.insert(signed.signer, signed);
         let count = step.ballot_counts.entry(vote.ballot).or_default();
@@ -64,6 +63,11 @@ impl Tally {
                 signatures: matching.map(|it| (it.signer, it.signature)).collect(),
             })
         })
+    }
+
+    pub(crate) fn find_conflict(&self, second: SignedVote) -> Option<Evidence> {
+        let first = *self.steps.get(&get_position(&second.vote))?.votes.get(&second.signer)?;
+        first.conflicts_with(&second).then_some(Evidence { first, second })
     }
 
     fn update_newest_vote(&mut self, signed: SignedVote) {

@@ -46,6 +46,9 @@ pub struct ConsensusConfig {
     /// Relays per group for the votes of round 0. With 0, every vote goes to every validator, which
     /// saves a hop but nearly doubles all frames at 100 validators (`journal/vote-relays.md`).
     pub vote_relay_count: u8,
+    /// How long a provably faulty peer is disconnected the first time. Zero keeps all peers connected.
+    #[serde(with = "humantime_serde")]
+    pub quarantine_duration: Duration,
     /// Announce the next height after the precommit instead of after the commit.
     pub pipelining: bool,
 }
@@ -67,6 +70,7 @@ impl Default for ConsensusConfig {
             silence_timeout: Duration::from_millis(700),
             block_work_limit: Duration::from_millis(150),
             vote_relay_count: 2,
+            quarantine_duration: Duration::from_secs(600),
             pipelining: true,
         }
     }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use jonquil_mempool::{AdmissionError, Inserted, Mempool};
 use jonquil_types::{
-    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Evidence, ExecutionOutput, Hash,
-    Height, PublicKey, SignedChange, SigningState, Transaction, TransactionId, ValidatorHistory,
-    ValidatorIndex, VerifiedTransaction,
+    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Epoch, Evidence,
+    ExecutionOutput, Hash, Height, PublicKey, SignedChange, SigningState, Transaction, TransactionId,
+    ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, SnapshotManifest, SyncRequest, VerifiedMessage};
@@ -49,7 +49,11 @@ pub enum Event {
         message: VerifiedMessage,
     },
     /// A frame of this peer did not decode or verify.
-    InvalidMessage(ValidatorIndex),
+    InvalidMessage {
+        from: ValidatorIndex,
+        /// The highest signed height of a decoded message, and the epoch that the verifier assumed for it.
+        signed_at: Option<(Height, Epoch)>,
+    },
     /// Client transactions, answered by `Action::Admitted` with the same `token`.
     Submit {
         token: u64,

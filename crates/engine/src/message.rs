@@ -13,7 +13,7 @@ use jonquil_types::{
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// The sender's own votes, a relay's batch, or the newest vote of each validator for a peer in an
-    /// earlier round.
+    /// earlier round. Two adjacent votes that conflict are evidence against their signer.
     Votes(Vec<SignedVote>),
     Certificate(Certificate),
     /// The heartbeat of a validator that has sent no vote recently.
@@ -106,6 +106,19 @@ impl Message {
             Self::Votes(votes) => votes,
             Self::RelayVote(vote) => std::slice::from_ref(vote),
             _ => &[],
+        }
+    }
+
+    /// Returns the highest height of the votes, the proposal or the certificate that a consensus, propagation
+    /// or block message carries.
+    pub(crate) fn get_signed_height(&self) -> Option<Height> {
+        match self {
+            Self::Certificate(certificate)
+            | Self::SyncResponse(SyncResponse::Block(CertifiedBlock { certificate, .. })) => {
+                Some(certificate.vote.height)
+            }
+            Self::Propagation(message) => Some(message.get_proposal()?.proposal.height),
+            _ => self.get_votes().iter().map(|signed| signed.vote.height).max(),
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use jonquil_types::{Committee, Height, PublicKey, ValidatorHistory, ValidatorIndex};
 
-use crate::Event;
+use crate::{Event, Misbehavior};
 
 /// Certified heights of an epoch after which removed validators are dropped. The first one shows that a
 /// quorum has the last block of the previous epoch; the others give the removed nodes time to learn of it.
@@ -36,6 +36,8 @@ pub struct PeerTable {
     own_index: ValidatorIndex,
     /// Whether the removed validators are still connected. They may hold the only copies of a block.
     pub(crate) keeps_removed_peers: bool,
+    /// By mesh index.
+    pub(crate) quarantined_peers: BTreeMap<ValidatorIndex, Misbehavior>,
 }
 
 /// Returns every key that `history` has ever had, with its latest region and address.
@@ -77,6 +79,7 @@ impl PeerTable {
             own_index: ValidatorIndex(own_index.expect("the keys include own_key") as u16),
             keeps_removed_peers: history.get_epoch().0 > 0
                 && needs_removed_peers(history.get_latest(), certified_height),
+            quarantined_peers: BTreeMap::new(),
             peers,
             history,
         }
@@ -111,7 +114,13 @@ impl PeerTable {
         let peers = (0..).map(ValidatorIndex).zip(&self.peers);
         let is_allowed =
             |index| index != self.own_index && (self.keeps_removed_peers || self.is_validator(index));
-        peers.filter(move |(index, _)| is_allowed(*index)).map(|(_, peer)| peer)
+        let allowed = peers.filter(move |(index, _)| is_allowed(*index)).map(|(_, peer)| peer);
+        allowed.filter(|peer| !self.quarantined_peers.contains_key(&peer.mesh_index))
+    }
+
+    /// Keyed by mesh index.
+    pub fn get_quarantined_peers(&self) -> &BTreeMap<ValidatorIndex, Misbehavior> {
+        &self.quarantined_peers
     }
 
     pub fn get_mesh_index(&self, index: ValidatorIndex) -> Option<ValidatorIndex> {
@@ -132,7 +141,7 @@ impl PeerTable {
     pub fn convert_event(&self, mut event: Event) -> Option<Event> {
         if let Event::PeerConnected(peer)
         | Event::PeerDisconnected(peer)
-        | Event::InvalidMessage(peer)
+        | Event::InvalidMessage { from: peer, .. }
         | Event::Message { from: peer, .. } = &mut event
         {
             *peer = self.find_index(*peer)?;

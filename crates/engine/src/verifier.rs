@@ -156,7 +156,9 @@ impl Verifier {
                 if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
                     (Event::Message { from, message: VerifiedMessage { message, signed_at } }, work)
                 } else {
-                    (Event::InvalidMessage(from), work)
+                    let add_epoch = |height| Some((height, history.get_committee(height)?.epoch));
+                    let signed_at = message.get_signed_height().and_then(add_epoch);
+                    (Event::InvalidMessage { from, signed_at }, work)
                 }
             };
         messages.into_iter().zip(statements).map(build_event).collect()

@@ -24,6 +24,8 @@ use crate::{NetworkConfig, NetworkCounters, Peer, PeerEvent};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(400);
+/// Applies instead while the peer rejects this node's key, since each attempt costs it two TLS handshakes.
+const MAX_REJECTED_REDIAL_DELAY: Duration = Duration::from_secs(5);
 /// A session that ends sooner counts as a failed dial, so that a flapping peer is dialled slowly.
 const STABLE_SESSION_DURATION: Duration = Duration::from_secs(1);
 /// Bounds the rate of `PeerEvent`s that a reconnecting peer can cause.
@@ -146,7 +148,7 @@ impl Supervisor {
             let _ = task.handle.await;
             self.router.accepted_senders.lock().remove(&index);
             task.sessions.set_connections([None, None]);
-            task.sessions.report_disconnection("the validator set has changed");
+            task.sessions.report_disconnection("it has left the mesh or has a new address");
         }
         for peer in peers {
             if peer.index != own_index && !self.tasks.contains_key(&peer.index) {
@@ -249,7 +251,12 @@ impl PeerSessions {
                 Err(_) => {}
             }
             sleep(redial_delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            redial_delay = (redial_delay * 2).min(MAX_REDIAL_DELAY);
+            let is_rejected = reported_error_kind == Some(io::ErrorKind::InvalidData);
+            redial_delay = (redial_delay * 2).min(if is_rejected {
+                MAX_REJECTED_REDIAL_DELAY
+            } else {
+                MAX_REDIAL_DELAY
+            });
         }
     }
 

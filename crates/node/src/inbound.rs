@@ -53,7 +53,7 @@ impl FrameHandler for MessageDecoder {
                 self.messages.push((from, message));
                 self.permits.push(permit);
             }
-            None => self.undecodable_frames.push((Event::InvalidMessage(from), permit)),
+            None => self.undecodable_frames.push((Event::InvalidMessage { from, signed_at: None }, permit)),
         }
     }
 
@@ -62,7 +62,7 @@ impl FrameHandler for MessageDecoder {
         let now = Instant::now();
         self.cpu_quota.follow_history(self.verifier.get_history(), now);
         let events = results.into_iter().zip(self.permits.drain(..)).map(|((event, work), permit)| {
-            if let Event::Message { from, .. } | Event::InvalidMessage(from) = event
+            if let Event::Message { from, .. } | Event::InvalidMessage { from, .. } = event
                 && self.channel == Channel::Consensus
             {
                 permit.throttle_sender(self.cpu_quota.charge_message(from, work, now));

@@ -74,10 +74,17 @@ impl Mesh {
     pub(crate) fn set_table(&mut self, table: Arc<PeerTable>) {
         self.verifier.update_history(table.get_history());
         self.membership.set_peers(list_peers(&self.section, &table));
-        if table.get_committee().epoch == self.table.get_committee().epoch {
-            tracing::info!("the removed validators are no longer needed as peers");
-        } else {
+        let (old_peers, new_peers) = (self.table.get_quarantined_peers(), table.get_quarantined_peers());
+        for (peer, misbehavior) in new_peers.iter().filter(|(peer, _)| !old_peers.contains_key(peer)) {
+            tracing::warn!(%peer, "the peer is quarantined: {misbehavior}");
+        }
+        for peer in old_peers.keys().filter(|peer| !new_peers.contains_key(peer)) {
+            tracing::info!(%peer, "the quarantine has ended");
+        }
+        if table.get_committee().epoch != self.table.get_committee().epoch {
             log_membership(&table);
+        } else if old_peers == new_peers {
+            tracing::info!("the removed validators are no longer needed as peers");
         }
         self.table = table;
     }

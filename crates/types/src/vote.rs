@@ -48,6 +48,15 @@ pub struct Evidence {
     pub second: SignedVote,
 }
 
+impl SignedVote {
+    /// Whether the two votes form an [`Evidence`].
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.signer == other.signer
+            && self.vote.get_position() == other.vote.get_position()
+            && self.vote != other.vote
+    }
+}
+
 impl Ballot {
     pub fn get_kind(&self) -> VoteKind {
         match self {

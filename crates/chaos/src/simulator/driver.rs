@@ -168,7 +168,16 @@ impl Simulation<'_> {
                 return self.send_message(node, &[to], &Message::SyncResponse(response));
             }
             Action::Admitted { results, .. } => self.count_admissions(&results),
-            Action::SetPeers(table) => self.set_peer_table(node, table),
+            Action::SetPeers(table) => {
+                for (peer, misbehavior) in table.get_quarantined_peers() {
+                    require!(
+                        self.checker.faulty.contains(peer) || self.nodes[node].role != Role::Honest,
+                        HonestPeerQuarantined,
+                        "node {node} quarantined validator {peer}: {misbehavior}"
+                    );
+                }
+                self.set_peer_table(node, table)
+            }
             Action::RecordTimeline(_) => {}
             Action::StoreEvidence(evidence) => {
                 if let Err(error) = self.get_process_mut(node).workers.evidence.insert_evidence(evidence) {

@@ -86,6 +86,9 @@ pub struct MeasureArguments {
     /// Freeze f validators, this region among them, after half of the warm-up.
     #[arg(long, value_name = "REGION")]
     pub outage: Option<String>,
+    /// Keep provably faulty validators connected, to measure what their lies cost.
+    #[arg(long)]
+    pub no_quarantine: bool,
     #[command(flatten)]
     pub links: LinkConditions,
 }
@@ -109,6 +112,8 @@ pub struct LatencyReport {
     pub propose_to_commit: Percentiles,
     /// Mean of all validators.
     pub upload_mbit: u64,
+    /// Frames that an honest validator received per second of the run. They dominate its CPU time.
+    pub frame_rate: u64,
     /// Sums over the honest validators.
     pub counters: Counters,
     pub failed_round_count: u64,
@@ -134,6 +139,8 @@ pub(super) struct Measurement {
     submitted_count: u64,
     is_frozen: bool,
     pub link_model: LinkModel,
+    /// Frames that the honest validators received.
+    pub honest_frame_count: u64,
     propose_to_commit_times: Vec<Duration>,
     /// Time of submission, and latency.
     latencies: Vec<(MonotonicTime, Duration)>,
@@ -181,10 +188,14 @@ impl MeasureArguments {
         for &index in &order[..validators.get_fault_tolerance()] {
             roles[index] = self.behavior.map_or(Role::Honest, Role::Liar);
         }
+        let mut engine = EngineConfig::default();
+        if self.no_quarantine {
+            engine.consensus.quarantine_duration = Duration::ZERO;
+        }
         Plan {
             roles,
             block_interval: self.block_interval,
-            engine: EngineConfig::default(),
+            engine,
             storage: StorageConfig::default(),
             faults: Vec::new(),
             victims: Vec::new(),
@@ -209,6 +220,7 @@ impl Measurement {
             submitted_count: 0,
             is_frozen: false,
             link_model: LinkModel::new(arguments.links),
+            honest_frame_count: 0,
             propose_to_commit_times: Vec::new(),
             latencies: Vec::new(),
             commits: Vec::new(),
@@ -294,6 +306,8 @@ impl Simulation<'_> {
             compute_percentiles(pairs.map(|pair| pair[1].0 - pair[0].0))
         };
         let validator_seconds = u64::from(arguments.validators) * u64::from(arguments.seconds.max(1));
+        let honest_count = self.nodes.iter().filter(|node| node.role == Role::Honest).count();
+        let honest_seconds = honest_count as f64 * (self.scheduler.now - MonotonicTime(0)).as_secs_f64();
         latencies.extend(pending.values().map(|it| (it.submitted_at, self.scheduler.now - it.submitted_at)));
         let summarize_latencies =
             |start| compute_percentiles(latencies.iter().filter(|it| it.0 >= start).map(|it| it.1));
@@ -307,6 +321,7 @@ impl Simulation<'_> {
             commit_gap_after_warm_up: summarize_gaps(warm_up_end),
             propose_to_commit: compute_percentiles(measurement.propose_to_commit_times.into_iter()),
             upload_mbit: measurement.link_model.sent_bytes as u64 * 8 / validator_seconds / 1_000_000,
+            frame_rate: (measurement.honest_frame_count as f64 / honest_seconds) as u64,
             counters: self.effects.clone(),
             failed_round_count: self.get_process_mut(observer).protocol.get_status().counters["failed_rounds"],
             honest_proposer_count: honest.len(),
@@ -347,12 +362,14 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         "repaired_txs",
         "announcement_pulls",
         "vote_relay_fallbacks",
+        "quarantines",
     ];
     println!(
-        "after warm-up: commit gap {}, propose to commit {}; upload {} Mbit/s; {}",
+        "after warm-up: commit gap {}, propose to commit {}; upload {} Mbit/s; {} frames/s; {}",
         format_percentiles(report.commit_gap_after_warm_up),
         format_percentiles(report.propose_to_commit),
         report.upload_mbit,
+        report.frame_rate,
         counter_names.map(|name| format!("{name} {}", report.counters[name])).join(", "),
     );
     Ok(())

@@ -147,7 +147,7 @@ impl Simulation<'_> {
         self.trace_hasher.write(&bytes);
         let decoded = borsh::from_slice::<Message>(&bytes).ok().filter(|_| bytes.len() <= MAX_MESSAGE_BYTES);
         let event = decoded.and_then(|decoded| self.verifier.verify_messages(vec![(from, decoded)]).pop());
-        let event = Rc::new(event.unwrap_or(Event::InvalidMessage(from)));
+        let event = Rc::new(event.unwrap_or(Event::InvalidMessage { from, signed_at: None }));
         let is_valid = (matches!(*event, Event::Message { .. }) || self.is_valid_for_sender(node, message))
             && !to.contains(&from);
         require!(
@@ -215,6 +215,9 @@ impl Simulation<'_> {
     ) -> Checked {
         if self.network.get_session(node, peer) != session {
             return Ok(());
+        }
+        if let Some(measurement) = &mut self.measurement {
+            measurement.honest_frame_count += u64::from(self.nodes[node].role == Role::Honest);
         }
         let Process { peer_table, received_votes, .. } = self.get_process_mut(node);
         if let Event::Message { from, message } = &*event

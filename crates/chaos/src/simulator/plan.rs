@@ -173,7 +173,7 @@ impl Plan {
             roles,
             victims,
             block_interval: Duration::from_millis(choose_item(rng, &[100, 200, 200, 400])),
-            engine: draw_engine_config(&faults, rng),
+            engine: draw_engine_config(&faults, options, rng),
             storage: draw_storage_config(has_retention, rng),
             injection_count: rng.random_range(4..=24) * if rng.random_ratio(1, 16) { 5 } else { 1 },
             injection_gap: Duration::from_millis(choose_item(rng, &[300, 800, 1500])),
@@ -209,7 +209,7 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
     roles
 }
 
-fn draw_engine_config(faults: &[Fault], rng: &mut ChaCha8Rng) -> EngineConfig {
+fn draw_engine_config(faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8Rng) -> EngineConfig {
     let mut config = EngineConfig::default();
     config.consensus.pipelining = rng.random_ratio(7, 8);
     config.sync.snapshot_threshold = choose_item(rng, &[2, 4, 8, 1024]);
@@ -225,6 +225,9 @@ fn draw_engine_config(faults: &[Fault], rng: &mut ChaCha8Rng) -> EngineConfig {
     }
     // One relay serves groups from four members on, so that small networks relay too.
     config.consensus.vote_relay_count = choose_item(rng, &[0, 1, 1, 2]);
+    // A quarantine ends the lies, so half of the seeds have none. A defect makes honest validators faulty.
+    let seconds = if options.defect.is_none() { [0, 600, 0, 1][(options.seed % 4) as usize] } else { 0 };
+    config.consensus.quarantine_duration = Duration::from_secs(seconds);
     config
 }
 

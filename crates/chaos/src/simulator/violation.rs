@@ -25,6 +25,8 @@ pub enum ViolationKind {
     NotDurable,
     /// A message of an honest node did not decode or verify.
     InvalidMessage,
+    /// An honest validator quarantined another.
+    HonestPeerQuarantined,
     StaleRead,
     InvalidRead,
     /// An honest node halted, or a worker failed without an injected disk fault.

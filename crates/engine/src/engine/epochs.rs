@@ -152,7 +152,9 @@ impl Engine {
 
     fn enter_epoch(&mut self, history: ValidatorHistory) {
         let (own_key, old_epoch) = (self.peer_table.get_own_peer().public_key, self.committee.epoch);
-        let table = Arc::new(PeerTable::new(Arc::new(history), own_key, self.get_certified_height()));
+        let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
+        table.quarantined_peers = self.peer_table.quarantined_peers.clone();
+        let table = Arc::new(table);
         let old_table = std::mem::replace(&mut self.peer_table, table.clone());
         let convert_index = |index| table.find_index(old_table.get_mesh_index(index)?);
         (self.committee, self.own_index) = (table.get_committee().clone(), table.get_own_index());
@@ -188,6 +190,7 @@ impl Engine {
         (self.complaints, self.peers, self.vote_relay) = (new.complaints, new.peers, new.vote_relay);
         (self.downloader, self.gossip, self.propagator) = (new.downloader, new.gossip, new.propagator);
         self.future_messages = Default::default();
+        self.misbehavior.enter_epoch();
     }
 
     /// Includes the components of earlier epochs.

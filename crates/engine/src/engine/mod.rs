@@ -3,6 +3,7 @@
 
 mod epochs;
 mod liveness;
+mod misbehavior;
 mod proposals;
 mod proposing;
 mod recovery;
@@ -27,6 +28,7 @@ use jonquil_types::{
 
 use self::epochs::{EpochComponents, PendingChange};
 use self::liveness::Liveness;
+use self::misbehavior::MisbehaviorState;
 use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
 use self::speculation::Candidate;
@@ -50,12 +52,13 @@ const STALL_INTERVAL_COUNT: u32 = 4;
 const MAX_ACTIVE_LAG: u64 = 4;
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-const COUNTER_NAMES: [&str; 10] = [
+const COUNTER_NAMES: [&str; 11] = [
     "discarded_overlays",
     "equivocations",
     "failed_rounds",
     "invalid_blocks",
     "invalid_messages",
+    "quarantines",
     "restored_snapshots",
     "rollbacks_detected",
     "synced_blocks",
@@ -131,6 +134,7 @@ pub struct Engine {
     peers: Peers,
     future_messages: FutureMessages,
     liveness: Liveness,
+    misbehavior: MisbehaviorState,
     vote_relay: VoteRelay,
     recovery: Recovery,
     downloader: Downloader,
@@ -212,6 +216,7 @@ impl Engine {
             peers,
             future_messages: FutureMessages::default(),
             liveness: Liveness::default(),
+            misbehavior: MisbehaviorState::new(config.consensus.quarantine_duration),
             vote_relay,
             recovery,
             downloader,
@@ -245,6 +250,8 @@ impl Engine {
                 self.peers.set_connected(peer, false, now.monotonic);
                 self.check_round_timeouts();
             }
+            // Its session is being closed.
+            Event::Message { from, .. } if self.is_quarantined(from) => {}
             Event::Message { from, message } => {
                 self.peers.record_message(from, now.monotonic);
                 if message.is_verified_under(self.get_history())
@@ -253,7 +260,7 @@ impl Engine {
                     self.handle_message(from, message.into_message());
                 }
             }
-            Event::InvalidMessage(_) => self.increment_counter("invalid_messages"),
+            Event::InvalidMessage { from, signed_at } => self.handle_invalid_message(from, signed_at),
             Event::Submit { token, transactions } => self.admit_submissions(token, transactions),
             Event::SubmitChange(signed) => self.submit_change(signed),
             Event::TransactionsVerified { source, results } => {
@@ -293,7 +300,10 @@ impl Engine {
 
     fn handle_message(&mut self, from: ValidatorIndex, message: Message) {
         match message {
-            Message::Votes(votes) => votes.into_iter().for_each(|vote| self.handle_vote(from, vote)),
+            Message::Votes(votes) => {
+                self.check_received_evidence(&votes);
+                votes.into_iter().for_each(|vote| self.handle_vote(from, vote));
+            }
             Message::RelayVote(vote) => {
                 if vote.signer == from && self.is_in_epoch(vote.vote.height) {
                     self.relay_vote(vote);
@@ -333,6 +343,7 @@ impl Engine {
             self.advance_recovery();
             self.downloader.expire_requests(self.peers.get_all_reachable(), now);
             self.drop_removed_peers();
+            self.maintain_quarantine();
             self.advance_sync();
         }
         self.check_round_timeouts();
@@ -408,6 +419,7 @@ impl Engine {
     pub fn get_status(&self) -> EngineStatus {
         let mut counters = self.collect_component_counters();
         counters.extend(self.counters.iter().map(|(name, count)| (name.to_string(), *count)));
+        counters.insert("quarantined_peers".into(), self.peer_table.quarantined_peers.len() as u64);
         EngineStatus {
             phase: self.get_phase(),
             height: self.executed_height,

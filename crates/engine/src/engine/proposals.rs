@@ -7,7 +7,7 @@ use jonquil_types::{
 };
 
 use super::{Engine, Task};
-use crate::{Action, Message, TransactionSource};
+use crate::{Action, Message, Misbehavior, TransactionSource};
 
 /// An honest proposer signs at most two for one round; further ones are ignored.
 const MAX_PROPOSALS_PER_ROUND: usize = 3;
@@ -78,6 +78,7 @@ impl Engine {
         };
         if self.proposals.iter().any(is_conflicting) {
             self.complaints.add_complaint(signed.signer, height);
+            self.quarantine_peer(signed.signer, Misbehavior::ConflictingProposals);
         }
         self.proposals.push(*signed);
         let arrival_time = self.now.wall;

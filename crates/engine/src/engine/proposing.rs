@@ -111,7 +111,9 @@ impl Engine {
     fn build_block(&mut self, slot: &ProposalSlot) -> Option<Block> {
         let uncommitted_parent = slot.undecided_parent.as_deref();
         let parent = uncommitted_parent.or(self.chain.get_tip());
-        let has_complaint = |validator| self.complaints.has_complaint(validator, slot.height);
+        let has_complaint = |validator| {
+            self.complaints.has_complaint(validator, slot.height) || self.is_quarantined(validator)
+        };
         let mut metadata = self.chain.build_metadata(parent, slot.round, has_complaint)?;
         metadata.validator_change = self.pending_change.as_ref().map(|pending| pending.signed.clone());
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);

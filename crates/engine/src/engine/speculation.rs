@@ -157,8 +157,16 @@ impl Engine {
         if let Some(candidate) = self.candidates.get_mut(&(height, block_id)) {
             candidate.verdict = Verdict::Invalid;
             self.increment_counter("invalid_blocks");
+            if height == self.chain.get_next_height() {
+                self.quarantine_prevoters(block_id);
+            }
             self.report_status(block_id);
         }
+    }
+
+    pub(super) fn is_invalid_block(&self, block_id: BlockId) -> bool {
+        let candidate = self.candidates.get(&(self.chain.get_next_height(), block_id));
+        candidate.is_some_and(|candidate| candidate.verdict == Verdict::Invalid)
     }
 
     /// Tells the round machine what is known about a block of the next height.
@@ -278,6 +286,7 @@ impl Engine {
         let (output, arrived_at, round) = (output.clone(), *arrived_at, timeline.round);
 
         let observation = self.candidates.remove(&key).and_then(|it| self.observe_commit(&it, round));
+        self.quarantine_wrong_results(&certified.certificate);
         self.complaints.record_block(&certified.block, observation, &self.mempool);
         self.actions.push(Action::Execute(ExecutionJob::Commit(certified.clone())));
         self.actions.push(Action::RecordTimeline(timeline));

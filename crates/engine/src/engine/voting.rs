@@ -7,7 +7,7 @@ use jonquil_types::{Ballot, Certificate, MonotonicTime, Round, SignedVote, Valid
 
 use super::{Engine, HeightState, Task};
 use crate::signer::SignedMessage;
-use crate::{Action, Message};
+use crate::{Message, Misbehavior};
 
 /// A reconstruction counts as progressing for this long after it last gained data: the longest
 /// round trip that a repair may need.
@@ -75,6 +75,10 @@ impl Engine {
         } else if !self.is_state_stale() {
             self.push_input(Input::Vote(signed));
             self.record_holder(signed);
+            if matches!(signed.vote.ballot, Ballot::Prevote(Some(block_id)) if self.is_invalid_block(block_id))
+            {
+                self.quarantine_peer(signed.signer, Misbehavior::InvalidBlockVote);
+            }
             // The answer counts against the signer's rate limit, which a relay must not use up.
             if from == signed.signer {
                 self.answer_nil_precommit(signed);
@@ -87,6 +91,7 @@ impl Engine {
         own_vote.inspect(|signed| self.check_own_vote(signed));
         let is_new_commit = self.record_commit_certificate(&certificate);
         if certificate.vote.height == self.chain.get_next_height() && !self.is_state_stale() {
+            self.check_certified_votes(&certificate);
             self.push_input(Input::Certificate(certificate));
         } else if is_new_commit {
             self.advance_sync();
@@ -120,12 +125,7 @@ impl Engine {
                     }
                     self.require_certified_block(&certificate);
                 }
-                Output::Equivocation(evidence) => {
-                    if self.current.equivocators.insert(evidence.first.signer) {
-                        self.increment_counter("equivocations");
-                        self.actions.push(Action::StoreEvidence(evidence));
-                    }
-                }
+                Output::Equivocation(evidence) => self.handle_equivocation(evidence),
             }
         }
         self.expire_failed_steps();
