@@ -63,6 +63,18 @@ fn two_liars_of_seven_break_nothing() {
     check_behaviors(7);
 }
 
+/// The plan disables the quarantine in `SEEDS`, and gives these seeds a long and a short one.
+#[test]
+fn provable_lies_lead_to_a_quarantine() {
+    for behavior in
+        [Equivocation, SplitBrain, WrongResult, ReplayedNonce, ForgedFlood, FutureFlood, BoundaryFlood]
+    {
+        let runs = [4, 12].map(|seed| simulate_seed(&build_options(behavior, 7, seed)));
+        assert!(runs.iter().all(|run| run.violation.is_none()), "{behavior}: {runs:?}");
+        assert!(runs.iter().any(|run| run.effects["quarantines"] > 0), "{behavior}");
+    }
+}
+
 /// In a group of fewer than three validators all shards are equal, and so valid under any index.
 #[test]
 fn shards_with_another_index_are_rejected() {

@@ -134,3 +134,50 @@ fn handshake_is_repeated_only_if_the_next_epoch_may_have_begun() {
         assert_eq!(find_challenge(&actions).is_some_and(|new| new != challenge), is_repeated);
     }
 }
+
+/// Runs a tick at `seconds`, and returns the mesh indexes that the engine has quarantined.
+fn list_quarantined(engine: &mut Engine, seconds: u64) -> Vec<u16> {
+    let monotonic = MonotonicTime(0) + Duration::from_secs(seconds);
+    engine.handle_event(Event::Timeout, Now { monotonic, ..Now::default() });
+    engine.get_peer_table().get_quarantined_peers().keys().map(|peer| peer.0).collect()
+}
+
+fn build_vote_message(committee: &Committee, height: Height) -> Message {
+    Message::Votes(build_commit(committee, height).iter_votes().take(1).collect())
+}
+
+#[test]
+fn peers_in_another_epoch_are_not_quarantined_but_a_forger_is() {
+    let fixture = Fixture::new();
+    let (mut engine, height) = (fixture.start_engine(), LAST_HEIGHT + 20);
+    // Peer 1 knows the next epoch.
+    fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.new, LAST_HEIGHT + 1));
+    fixture.deliver_message(&mut engine, 2, Message::Certificate(build_commit(&fixture.old, LAST_HEIGHT)));
+    assert_eq!(list_quarantined(&mut engine, 1), [0; 0]);
+    // Peer 1 now lacks it, and relays a vote that a liar signed under the old one.
+    fixture.deliver_message(&mut engine, 2, fixture.build_proof_message());
+    fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.old, LAST_HEIGHT + 4));
+    fixture.deliver_message(&mut engine, 2, build_vote_message(&fixture.old, height));
+    assert_eq!(list_quarantined(&mut engine, 2), [0; 0]);
+    fixture.deliver_message(&mut engine, 1, Message::Certificate(build_commit(&fixture.new, height)));
+    assert_eq!(engine.get_status().counters["invalid_messages"], 3);
+    assert_eq!(list_quarantined(&mut engine, 3), [2]);
+    // No height has ended since, so the chain may need that peer.
+    assert_eq!(list_quarantined(&mut engine, 11), [0; 0]);
+}
+
+#[test]
+fn only_recent_evidence_quarantines_its_signer() {
+    let fixture = Fixture::new();
+    let mut engine = fixture.start_engine();
+    fixture.deliver_message(&mut engine, 1, Message::Certificate(build_commit(&fixture.old, Height(100))));
+    for (signer, height) in [(ValidatorIndex(2), Height(50)), (ValidatorIndex(3), Height(99))] {
+        let sign_prevote = |block_id| {
+            let vote = Vote { height, round: Round(0), ballot: Ballot::Prevote(block_id) };
+            vote.sign_as(signer, &derive_validator_key(0, signer), fixture.old.epoch_id)
+        };
+        let votes = [None, Some(BlockId([1; 32]))].map(sign_prevote);
+        fixture.deliver_message(&mut engine, 1, Message::Votes(votes.into()));
+    }
+    assert_eq!(list_quarantined(&mut engine, 1), [3]);
+}

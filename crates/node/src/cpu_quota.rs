@@ -11,6 +11,8 @@ use jonquil_types::{Height, TokenBucket, Topology, ValidatorHistory, ValidatorIn
 const MESSAGE_COST: Duration = Duration::from_micros(5);
 const CACHED_SIGNATURE_COST: Duration = Duration::from_micros(1);
 const NEW_SIGNATURE_COST: Duration = Duration::from_micros(20);
+/// A forged signature fails its whole batch, whose signatures are then verified singly.
+const INVALID_MESSAGE_MULTIPLIER: u32 = 10;
 /// The peers share this fraction of one core equally.
 const BASE_CORE_FRACTION: f64 = 0.5;
 /// A member of the own group also relays votes. Its extra share covers this many equal shares of all
@@ -66,6 +68,7 @@ impl CpuQuota {
         &mut self,
         peer: ValidatorIndex,
         work: VerificationWork,
+        is_valid: bool,
         now: Instant,
     ) -> Duration {
         // The session of any other peer is being closed.
@@ -73,6 +76,7 @@ impl CpuQuota {
         let cost = MESSAGE_COST
             + CACHED_SIGNATURE_COST * work.cached_signature_count
             + NEW_SIGNATURE_COST * work.new_signature_count;
+        let cost = if is_valid { cost } else { cost * INVALID_MESSAGE_MULTIPLIER };
         let Bucket { core_fraction, tokens } = &mut self.buckets[peer.to_usize()];
         tokens.add_cost(cost.div_f64(*core_fraction), now);
         tokens.get_debt(now).saturating_sub(BURST_DURATION + self.burst_cost.div_f64(*core_fraction))
@@ -99,13 +103,18 @@ mod tests {
 
     #[test]
     fn flood_is_limited_to_the_share_of_its_sender() {
-        for (liar, expected_rates) in [(99, 240..260), (1, 1030..1070)] {
+        for (liar, is_valid, expected_rates) in
+            [(99, true, 240..260), (1, true, 1030..1070), (99, false, 24..28)]
+        {
             let start = Instant::now();
             let (mut quota, mut now, mut signature_count) = (build_quota(100, 200, start), start, 0);
             while now - start < Duration::from_secs(100) {
-                now += quota.charge_message(ValidatorIndex(liar), build_work(150, 0), now);
+                now += quota.charge_message(ValidatorIndex(liar), build_work(150, 0), is_valid, now);
                 signature_count += 150;
-                assert_eq!(quota.charge_message(ValidatorIndex(98), build_work(1, 0), now), Duration::ZERO);
+                assert_eq!(
+                    quota.charge_message(ValidatorIndex(98), build_work(1, 0), true, now),
+                    Duration::ZERO
+                );
             }
             assert!(expected_rates.contains(&(signature_count / 100)), "{signature_count} signatures");
         }
@@ -123,7 +132,7 @@ mod tests {
                 let now = start + Duration::from_millis(height * interval_ms);
                 let mut check_message = |peer: u32, (new_count, cached_count)| {
                     let work = build_work(new_count, cached_count);
-                    let pause = quota.charge_message(ValidatorIndex(peer as u16), work, now);
+                    let pause = quota.charge_message(ValidatorIndex(peer as u16), work, true, now);
                     assert_eq!(pause, Duration::ZERO, "peer {peer} of {count}, height {height}");
                 };
                 for message in messages {

@@ -65,7 +65,8 @@ impl FrameHandler for MessageDecoder {
             if let Event::Message { from, .. } | Event::InvalidMessage { from, .. } = event
                 && self.channel == Channel::Consensus
             {
-                permit.throttle_sender(self.cpu_quota.charge_message(from, work, now));
+                let is_valid = matches!(event, Event::Message { .. });
+                permit.throttle_sender(self.cpu_quota.charge_message(from, work, is_valid, now));
             }
             (event, permit)
         });

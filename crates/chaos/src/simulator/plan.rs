@@ -226,7 +226,7 @@ fn draw_engine_config(faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8R
     // One relay serves groups from four members on, so that small networks relay too.
     config.consensus.vote_relay_count = choose_item(rng, &[0, 1, 1, 2]);
     // A quarantine ends the lies, so half of the seeds have none. A defect makes honest validators faulty.
-    let seconds = if options.defect.is_none() { [0, 600, 0, 1][(options.seed % 4) as usize] } else { 0 };
+    let seconds = if options.defect.is_none() { [0, 600, 0, 1][(options.seed / 4 % 4) as usize] } else { 0 };
     config.consensus.quarantine_duration = Duration::from_secs(seconds);
     config
 }
