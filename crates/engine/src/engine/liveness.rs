@@ -95,8 +95,9 @@ impl Engine {
 
     /// The relays may have withheld this validator's vote from others, or the others' votes from it.
     fn bypass_silent_relays(&mut self, progress: Progress) {
-        let now = self.now.monotonic;
-        let overdue = self.liveness.relayed_vote.take_if(|(_, sent_at)| now - *sent_at >= RELAY_TIMEOUT);
+        let (now, is_split) = (self.now.monotonic, self.has_split_proposal());
+        let overdue =
+            self.liveness.relayed_vote.take_if(|(_, sent_at)| is_split || now - *sent_at >= RELAY_TIMEOUT);
         if overdue.is_some_and(|(height, _)| height == progress.height) {
             self.increment_counter("vote_relay_fallbacks");
             self.vote_relay.record_fallback(progress.height);

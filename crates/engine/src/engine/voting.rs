@@ -131,14 +131,16 @@ impl Engine {
         self.expire_failed_steps();
     }
 
-    /// In an early round, ends each wait for which too many votes are nil to leave a quorum for a block.
+    /// In an early round, ends each wait for which too many votes are nil to leave a quorum for a block. The
+    /// prevotes for a split proposal are not worth a wait either.
     fn expire_failed_steps(&mut self) {
         let (machine, validators) = (&self.current.machine, &self.committee.validators);
-        let round = machine.get_round();
+        let (round, is_split) = (machine.get_round(), self.has_split_proposal());
         let has_failed = |step: &Step| {
             let nil = if *step == Step::Precommit { Ballot::Precommit(None) } else { Ballot::Prevote(None) };
-            round < FIRST_PLAIN_ROUND
-                && machine.count_ballots(nil) > validators.get_count() - validators.get_quorum()
+            is_split && *step == Step::Prevote
+                || round < FIRST_PLAIN_ROUND
+                    && machine.count_ballots(nil) > validators.get_count() - validators.get_quorum()
         };
         let failed = self.current.deadlines.extract_if(.., |step, _| has_failed(step));
         self.tasks.extend(failed.map(|(step, _)| Task::Input(Input::Timeout(step, round))));
