@@ -22,9 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use clap::ValueEnum;
-use jonquil_engine::{
-    Action, Engine, EngineConfig, Event, ExecutionJob, Message, PeerTable, SyncResponse, Verifier,
-};
+use jonquil_engine::{Action, Engine, Event, ExecutionJob, Message, PeerTable, SyncResponse, Verifier};
 use jonquil_types::{
     CertifiedBlock, Committee, EngineStatus, Height, MonotonicTime, NodePhase, Now, SignedProposal,
     SigningKey, Topology, ValidatorIndex, hash_value,
@@ -107,21 +105,17 @@ fn derive_rng(purpose: &str, seed: u64, index: u64) -> ChaCha8Rng {
 }
 
 impl LyingEngine {
-    /// Returns `config` as the wrapped engine needs it, which must not disconnect its accomplices.
-    pub fn adjust_config(mut config: EngineConfig) -> EngineConfig {
-        config.consensus.quarantine_duration = Duration::ZERO;
-        config
-    }
-
     /// `key` is the key of `engine`. Liars cooperate if they get the same `accomplices`, which are mesh
     /// indexes, and `seed`.
     pub fn new(
         behavior: Behavior,
-        engine: Engine,
+        mut engine: Engine,
         key: SigningKey,
         accomplices: Vec<ValidatorIndex>,
         seed: u64,
     ) -> Self {
+        // It must not disconnect its accomplices.
+        engine.disable_quarantine();
         let table = engine.get_peer_table().clone();
         let (committee, own_index) = (Committee::clone(table.get_committee()), table.get_own_index());
         let topology = Arc::new(Topology::new(&committee.validators));

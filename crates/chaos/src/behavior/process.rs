@@ -8,12 +8,11 @@ use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, ValidatorIndex}
 use super::{Behavior, LyingEngine};
 
 /// Runs until SIGTERM or SIGINT. Call it outside a Tokio runtime.
-pub fn run_lying_node(mut home: Home, behavior: Behavior, accomplices: Vec<u16>, seed: u64) -> Result<()> {
+pub fn run_lying_node(home: Home, behavior: Behavior, accomplices: Vec<u16>, seed: u64) -> Result<()> {
     let (key, validator_count) = (home.key.clone(), home.genesis.validators.get_count());
     if let Some(index) = accomplices.iter().find(|index| usize::from(**index) >= validator_count) {
         bail!("--accomplices lists index {index}, but the genesis file has {validator_count} validators");
     }
-    home.config.engine = LyingEngine::adjust_config(home.config.engine);
     let accomplices = accomplices.into_iter().map(ValidatorIndex).collect();
     run_wrapped_node(home, |engine| LyingEngine::new(behavior, engine, key, accomplices, seed))
 }

@@ -214,10 +214,7 @@ impl Simulation<'_> {
             commit_height: workers.committed_state.read_committed().state.get_height(),
             bodies: boot_state.undecided_blocks.iter().map(|block| block.get_id()).collect(),
         };
-        let (mut config, seed) = (self.plan.engine.clone(), self.scheduler.rng.random());
-        if matches!(self.nodes[index].role, Role::Liar(_)) {
-            config = LyingEngine::adjust_config(config);
-        }
+        let (config, seed) = (self.plan.engine.clone(), self.scheduler.rng.random());
         let now = self.read_clock(index, started_at);
         let engine = Engine::new(config, &self.genesis, key.clone(), boot_state, seed, now);
         let peer_table = engine.get_peer_table().clone();

@@ -49,6 +49,11 @@ impl MisbehaviorState {
 }
 
 impl Engine {
+    /// Has the effect of a `quarantine_duration` of zero.
+    pub fn disable_quarantine(&mut self) {
+        self.misbehavior = MisbehaviorState::new(Duration::ZERO);
+    }
+
     pub(super) fn is_quarantined(&self, peer: ValidatorIndex) -> bool {
         let mesh_index = self.peer_table.get_mesh_index(peer);
         mesh_index.is_some_and(|index| self.misbehavior.quarantine.contains_peer(index, self.now.monotonic))
