@@ -2,6 +2,7 @@
 //! relay to its group. Delivery is best effort; block repair covers what gossip loses.
 
 mod attribution;
+mod congestion;
 mod lanes;
 mod message;
 mod publisher;
@@ -20,6 +21,7 @@ use jonquil_types::{
 use serde::{Deserialize, Serialize};
 
 use self::attribution::Attribution;
+use self::congestion::Congestion;
 use self::lanes::Lanes;
 pub use self::message::{Batch, BatchNumber, GossipAction, GossipMessage};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
@@ -70,6 +72,7 @@ struct Shared {
     statistics: Statistics,
     attribution: Attribution,
     lanes: Lanes,
+    congestion: Congestion,
 }
 
 impl Shared {
@@ -79,7 +82,7 @@ impl Shared {
         reachable: &'a [bool],
         actions: &'a mut Vec<GossipAction>,
     ) -> Context<'a> {
-        let Self { topology, own_index, statistics, attribution, lanes } = self;
+        let Self { topology, own_index, statistics, attribution, lanes, congestion } = self;
         Context {
             topology,
             own_index: *own_index,
@@ -89,6 +92,7 @@ impl Shared {
             statistics,
             attribution,
             lanes,
+            congestion,
         }
     }
 }
@@ -103,6 +107,7 @@ struct Context<'a> {
     statistics: &'a mut Statistics,
     attribution: &'a mut Attribution,
     lanes: &'a mut Lanes,
+    congestion: &'a mut Congestion,
 }
 
 impl Context<'_> {
@@ -214,6 +219,7 @@ impl Gossip {
                 statistics: Statistics::default(),
                 attribution: Attribution::default(),
                 lanes: Lanes::default(),
+                congestion: Congestion::default(),
             },
         }
     }
@@ -239,7 +245,11 @@ impl Gossip {
             return;
         }
         let context = &mut shared.build_context(now, reachable, actions);
-        let sender = Sender { index: from, is_replying: matches!(message, GossipMessage::Reply(_)) };
+        let sender = Sender {
+            index: from,
+            is_replying: matches!(message, GossipMessage::Reply(_)),
+            is_relaying: matches!(message, GossipMessage::Forward(_)),
+        };
         match message {
             GossipMessage::Publish(batch) => {
                 if batch.origin != from {
@@ -262,6 +272,7 @@ impl Gossip {
             GossipMessage::Backup(batch) => {
                 if Receiver::check_batch(from, &batch, context)
                     && receiver.handle_batch(sender, batch.clone(), context)
+                    && !context.congestion.is_congested(context.now)
                 {
                     context.send_message([batch.origin], GossipMessage::Missed(batch.number));
                     if from == batch.origin {

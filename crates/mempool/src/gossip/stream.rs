@@ -50,6 +50,8 @@ pub struct Sender {
     pub index: ValidatorIndex,
     /// The batch answers a pull.
     pub is_replying: bool,
+    /// The batch is on its regular path.
+    pub is_relaying: bool,
 }
 
 struct Received {
@@ -150,6 +152,11 @@ impl Stream {
         }
         let copy = self.iter_recent(number).chain(self.iter_held(number)).find(|copy| copy.digest == digest);
         if let Some(first_sender) = copy.map(|copy| copy.sender) {
+            if first_sender.is_relaying && sender.is_replying
+                || first_sender.is_replying && sender.is_relaying
+            {
+                context.congestion.record_late_batch(now);
+            }
             if first_sender.is_replying != sender.is_replying
                 && [first_sender, sender].iter().any(|it| it.is_replying && it.index == self.origin)
                 && self.redundancy_limiter.get_debt(now) < MAX_REDUNDANT_DEBT
@@ -296,14 +303,17 @@ impl Stream {
     /// Sends the pulls that are due, and returns the sequences that have had their last attempt.
     fn send_pulls(&mut self, context: &mut Context) -> Vec<u64> {
         let (mut member_sequences, mut origin_sequences, mut abandoned_sequences) = (vec![], vec![], vec![]);
+        let is_congested = context.congestion.is_congested(context.now);
         self.gaps.retain(|&sequence, gap| {
             let (delay, source) = PULL_SCHEDULE[gap.attempt_index];
-            if gap.detected_at + delay <= context.now {
-                gap.attempt_index += 1;
+            let is_due = gap.detected_at + delay <= context.now;
+            gap.attempt_index += usize::from(is_due);
+            let is_abandoned = gap.attempt_index == PULL_SCHEDULE.len();
+            // Congestion leaves only the last attempt, which still recovers and reports a lost batch.
+            if is_due && (is_abandoned || !is_congested) {
                 if source == Source::Member { &mut member_sequences } else { &mut origin_sequences }
                     .push(sequence);
             }
-            let is_abandoned = gap.attempt_index == PULL_SCHEDULE.len();
             abandoned_sequences.extend(is_abandoned.then_some(sequence));
             !is_abandoned
         });

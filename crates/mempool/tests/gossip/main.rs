@@ -294,3 +294,19 @@ fn a_busy_region_is_spread_over_several_relays_per_tick() {
     // A single relay would send the 200 transactions of a tick to 24 members.
     assert!((1..200 * 250 * 24 / 2).contains(&uploads.max().unwrap()));
 }
+
+#[test]
+fn late_batches_of_many_origins_cause_few_pulls() {
+    let (mut network, origins) = (Network::new(100), Vec::from_iter(0..100));
+    network.run_load(&origins, 2000, 300);
+    (0..100)
+        .filter(|relay| relay % 6 != 0)
+        .for_each(|relay| network.add_delay_inside_group(relay, Duration::from_millis(150)));
+    network.run_load(&origins, 2000, 3000);
+    network.run_until_idle();
+    let pull_rate = network.sum_counter("gossip_pulls") / 100 / 3;
+    network
+        .print_summary(&format!("late relays, {pull_rate} pulls/s, {} frames/s", network.frame_count / 330));
+    assert_eq!(network.count_missing(), 0);
+    assert!(pull_rate < 150, "{pull_rate} pulls per validator and second");
+}
