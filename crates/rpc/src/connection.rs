@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 
 use jonquil_api::{ErrorKind, Notification};
@@ -40,7 +40,13 @@ pub struct Connection {
 
 /// The write half of a socket. A clone can end a blocked write, and takes no second file descriptor.
 #[derive(Clone)]
-pub struct SharedWriter(pub Arc<OwnedWriteHalf>);
+pub struct SharedWriter(Arc<Socket>);
+
+struct Socket {
+    writer: OwnedWriteHalf,
+    unsent_bytes: AtomicUsize,
+    is_closed: AtomicBool,
+}
 
 pub fn encode_notification(notification: &impl Serialize) -> Box<RawValue> {
     serde_json::value::to_raw_value(notification).expect("notifications have only string keys")
@@ -111,7 +117,7 @@ impl Connection {
         if self.is_closing.swap(true, Ordering::Relaxed) {
             return;
         }
-        tracing::debug!(peer = ?self.socket.0.peer_addr().ok(), "disconnecting a slow subscriber");
+        tracing::debug!(peer = ?self.socket.0.writer.peer_addr().ok(), "disconnecting a slow subscriber");
         // At the end of its input, the WebSocket server writes its queue and a close frame.
         let _ = self.socket.shut_down_socket(Shutdown::Read);
         let connection = Arc::downgrade(self);
@@ -121,7 +127,19 @@ impl Connection {
         });
     }
 
+    /// Returns the previous count, or `None` once the socket is closed and its output is being discarded.
+    pub fn add_unsent_bytes(&self, byte_count: usize) -> Option<usize> {
+        let Socket { unsent_bytes, is_closed, .. } = &*self.socket.0;
+        (!is_closed.load(Ordering::Relaxed)).then(|| unsent_bytes.fetch_add(byte_count, Ordering::Relaxed))
+    }
+
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.socket.0.unsent_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn close_socket(&self) {
+        self.socket.0.is_closed.store(true, Ordering::Relaxed);
+        self.socket.0.unsent_bytes.store(0, Ordering::Relaxed);
         let _ = self.socket.shut_down_socket(Shutdown::Both);
     }
 
@@ -139,18 +157,28 @@ impl Connection {
 }
 
 impl SharedWriter {
+    pub fn new(writer: OwnedWriteHalf) -> Self {
+        Self(Arc::new(Socket { writer, unsent_bytes: 0.into(), is_closed: false.into() }))
+    }
+
+    /// Saturates, because the envelopes of the messages are not charged.
+    fn record_write(&self, byte_count: usize) {
+        let subtract_bytes = |count: usize| Some(count.saturating_sub(byte_count));
+        let _ = self.0.unsent_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract_bytes);
+    }
+
     fn shut_down_socket(&self, direction: Shutdown) -> io::Result<()> {
-        Ok(rustix::net::shutdown((*self.0).as_ref(), direction)?)
+        Ok(rustix::net::shutdown(self.0.writer.as_ref(), direction)?)
     }
 }
 
 impl AsyncWrite for SharedWriter {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         loop {
-            ready!((*self.0).as_ref().poll_write_ready(context))?;
-            match self.0.try_write(bytes) {
+            ready!(self.0.writer.as_ref().poll_write_ready(context))?;
+            match self.0.writer.try_write(bytes) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
+                result => return Poll::Ready(result.inspect(|count| self.record_write(*count))),
             }
         }
     }

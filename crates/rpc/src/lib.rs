@@ -22,6 +22,7 @@ mod streams;
 mod submission;
 mod topics;
 mod tracker;
+mod unsent;
 mod validators;
 
 pub use backend::*;

@@ -22,6 +22,10 @@ pub const STREAM_BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_STREAM_LAG_GROWTH: u64 = 64;
 /// Time in which a slow subscriber can read its backlog and the reason for the disconnection.
 pub const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection with this many unsent bytes of responses and stream notifications counts toward the next limit.
+pub const LARGE_UNSENT_BYTES: usize = 256 << 10;
+/// Of those connections together. Beyond it, the ones with the most are closed.
+pub const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// Encoded notifications that are kept for further subscribers. The lowest height is evicted.
 pub const MAX_SHARED_NOTIFICATION_BYTES: usize = 64 << 20;
 pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 8;

@@ -54,13 +54,17 @@ fn add_method<P, R, F>(
     handle: fn(Arc<Service>, P, Arc<Connection>) -> F,
 ) where
     P: DeserializeOwned + Send + 'static,
-    R: Serialize + Clone + 'static,
+    R: Serialize + 'static,
     F: Future<Output = Result<R, RpcError>> + Send + 'static,
 {
     let registration =
         module.register_async_method(name, move |parameters, service, extensions| async move {
             let (parameters, connection) = begin_call(&parameters, &extensions).map_err(convert_error)?;
-            handle(service, parameters, connection).await.map_err(convert_error)
+            let result =
+                handle(service.clone(), parameters, connection.clone()).await.map_err(convert_error)?;
+            let text = to_raw_value(&result).expect("results have only string keys");
+            service.charge_output(&connection, text.get().len());
+            Ok::<_, ErrorObjectOwned>(text)
         });
     registration.expect("method names are distinct");
 }

@@ -177,7 +177,7 @@ async fn accept_connections(listener: TcpListener, methods: Methods, service: Ar
         };
         let Ok(()) = configure_stream(&stream) else { continue };
         let (reader, writer) = stream.into_split();
-        let writer = SharedWriter(Arc::new(writer));
+        let writer = SharedWriter::new(writer);
         let connection = Arc::new(Connection::new(writer.clone(), permit));
         service.add_connection(&connection);
         // HTTP/1.1 has one call in progress per connection, so a delay would coalesce nothing.

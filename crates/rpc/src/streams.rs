@@ -111,6 +111,8 @@ impl Stream {
     /// Waits for room in the queue of the connection. Returns false if the connection is closing.
     async fn send_message(&mut self, sink: &mut SubscriptionSink, message: &RawValue) -> bool {
         let (started_at, mut poll_interval) = (Instant::now(), MIN_POLL_INTERVAL);
+        // Before the wait, during which this stream may hold the only copy of `message`.
+        self.connection.upgrade().inspect(|it| self.service.charge_output(it, message.get().len()));
         while let Some(connection) = self.connection.upgrade() {
             let lag = self.service.dispatched_height.borrow().0.saturating_sub(self.next_height.0);
             self.min_lag = self.min_lag.min(lag);

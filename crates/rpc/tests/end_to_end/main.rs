@@ -13,4 +13,5 @@ mod retired_sets;
 mod slow_streams;
 mod streams;
 mod submissions;
+mod unsent_output;
 mod validator_changes;
