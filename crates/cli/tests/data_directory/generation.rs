@@ -1,0 +1,90 @@
+//! Writes the fixture with real validator processes.
+
+use std::fs;
+
+use jonquil_node::write_json_file;
+use jonquil_types::Height;
+use serde_json::Value;
+
+use crate::support::{Workspace, wait_until};
+use crate::{
+    EXPECTED_FILE_NAME, ExpectedContent, GENESIS_FILE_NAMES, create_homes, get_fixture_directory,
+    list_index_tables, replace_directory, run_query, wait_for_height,
+};
+
+const STATE_QUERIES: [&str; 7] = [
+    "query account 0",
+    "query account 5",
+    "query account 6",
+    "query book 0",
+    "query orders 0",
+    "query history 5",
+    "validators list",
+];
+
+fn remove_second_validator(workspace: &Workspace) {
+    workspace.run_json("validators propose --remove validator-1 --output change.json");
+    for index in 0..2 {
+        workspace.run_json(&format!(
+            "validators sign change.json --key net/validator-{index}/validator.key --output {index}.approval"
+        ));
+    }
+    workspace.run_json("validators submit change.json 0.approval 1.approval");
+}
+
+fn get_height(answer: &Value) -> Height {
+    Height(answer["height"].as_u64().unwrap())
+}
+
+#[test]
+#[ignore = "rewrites the fixture, in about a minute"]
+fn regenerate_fixture() {
+    let (fixture, mut workspace) = (get_fixture_directory(), Workspace::new());
+    let mut localnet = create_homes(&mut workspace);
+    let (home, data) = (localnet.get_home(0), localnet.get_home(0).join("data"));
+    localnet.start_all().unwrap();
+    wait_for_height(&workspace, Height(1));
+    let mut confirmations = vec![
+        workspace.run_json("tx transfer --account 5 --to 6 --amount 70 --memo before-the-checkpoint"),
+        workspace
+            .run_json("tx place --account 0 --market 0 --order-id 1 --side sell --price 10 --quantity 5"),
+    ];
+    remove_second_validator(&workspace);
+    localnet.kill_validator(1).unwrap();
+    let checkpoint_height = Height(jonquil_workers::StorageConfig::default().checkpoint_interval.get());
+    assert!(get_height(&workspace.run_json("query block")) < checkpoint_height, "the machine is too slow");
+    wait_until("a checkpoint is complete", || {
+        let mut paths =
+            fs::read_dir(data.join("checkpoints")).into_iter().flatten().map(|it| it.unwrap().path());
+        paths.any(|path| path.extension().unwrap() == "checkpoint")
+    });
+
+    // A restart seals the first segment.
+    localnet.restart_validator(0).unwrap();
+    wait_for_height(&workspace, checkpoint_height);
+    confirmations.extend([
+        workspace.run_json("tx transfer --account 5 --to 6 --amount 4 --memo after-the-checkpoint"),
+        workspace.run_json("tx place --account 6 --market 0 --order-id 1 --side buy --price 10 --quantity 2"),
+    ]);
+    let queries = confirmations.iter().map(|it| format!("query transaction {}", it["id"].as_str().unwrap()));
+    let queries = queries.chain(STATE_QUERIES.map(String::from));
+    let answers = queries.map(|query| (query.clone(), run_query(&workspace, &query))).collect();
+    let min_height = get_height(confirmations.last().unwrap());
+    wait_for_height(&workspace, min_height + 5);
+    localnet.kill_validator(0).unwrap();
+    replace_directory(&data, &fixture.join("data"));
+
+    // The index reaches the disk only every 2,000 blocks, so it is taken later than the logs. A node uses such an
+    // index up to the end of its block log.
+    localnet.start_validator(0).unwrap();
+    wait_for_height(&workspace, Height(1000));
+    wait_for_height(&workspace, Height(2100));
+    wait_until("the index is on the disk", || !list_index_tables(&data).is_empty());
+    tokio::runtime::Runtime::new().unwrap().block_on(localnet.stop_all()).unwrap();
+    replace_directory(&data.join("index"), &fixture.join("data/index"));
+    for name in GENESIS_FILE_NAMES {
+        fs::copy(home.join(name), fixture.join(name)).unwrap();
+    }
+    let expected = ExpectedContent { checkpoint_height, min_height, answers };
+    write_json_file(&fixture.join(EXPECTED_FILE_NAME), &expected).unwrap();
+}
