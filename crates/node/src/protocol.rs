@@ -10,9 +10,20 @@ pub type ResponseFilter = Box<dyn FnMut(SyncResponse) -> SyncResponse + Send>;
 pub trait Protocol: Send + 'static {
     fn handle_event(&mut self, event: Event, now: Now);
     fn drain_actions(&mut self) -> Vec<Action>;
-    fn get_next_deadline(&self) -> MonotonicTime;
-    fn get_phase(&self) -> NodePhase;
-    fn get_status(&self) -> EngineStatus;
+    /// Returns the wrapped engine, which answers the queries that a wrapper does not override.
+    fn get_engine(&self) -> &Engine;
+
+    fn get_next_deadline(&self) -> MonotonicTime {
+        self.get_engine().get_next_deadline()
+    }
+
+    fn get_phase(&self) -> NodePhase {
+        self.get_engine().get_phase()
+    }
+
+    fn get_status(&self) -> EngineStatus {
+        self.get_engine().get_status()
+    }
 
     /// Returns the function through which the serving thread passes its answers to `Action::Serve`.
     fn create_response_filter(&self) -> ResponseFilter {
@@ -29,15 +40,7 @@ impl Protocol for Engine {
         Engine::drain_actions(self)
     }
 
-    fn get_next_deadline(&self) -> MonotonicTime {
-        Engine::get_next_deadline(self)
-    }
-
-    fn get_phase(&self) -> NodePhase {
-        Engine::get_phase(self)
-    }
-
-    fn get_status(&self) -> EngineStatus {
-        Engine::get_status(self)
+    fn get_engine(&self) -> &Engine {
+        self
     }
 }

@@ -10,7 +10,7 @@ use jonquil_engine::{Action, Engine, Event, HaltReason};
 use jonquil_exchange::{Allocation, Operation, Parameters, build_genesis_state};
 use jonquil_node::{Home, Node, NodeConfig, Protocol, load_home, write_home};
 use jonquil_types::testing::{build_genesis, derive_account_key, derive_validator_key};
-use jonquil_types::{Address, ChainId, EngineStatus, Height, MonotonicTime, NodePhase, Now, Transaction};
+use jonquil_types::{Address, ChainId, EngineStatus, Height, NodePhase, Now, Transaction};
 use jonquil_workers::write_genesis_state;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -188,16 +188,8 @@ impl Protocol for ActionInjector {
         self.engine.drain_actions().into_iter().chain([(self.build_action)()]).collect()
     }
 
-    fn get_next_deadline(&self) -> MonotonicTime {
-        self.engine.get_next_deadline()
-    }
-
-    fn get_phase(&self) -> NodePhase {
-        self.engine.get_phase()
-    }
-
-    fn get_status(&self) -> EngineStatus {
-        self.engine.get_status()
+    fn get_engine(&self) -> &Engine {
+        &self.engine
     }
 }
 

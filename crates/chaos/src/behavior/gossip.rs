@@ -99,7 +99,7 @@ impl LyingEngine {
     }
 
     pub(super) fn gossip_nonce_rival(&mut self) {
-        if self.gossip.rival_nonce.is_none() && self.get_phase() == NodePhase::Active {
+        if self.gossip.rival_nonce.is_none() && self.engine.get_phase() == NodePhase::Active {
             let nonce = self.generate_nonce();
             self.gossip_transaction(self.sign_transaction(nonce, self.now.wall + VALID_FROM_LEAD, 0));
             self.gossip.rival_nonce = Some(nonce);
@@ -108,7 +108,9 @@ impl LyingEngine {
 
     /// Adds one transaction per call, until the bucket holds more than a lookup visits.
     pub(super) fn gossip_prefix_collision(&mut self) {
-        if self.gossip.collision_count <= MAX_PREFIX_CANDIDATES && self.get_phase() == NodePhase::Active {
+        if self.gossip.collision_count <= MAX_PREFIX_CANDIDATES
+            && self.engine.get_phase() == NodePhase::Active
+        {
             self.gossip.collision_count += 1;
             let transaction = self.grind_transaction(self.now.wall + VALID_FROM_LEAD);
             self.gossip_transaction(transaction);

@@ -12,6 +12,7 @@ mod gossip;
 mod invalid_blocks;
 mod process;
 mod proposals;
+mod protocol;
 mod repair;
 mod sync;
 mod voting;
@@ -24,8 +25,8 @@ use std::time::Duration;
 use clap::ValueEnum;
 use jonquil_engine::{Action, Engine, Event, ExecutionJob, Message, PeerTable, SyncResponse, Verifier};
 use jonquil_types::{
-    CertifiedBlock, Committee, EngineStatus, Height, MonotonicTime, NodePhase, Now, SignedProposal,
-    SigningKey, Topology, ValidatorIndex, hash_value,
+    CertifiedBlock, Committee, Height, MonotonicTime, Now, SignedProposal, SigningKey, Topology,
+    ValidatorIndex, hash_value,
 };
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -149,39 +150,6 @@ impl LyingEngine {
         liar.enter_epoch(&table);
         liar.process_engine_actions();
         liar
-    }
-
-    pub fn handle_event(&mut self, event: Event, now: Now) {
-        self.now = now;
-        if let Some(event) = self.intercept_event(event) {
-            self.run_engine(event);
-        }
-        if self.next_tick_at <= now.monotonic && self.engine.get_phase() != NodePhase::Recovering {
-            self.next_tick_at = now.monotonic + TICK_INTERVAL;
-            self.run_behaviors(Self::handle_tick);
-        }
-        let due = self.delayed_actions.extract_if(..=now.monotonic, |_, _| true);
-        self.actions.extend(due.flat_map(|(_, actions)| actions));
-    }
-
-    pub fn drain_actions(&mut self) -> Vec<Action> {
-        std::mem::take(&mut self.actions)
-    }
-
-    /// The engine's own timers are shorter than `TICK_INTERVAL`, so the tick needs none.
-    pub fn get_next_deadline(&self) -> MonotonicTime {
-        self.delayed_actions.keys().take(1).copied().fold(self.engine.get_next_deadline(), Ord::min)
-    }
-
-    pub fn get_phase(&self) -> NodePhase {
-        self.engine.get_phase()
-    }
-
-    /// Adds the counter `faults_injected` to the engine's status.
-    pub fn get_status(&self) -> EngineStatus {
-        let mut status = self.engine.get_status();
-        status.counters.insert("faults_injected".into(), self.fault_counter.0.load(Ordering::Relaxed));
-        status
     }
 
     /// The driver passes its answer to each `Action::Serve` through this method.

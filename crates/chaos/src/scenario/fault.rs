@@ -11,8 +11,7 @@ use jonquil_engine::{Action, Engine, Event, Message, TransactionSource};
 use jonquil_node::Protocol;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
-    EngineStatus, Hash, MonotonicTime, NodePhase, Now, Round, Transaction, ValidatorIndex, ValidatorSet,
-    hash_value,
+    EngineStatus, Hash, MonotonicTime, Now, Round, Transaction, ValidatorIndex, ValidatorSet, hash_value,
 };
 use signal_hook::consts::{SIGUSR1, SIGUSR2};
 use signal_hook::flag::register_usize;
@@ -201,8 +200,8 @@ impl Protocol for FaultyEngine {
         self.exit_at.unwrap_or_else(|| self.engine.get_next_deadline())
     }
 
-    fn get_phase(&self) -> NodePhase {
-        self.engine.get_phase()
+    fn get_engine(&self) -> &Engine {
+        &self.engine
     }
 
     fn get_status(&self) -> EngineStatus {

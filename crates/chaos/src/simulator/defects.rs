@@ -10,8 +10,7 @@ use jonquil_exchange::Exchange;
 use jonquil_node::Protocol;
 use jonquil_state::execute_block;
 use jonquil_types::{
-    Ballot, Block, BlockId, Committee, EngineStatus, Height, MonotonicTime, NodePhase, Now, Round,
-    SignedVote, SigningKey, ValidatorIndex, Vote,
+    Ballot, Block, BlockId, Committee, Height, Now, Round, SignedVote, SigningKey, ValidatorIndex, Vote,
 };
 use jonquil_workers::SharedState;
 
@@ -160,15 +159,7 @@ impl Protocol for DefectiveEngine {
         actions
     }
 
-    fn get_next_deadline(&self) -> MonotonicTime {
-        self.engine.get_next_deadline()
-    }
-
-    fn get_phase(&self) -> NodePhase {
-        self.engine.get_phase()
-    }
-
-    fn get_status(&self) -> EngineStatus {
-        self.engine.get_status()
+    fn get_engine(&self) -> &Engine {
+        &self.engine
     }
 }
