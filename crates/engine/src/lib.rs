@@ -20,7 +20,7 @@ mod verifier;
 mod vote_relay;
 
 pub use config::*;
-pub use engine::Engine;
+pub use engine::{Engine, MAX_ACTIVE_LAG, compute_stall_timeout};
 pub use interface::*;
 pub use message::*;
 pub use peer_table::{MeshPeer, PeerTable};

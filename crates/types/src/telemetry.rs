@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Height, Round, Timestamp, ValidatorIndex};
+use crate::{CertifiedBlock, Height, Round, Timestamp, ValidatorIndex};
 
 /// Monotonic counters since the start of the process, by name.
 pub type Counters = BTreeMap<String, u64>;
@@ -66,4 +66,21 @@ pub struct BlockTimeline {
     pub prevote_quorum_at: Option<Timestamp>,
     pub precommitted_at: Option<Timestamp>,
     pub committed_at: Timestamp,
+}
+
+impl BlockTimeline {
+    /// Adds the fields that describe `certified` and its commit to the times of the earlier stages.
+    pub fn with_commit(self, certified: &CertifiedBlock, committed_at: Timestamp) -> Self {
+        let header = certified.block.get_header();
+        Self {
+            height: header.height,
+            round: certified.certificate.vote.round,
+            proposer: header.proposer,
+            transaction_count: header.transaction_count,
+            body_bytes: header.body_bytes,
+            proposed_at: header.time,
+            committed_at,
+            ..self
+        }
+    }
 }

@@ -9,6 +9,7 @@ mod proposing;
 mod recovery;
 mod snapshot;
 mod speculation;
+mod status;
 mod sync;
 mod transactions;
 mod voting;
@@ -21,9 +22,8 @@ use jonquil_consensus::{Input, RoundMachine, Schedule, Step};
 use jonquil_mempool::{Gossip, Mempool};
 use jonquil_propagation::{PropagationAction, Propagator};
 use jonquil_types::{
-    Block, BlockId, BlockRecord, Certificate, Committee, Counters, EngineStatus, Genesis, Height,
-    MonotonicTime, NodePhase, Now, Round, SignedProposal, SignedVote, SigningKey, SigningState,
-    ValidatorIndex,
+    Block, BlockId, BlockRecord, Certificate, Committee, Counters, Genesis, Height, MonotonicTime, Now,
+    SignedProposal, SignedVote, SigningKey, SigningState, ValidatorIndex,
 };
 
 use self::epochs::{EpochComponents, PendingChange};
@@ -32,6 +32,7 @@ use self::misbehavior::MisbehaviorState;
 use self::recovery::Recovery;
 use self::snapshot::SnapshotSync;
 use self::speculation::Candidate;
+pub use self::status::{MAX_ACTIVE_LAG, compute_stall_timeout};
 use self::sync::BlockSync;
 use crate::block_budget::BlockBudget;
 use crate::chain::Chain;
@@ -45,11 +46,6 @@ use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message, PeerTab
 
 /// Period of the checks that need no precise timer: silence, retransmission, sync and recovery.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// Without a commit for this long, or for `STALL_INTERVAL_COUNT` block intervals, the chain is stalled.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const STALL_INTERVAL_COUNT: u32 = 4;
-/// A node is syncing when it lacks more certified blocks than this.
-const MAX_ACTIVE_LAG: u64 = 4;
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
 const COUNTER_NAMES: [&str; 11] = [
@@ -396,41 +392,6 @@ impl Engine {
     /// The engine then signs nothing at or before its position. The node never calls this.
     pub fn import_own_vote(&mut self, signed: SignedVote) {
         self.signer.import_vote(signed);
-    }
-
-    pub fn get_phase(&self) -> NodePhase {
-        let stall_timeout = MIN_STALL_TIMEOUT.max(self.block_interval * STALL_INTERVAL_COUNT);
-        let has_recent_commit =
-            self.last_commit_at.is_some_and(|time| self.now.monotonic - time < stall_timeout);
-        if !self.recovery.is_complete(self.executed_height) {
-            NodePhase::Recovering
-        } else if self.get_certified_height() > self.executed_height + MAX_ACTIVE_LAG {
-            NodePhase::Syncing
-        } else if has_recent_commit
-            && !self.config.is_above_halt_height(self.executed_height + 1)
-            && self.peers.get_reachable_count() >= self.committee.validators.get_quorum()
-        {
-            NodePhase::Active
-        } else {
-            NodePhase::Stalled
-        }
-    }
-
-    pub fn get_status(&self) -> EngineStatus {
-        let mut counters = self.collect_component_counters();
-        counters.extend(self.counters.iter().map(|(name, count)| (name.to_string(), *count)));
-        counters.insert("quarantined_peers".into(), self.peer_table.quarantined_peers.len() as u64);
-        EngineStatus {
-            phase: self.get_phase(),
-            height: self.executed_height,
-            round: self.current.machine.get_round(),
-            last_vote_height: self.last_vote_height,
-            reachable_validator_count: self.peers.get_reachable_count(),
-            pending_transaction_count: self.mempool.get_transaction_count(),
-            selectable_transaction_count: self.mempool.get_selectable_count(),
-            block_transaction_limit: self.block_budget.get_transaction_limit(Round(0)),
-            counters,
-        }
     }
 
     /// Returns the highest height for which this node has seen a commit certificate.

@@ -271,18 +271,8 @@ impl Engine {
             self.halt_node(HaltReason::ResultMismatch { height, local, certified: decision.result_hash });
             return false;
         }
-        let header = block.get_header();
-        let timeline = BlockTimeline {
-            height,
-            round: certificate.vote.round,
-            proposer: header.proposer,
-            transaction_count: header.transaction_count,
-            body_bytes: header.body_bytes,
-            proposed_at: header.time,
-            committed_at: self.now.wall,
-            ..timeline.clone()
-        };
         let certified = CertifiedBlock { block: block.clone(), certificate: certificate.clone() };
+        let timeline = timeline.clone().with_commit(&certified, self.now.wall);
         let (output, arrived_at, round) = (output.clone(), *arrived_at, timeline.round);
 
         let observation = self.candidates.remove(&key).and_then(|it| self.observe_commit(&it, round));

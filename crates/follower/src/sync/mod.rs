@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use jonquil_engine::{Event, ExecutionJob, HaltReason, Message, SyncResponse};
+use jonquil_engine::{Event, ExecutionJob, HaltReason, MAX_ACTIVE_LAG, Message, SyncResponse};
 use jonquil_storage::BlockReader;
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Counters, EngineStatus,
@@ -21,7 +21,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use self::phase::PhaseTracker;
-use crate::upstream::{FetchError, MAX_ACTIVE_LAG, Push, Upstreams};
+use crate::upstream::{FetchError, Push, Upstreams};
 
 /// Blocks that are requested or buffered at once.
 const BLOCK_WINDOW: u64 = 16;
@@ -284,18 +284,12 @@ impl Synchronizer {
         );
         (self.ports.perform_job)(ExecutionJob::Commit(certified.clone()))?;
         let header = block.get_header();
-        (self.ports.record_timeline)(BlockTimeline {
-            height,
-            round: certificate.vote.round,
-            proposer: header.proposer,
-            transaction_count: header.transaction_count,
-            body_bytes: header.body_bytes,
-            proposed_at: header.time,
+        let timeline = BlockTimeline {
             reconstructed_at: pushed_at,
             executed_at: Some(executed_at),
-            committed_at: Timestamp::read_system_clock(),
             ..BlockTimeline::default()
-        });
+        };
+        (self.ports.record_timeline)(timeline.with_commit(&certified, Timestamp::read_system_clock()));
         (self.ports.write_record)(BlockRecord::Commit { certified, output: Some(output) })?;
         self.add_count(if pushed_at.is_some() { "pushed_blocks" } else { "synced_blocks" }, 1);
         self.add_count("discarded_overlays", discarded_count as u64);

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
+use jonquil_engine::{MAX_ACTIVE_LAG, compute_stall_timeout};
 use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::time::Instant;
 
-use crate::upstream::{MAX_ACTIVE_LAG, Upstreams};
+use crate::upstream::Upstreams;
 
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const STALL_INTERVAL_COUNT: u32 = 4;
 /// Added to the stall timeout for the age of a block by its own time. It covers the clock tolerance of the
 /// validators and the error of the local clock.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(8);
@@ -25,7 +24,7 @@ pub(super) struct PhaseTracker {
 
 impl PhaseTracker {
     pub fn new(block_interval: Duration) -> Self {
-        let stall_timeout = MIN_STALL_TIMEOUT.max(block_interval * STALL_INTERVAL_COUNT);
+        let stall_timeout = compute_stall_timeout(block_interval);
         Self { stall_timeout, started_at: Instant::now(), last_commit: None, phase: NodePhase::Recovering }
     }
 

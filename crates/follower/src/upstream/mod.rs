@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Error;
-use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
+use jonquil_engine::{MAX_ACTIVE_LAG, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::Admission;
 use jonquil_types::{Block, Certificate, Committee, Counters, Epoch, Height, NodePhase, Transaction};
 use parking_lot::Mutex;
@@ -23,8 +23,6 @@ pub use self::verification::check_trusted_checkpoint;
 const MAX_QUEUED_PUSHES: usize = 16;
 /// How long an upstream that failed is used only as the last resort.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
-/// An upstream that is more blocks behind the best one is used only as the last resort.
-pub(crate) const MAX_ACTIVE_LAG: u64 = 4;
 
 pub struct Upstreams {
     /// In order of preference.
@@ -133,6 +131,7 @@ impl Upstreams {
 
     /// Returns the connected upstreams, first those that are active, up to date and not suspended.
     pub(crate) fn list_preferred(&self) -> Vec<usize> {
+        // An upstream below this height is used only as the last resort.
         let min_height = self.get_highest_height() - MAX_ACTIVE_LAG;
         self.rank_upstreams(|state| {
             (state.phase != NodePhase::Active || state.height < min_height, state.get_suspension())
