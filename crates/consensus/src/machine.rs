@@ -338,10 +338,6 @@ impl RoundMachine {
         self.lock
     }
 
-    pub fn get_proposed_block(&self) -> Option<BlockId> {
-        self.proposals.get(&self.round).map(|(block_id, _)| *block_id)
-    }
-
     pub fn get_valid_certificate(&self) -> Option<&Certificate> {
         self.valid_certificate.as_ref()
     }

@@ -76,7 +76,8 @@ impl Connection {
             }
             Err(error) => return Err(error),
         };
-        // A short read has drained a stream socket (epoll(7)), which saves the read that would block.
+        // A short read has drained a stream socket (epoll(7)), which saves the read that would block. mio promises
+        // the next event only after `WouldBlock`, so this relies on the kernel, and does not hold on Windows.
         self.is_readable = byte_count == buffer.len() || self.is_closing;
         self.last_received_at = now;
         counters.received_bytes.add_count(byte_count);
