@@ -135,6 +135,9 @@ fn committed_data_directory_opens_whole_and_its_chain_continues() {
     // Recovery rewrites files, so each part starts from a new copy.
     replace_directory(&fixture.join("data"), &home.join("data"));
     check_recovery(&home, &expected);
+    let [stored, recovered] =
+        [&fixture, &home].map(|directory| fs::read(directory.join("data/chain.id")).unwrap());
+    assert_eq!(stored, recovered, "recovery replaces a chain marker that it cannot read");
     replace_directory(&fixture.join("data"), &home.join("data"));
     assert_eq!(workspace.run_json("check --home net/validator-0")["violations"], json!([]));
 
