@@ -80,3 +80,22 @@ machine's load average: 509-646 ms in the last 70 s, at a load of about 30 and w
 
 One cost grew: index compaction used up to 0.17 cores over 15 s, because each fourth run of 200,000 random keys rewrote the
 whole level. It now waits for 16 runs. That change was not measured by itself, and a lookup on the disk reads more tables.
+
+## Cost of followers, streams, set changes and the other features
+
+Commit 9cedfe8, before those features, against b6cdada. Three alternating runs of
+`jonquil localnet --validators 4 --accounts 2000000 --rate 20000 --duration 20s` on an otherwise idle 32-core AMD EPYC
+without AVX-512 IFMA. Both builds had their default `transaction_verifier` changed to `zebra`. Every run confirmed all
+400,000 transactions.
+
+| | 9cedfe8 | b6cdada |
+|---|---|---|
+| Confirm p50, ms | 355, 353, 357 | 360, 365, 362 |
+| Confirm p99, ms | 504, 503, 504 | 509, 520, 510 |
+| Propose to commit p50, ms | 178, 178, 180 | 178, 178, 180 |
+| Propose to commit p99, ms | 207, 207, 208 | 207, 207, 208 |
+| Cores per validator | 0.83, 0.82, 0.90 | 0.81, 0.85, 0.90 |
+| Peak RSS, MB | 525, 530, 534 | 575, 584, 572 |
+
+Consensus latency and CPU use did not change. The median confirmation is 7 ms (2%) slower, and the ranges do not overlap, so the
+time is added before the proposal or after the commit. The cause was not isolated, nor that of the 45 MB.
