@@ -231,7 +231,7 @@ async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<
     }
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
     bind_chain(&*disk, chain_id)?;
-    let store = ChangeProofStore::open(disk, &home.genesis)?;
+    let store = ChangeProofStore::open_store(disk, &home.genesis)?;
     let mut merged = store.get_history();
     for proof in history.get_proofs() {
         Arc::make_mut(&mut merged).add_proof(proof)?;

@@ -11,7 +11,7 @@ use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
     BlockId, Genesis, Height, MonotonicTime, Now, Timestamp, Transaction, ValidatorIndex, verify_transactions,
 };
-use jonquil_workers::{BootParameters, ExecutionOutcome, WorkerError, Workers, boot};
+use jonquil_workers::{BootParameters, ExecutionOutcome, WorkerError, Workers, boot_workers};
 
 use crate::fixture::GENESIS_STATE;
 
@@ -49,7 +49,7 @@ impl Cluster {
         let start_node = |(index, disk): (ValidatorIndex, SimulatedDisk)| {
             let (storage, mempool, seed) = (&config.storage, &config.engine.mempool, index.0.into());
             let parameters = BootParameters { disk: disk.to_shared(), genesis, storage, mempool, seed };
-            let (boot_state, workers) = boot(parameters, || Ok(GENESIS_STATE.clone())).ok()?;
+            let (boot_state, workers) = boot_workers(parameters, || Ok(GENESIS_STATE.clone())).ok()?;
             let key = derive_validator_key(0, index);
             let engine = Engine::new(config.engine.clone(), genesis, key, boot_state, seed, now);
             Some(Node { engine, workers, disk, is_halted: false })

@@ -48,7 +48,7 @@ pub fn run_payloads(mut input: &[u8]) -> bool {
         let block = Block::new(position, Default::default(), transactions.to_vec());
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
-        state.apply(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
+        state.apply_overlay(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
         parent_id = block.get_id();
         assert_eq!(output.receipts.iter_receipts().count(), transactions.len());
         for bytes in output.receipts.iter_receipts() {

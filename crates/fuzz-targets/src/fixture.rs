@@ -147,7 +147,7 @@ fn record_run() -> Recording {
         let (block, certified) =
             (reader.read_block(height).ok()??.block, reader.read_certified_header(height).ok()??);
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
-        state.apply(overlay, &certified.certificate).unwrap();
+        state.apply_overlay(overlay, &certified.certificate).unwrap();
         let contents = (block, output.receipts.clone());
         Some((height, RecordedHeight { certified, contents, state: state.clone() }))
     };

@@ -74,7 +74,10 @@ pub fn run_chunk(input: &[u8]) -> bool {
     let mut restorer = SnapshotRestorer::new(state.get_height(), state.get_root());
     let is_accepted = restorer.insert_chunk(&chunk).is_ok();
     assert_eq!(is_accepted, state.begin_snapshot().read_chunk(state, chunk.get_index()) == Ok(chunk));
-    assert_eq!(restorer.finish().is_ok_and(|copy| copy.iter_from(&[]).eq(state.iter_from(&[]))), is_accepted);
+    assert_eq!(
+        restorer.finish_restore().is_ok_and(|copy| copy.iter_from(&[]).eq(state.iter_from(&[]))),
+        is_accepted
+    );
     is_accepted
 }
 

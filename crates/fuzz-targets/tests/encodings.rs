@@ -110,7 +110,7 @@ fn vote_log_encoding_is_stable() {
     let (vote_bound, proposal_bound) = (Height(4), Height(5));
     let state = SigningState { votes: vec![build_vote()], vote_bound, proposal_bound, ..Default::default() };
     let disk = SimulatedDisk::new();
-    VoteLog::open(disk.to_shared()).unwrap().0.append_state(&state).unwrap();
+    VoteLog::open_log(disk.to_shared()).unwrap().0.append_state(&state).unwrap();
     let expected = "4a51564c 01000000 b44e2c2e af000000 7b7f6d8b 0f2a5e71 01000000 0700000000000000
          02000000 01 01 bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb
          cccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccc 0300
@@ -118,5 +118,5 @@ fn vote_log_encoding_is_stable() {
          c956d53934d96f5f00dc0850a41c900f96d93457ec79cf8e7a7fc5aac540010e 00000000 00 00
          00 0400000000000000 0500000000000000 00000000";
     disk.edit_file(VOTE_LOG_PATH, |bytes| assert_bytes(bytes, expected)).unwrap();
-    assert_eq!(VoteLog::open(disk.to_shared()).unwrap().1, VoteLogContent::Intact(state));
+    assert_eq!(VoteLog::open_log(disk.to_shared()).unwrap().1, VoteLogContent::Intact(state));
 }

@@ -63,7 +63,7 @@ fn start_node(index: usize, hub_peers: &[Peer], echo: &Echo) -> (Network, Receiv
         Echo { expected_delay: hub_peers[index].emulated_delay, sender: Arc::default(), ..echo.clone() };
     let (event_sender, events) = unbounded();
     let network =
-        Network::start(config, |_| echo.clone(), move |event| _ = event_sender.send(event)).unwrap();
+        Network::start_mesh(config, |_| echo.clone(), move |event| _ = event_sender.send(event)).unwrap();
     *echo.sender.lock() = (index > 0).then(|| network.create_sender());
     (network, events)
 }

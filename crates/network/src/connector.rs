@@ -78,7 +78,7 @@ struct Supervisor {
 }
 
 impl Connector {
-    pub(crate) fn bind(
+    pub(crate) fn bind_listener(
         config: NetworkConfig,
         peers: watch::Receiver<Vec<Peer>>,
         mailboxes: [Arc<Mailbox>; 2],

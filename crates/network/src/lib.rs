@@ -144,7 +144,7 @@ impl Membership {
 
 impl Network {
     /// Binds `config.listen_address` and starts the three threads.
-    pub fn start<Handler: FrameHandler>(
+    pub fn start_mesh<Handler: FrameHandler>(
         config: NetworkConfig,
         mut build_handler: impl FnMut(Channel) -> Handler,
         handle_peer_event: impl Fn(PeerEvent) + Send + Sync + 'static,
@@ -156,8 +156,13 @@ impl Network {
         let event_loops = [build_loop(Channel::Consensus)?, build_loop(Channel::Bulk)?];
         let mailboxes = event_loops.each_ref().map(EventLoop::get_mailbox);
         let (peer_sender, peers) = watch::channel(config.peers.clone());
-        let connector =
-            Connector::bind(config, peers, mailboxes.clone(), counters.clone(), Box::new(handle_peer_event))?;
+        let connector = Connector::bind_listener(
+            config,
+            peers,
+            mailboxes.clone(),
+            counters.clone(),
+            Box::new(handle_peer_event),
+        )?;
 
         let (stop_connector, stop_signal) = oneshot::channel();
         let mut network = Self {

@@ -76,7 +76,7 @@ fn start_mesh(count: u16, edit_config: impl Fn(&mut NetworkConfig)) -> Vec<TestN
     let start_node = |index| {
         let mut config = build_config(&addresses, ValidatorIndex(index));
         edit_config(&mut config);
-        TestNode::start(config)
+        TestNode::start_validator(config)
     };
     let nodes: Vec<_> = (0..count).map(start_node).collect();
     for node in &nodes {
@@ -94,12 +94,12 @@ fn wait_until(description: &str, condition: impl Fn() -> bool) {
 }
 
 impl TestNode {
-    fn start(config: NetworkConfig) -> Self {
+    fn start_validator(config: NetworkConfig) -> Self {
         let (senders, frames): (Vec<_>, Vec<_>) = (0..2).map(|_| unbounded()).unzip();
         let (event_sender, events) = unbounded();
         let build_handler = |channel| FrameRecorder(senders[channel as usize].clone());
         let network =
-            Network::start(config, build_handler, move |event| _ = event_sender.send(event)).unwrap();
+            Network::start_mesh(config, build_handler, move |event| _ = event_sender.send(event)).unwrap();
         Self { network, frames: frames.try_into().unwrap(), events }
     }
 
@@ -151,9 +151,9 @@ fn broadcast_frames_arrive_whole_and_in_order() {
 fn restarted_dialer_and_listener_are_reconnected() {
     let addresses = allocate_addresses(2);
     for (survivor_index, restarted_index) in [(FIRST, SECOND), (SECOND, FIRST)] {
-        let survivor = TestNode::start(build_config(&addresses, survivor_index));
+        let survivor = TestNode::start_validator(build_config(&addresses, survivor_index));
         for _ in 0..3 {
-            let restarted = TestNode::start(build_config(&addresses, restarted_index));
+            let restarted = TestNode::start_validator(build_config(&addresses, restarted_index));
             assert_eq!(survivor.receive_event(), Connected(restarted_index));
             survivor.send_frame(&[restarted_index], Channel::Bulk, "frame");
             assert_eq!(restarted.receive_frame(Channel::Bulk), (survivor_index, b"frame".to_vec()));
@@ -177,7 +177,7 @@ fn unknown_key_or_other_chain_is_rejected() {
             "listener key" => use_unknown_key(&mut listener, SECOND),
             _ => dialer.chain_id = ChainId([2; 32]),
         }
-        let [dialer, listener] = [dialer, listener].map(TestNode::start);
+        let [dialer, listener] = [dialer, listener].map(TestNode::start_validator);
         wait_until(case, || listener.get_counter("network_rejected_handshakes") >= 4);
         assert!(dialer.events.is_empty() && listener.events.is_empty(), "{case}");
     }
@@ -186,9 +186,9 @@ fn unknown_key_or_other_chain_is_rejected() {
 #[test]
 fn silent_connections_are_evicted_and_do_not_block_a_validator() {
     let addresses = allocate_addresses(2);
-    let listener = TestNode::start(build_config(&addresses, SECOND));
+    let listener = TestNode::start_validator(build_config(&addresses, SECOND));
     let mut sockets: Vec<_> = (0..200).map(|_| TcpStream::connect(addresses[1]).unwrap()).collect();
-    let _dialer = TestNode::start(build_config(&addresses, FIRST));
+    let _dialer = TestNode::start_validator(build_config(&addresses, FIRST));
     assert_eq!(listener.receive_event(), Connected(FIRST));
     assert!(listener.get_counter("network_rejected_handshakes") >= 200 - 132);
     sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -268,7 +268,7 @@ fn silent_session_times_out_and_a_newer_one_replaces_it() {
     dialer.peers[1].address = Some(start_proxy(addresses[1], generation.clone()).to_string());
     listener.transport.peer_timeout = Duration::from_secs(3600);
     let peer_timeout = dialer.transport.peer_timeout;
-    let [listener, dialer] = [listener, dialer].map(TestNode::start);
+    let [listener, dialer] = [listener, dialer].map(TestNode::start_validator);
     assert_eq!([dialer.receive_event(), listener.receive_event()], [Connected(SECOND), Connected(FIRST)]);
     assert!(dialer.events.recv_timeout(peer_timeout * 3 / 2).is_err(), "heartbeats keep an idle session");
 
@@ -286,7 +286,7 @@ fn added_peer_joins_and_removed_peer_is_refused() {
     let all_peers = build_config(&addresses, ValidatorIndex(0)).peers;
     let select_peers = |indexes: [usize; 2]| indexes.map(|index| all_peers[index].clone()).to_vec();
     let start_node = |index, peers| {
-        TestNode::start(NetworkConfig { peers, ..build_config(&addresses, ValidatorIndex(index)) })
+        TestNode::start_validator(NetworkConfig { peers, ..build_config(&addresses, ValidatorIndex(index)) })
     };
     let (removed, node) = (start_node(0, select_peers([0, 1])), start_node(1, select_peers([0, 1])));
     let added = start_node(2, select_peers([1, 2]));

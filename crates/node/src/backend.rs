@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_engine::{Event, SubmissionError, Verifier};
+use jonquil_exchange::Exchange;
 use jonquil_mempool::Inserted;
 use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
@@ -12,7 +13,7 @@ use jonquil_types::{
     PublicKey, SignedChange, Transaction, TransactionId, ValidatorHistory, ValidatorIndex,
     VerifiedTransaction,
 };
-use jonquil_workers::SharedState;
+use jonquil_workers::{SharedState, Workers};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -29,15 +30,15 @@ pub(crate) trait SubmissionSink: Send + Sync {
 pub(crate) type CounterSource = Box<dyn Fn(&mut Counters) + Send + Sync>;
 
 pub(crate) struct NodeBackend {
-    pub(crate) admission: Arc<dyn SubmissionSink>,
+    admission: Arc<dyn SubmissionSink>,
     pub(crate) status: Arc<RwLock<EngineStatus>>,
-    pub(crate) add_counters: CounterSource,
-    pub(crate) committed_state: SharedState,
-    pub(crate) block_reader: BlockReader,
-    pub(crate) evidence: EvidenceStore,
-    pub(crate) verifier: Arc<Verifier>,
+    add_counters: CounterSource,
+    committed_state: SharedState,
+    block_reader: BlockReader,
+    evidence: EvidenceStore,
+    verifier: Arc<Verifier>,
     /// The key and the engine's input queue; `None` on a follower.
-    pub(crate) validator_port: Option<(PublicKey, Arc<Inbox>)>,
+    validator_port: Option<(PublicKey, Arc<Inbox>)>,
 }
 
 /// A submission whose authentic transactions are with the engine.
@@ -45,6 +46,28 @@ pub(crate) struct PendingSubmission {
     /// `Ok` stands for the next verdict of the engine.
     results: Vec<Result<Inserted, Refusal>>,
     reply: oneshot::Sender<Admission>,
+}
+
+impl NodeBackend {
+    /// The status starts as `Recovering`. The engine thread or the synchronizer writes it from then on.
+    pub(crate) fn new(
+        workers: &Workers<Exchange>,
+        verifier: Arc<Verifier>,
+        admission: Arc<dyn SubmissionSink>,
+        add_counters: CounterSource,
+        validator_port: Option<(PublicKey, Arc<Inbox>)>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            admission,
+            status: Arc::default(),
+            add_counters,
+            committed_state: workers.committed_state.clone(),
+            block_reader: workers.block_reader.clone(),
+            evidence: workers.evidence.clone(),
+            verifier,
+            validator_port,
+        })
+    }
 }
 
 impl SubmissionSink for AdmissionVerifier {

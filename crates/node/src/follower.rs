@@ -23,7 +23,7 @@ use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use crate::backend::{NodeBackend, SubmissionSink};
+use crate::backend::{CounterSource, NodeBackend, SubmissionSink};
 use crate::feed::FeedService;
 use crate::monitoring::MonitoringServer;
 use crate::node::{recover_chain, start_rpc_server};
@@ -50,7 +50,7 @@ impl Node {
         let config = home.config.follower.as_ref().context("config.toml has no [follower] table")?;
         let chain_id = home.genesis.compute_chain_id();
         let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
-        let monitoring = MonitoringServer::start(home)?;
+        let monitoring = MonitoringServer::start_serving(home)?;
         let monitor = monitoring.monitor.clone();
         let (boot_state, workers) = recover_chain(home, monitor.wrap_disk(disk.clone()))?;
         let tip = boot_state.recent_blocks.last();
@@ -64,22 +64,15 @@ impl Node {
             Upstreams::start_sessions(&config.upstreams, trusted, verifier.clone(), &handle);
         let transaction_verifier = CachingVerifier::new(chain_id, home.config.transaction_verifier);
         let forwarder = Forwarder::new(upstreams.clone(), transaction_verifier, publisher.clone());
-        let status = Arc::new(RwLock::default());
-        let counter_sources = (upstreams.clone(), forwarder.get_queue(), follower_feed.server.clone());
-        let backend = Arc::new(NodeBackend {
-            admission: forwarder.get_queue(),
-            status: status.clone(),
-            add_counters: Box::new(move |counters| {
-                counter_sources.0.add_counters(counters);
-                counter_sources.1.add_counters(counters);
-                counter_sources.2.add_counters(counters);
-            }),
-            committed_state: workers.committed_state.clone(),
-            block_reader: workers.block_reader.clone(),
-            evidence: workers.evidence.clone(),
-            verifier,
-            validator_port: None,
+        let (sessions, queue, feed_server) =
+            (upstreams.clone(), forwarder.get_queue(), follower_feed.server.clone());
+        let add_counters: CounterSource = Box::new(move |counters| {
+            sessions.add_counters(counters);
+            queue.add_counters(counters);
+            feed_server.add_counters(counters);
         });
+        let backend = NodeBackend::new(&workers, verifier, forwarder.get_queue(), add_counters, None);
+        let status = backend.status.clone();
         follower_feed.start_listening(backend.clone())?;
         let (runtime, rpc_server) = start_rpc_server(home, None, &config.region, backend)?;
         let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());

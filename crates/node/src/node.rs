@@ -11,12 +11,11 @@ use jonquil_network::{Network, NetworkConfig, PeerEvent};
 use jonquil_rpc::{RpcConfig, RpcServer};
 use jonquil_storage::{Disk, FileSystemDisk};
 use jonquil_types::{CachingVerifier, ValidatorIndex};
-use jonquil_workers::{BootParameters, Workers, boot, read_genesis_state};
-use parking_lot::RwLock;
+use jonquil_workers::{BootParameters, Workers, boot_workers, read_genesis_state};
 use tokio::runtime::Runtime;
 
 use crate::admission::AdmissionVerifier;
-use crate::backend::NodeBackend;
+use crate::backend::{CounterSource, NodeBackend};
 use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
 use crate::feed::FeedService;
@@ -50,9 +49,9 @@ pub struct Node {
 impl Node {
     /// Recovers the chain from the disk, then joins the network and serves RPC. The engine thread
     /// drives `wrap_engine(engine)`.
-    pub fn start<P: Protocol>(home: &Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<Self> {
+    pub fn start_validator<P: Protocol>(home: &Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<Self> {
         let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
-        let monitoring = MonitoringServer::start(home)?;
+        let monitoring = MonitoringServer::start_serving(home)?;
         let monitor = monitoring.monitor.clone();
         let (boot_state, workers) = recover_chain(home, monitor.wrap_disk(disk.clone()))?;
 
@@ -72,26 +71,25 @@ impl Node {
         ));
         let cpu_quota = CpuQuota::new(table.clone(), home.genesis.block_interval, Instant::now());
         let network = start_network(network_config, &cpu_quota, &verifier, &inbox)?;
-        let status = Arc::new(RwLock::default());
         let tip = boot_state.recent_blocks.last();
         let follower_feed =
             FeedService::new(home, tip, verifier.clone(), &workers.serving, ThreadPriority::Background)?;
         let publisher = follower_feed.publisher.clone();
-        let counter_sources = (network.get_counters(), admission.clone(), follower_feed.server.clone());
-        let backend = Arc::new(NodeBackend {
-            admission: admission.clone(),
-            status: status.clone(),
-            add_counters: Box::new(move |counters| {
-                counter_sources.0.add_counters(counters);
-                counter_sources.1.add_counters(counters);
-                counter_sources.2.add_counters(counters);
-            }),
-            committed_state: workers.committed_state.clone(),
-            block_reader: workers.block_reader.clone(),
-            evidence: workers.evidence.clone(),
-            verifier: verifier.clone(),
-            validator_port: Some((home.key.get_public_key(), inbox.clone())),
+        let (traffic, queues, feed_server) =
+            (network.get_counters(), admission.clone(), follower_feed.server.clone());
+        let add_counters: CounterSource = Box::new(move |counters| {
+            traffic.add_counters(counters);
+            queues.add_counters(counters);
+            feed_server.add_counters(counters);
         });
+        let backend = NodeBackend::new(
+            &workers,
+            verifier.clone(),
+            admission.clone(),
+            add_counters,
+            Some((home.key.get_public_key(), inbox.clone())),
+        );
+        let status = backend.status.clone();
         follower_feed.start_listening(backend.clone())?;
         let region = &table.get_own_peer().region;
         let (runtime, rpc_server) = start_rpc_server(home, Some(own_index), region, backend)?;
@@ -178,7 +176,7 @@ impl Node {
     fn stop_threads(&mut self) -> Result<()> {
         (self.close_queues)();
         if let Some(rpc_server) = self.rpc_server.take() {
-            self.runtime.block_on(rpc_server.stop());
+            self.runtime.block_on(rpc_server.stop_serving());
         }
         self.threads.join_threads()
     }
@@ -203,7 +201,7 @@ pub(crate) fn recover_chain<Key>(
         mempool: &home.config.engine.mempool,
         seed: rand::random(),
     };
-    boot(parameters, || read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root))
+    boot_workers(parameters, || read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root))
         .with_context(|| format!("cannot recover from {}", home.get_data_directory().display()))
 }
 
@@ -222,7 +220,7 @@ fn start_network(
             PeerEvent::Disconnected(peer) => Event::PeerDisconnected(peer),
         });
     };
-    Network::start(config, build_decoder, handle_peer_event).context("cannot start the peer network")
+    Network::start_mesh(config, build_decoder, handle_peer_event).context("cannot start the peer network")
 }
 
 pub(crate) fn start_rpc_server<Key>(
@@ -246,6 +244,6 @@ pub(crate) fn start_rpc_server<Key>(
         account_history: home.config.rpc.account_history,
         limits: home.config.rpc.limits.clone(),
     };
-    let server = runtime.block_on(RpcServer::start(config, backend))?;
+    let server = runtime.block_on(RpcServer::start_serving(config, backend))?;
     Ok((runtime, server))
 }

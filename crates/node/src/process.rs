@@ -33,7 +33,7 @@ pub fn run_node(directory: &Path) -> Result<()> {
 
 /// [`run_node`] for a validator, with `wrap_engine(engine)` in place of the engine.
 pub fn run_wrapped_node<P: Protocol>(home: Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<()> {
-    run_process(&home, || Node::start(&home, wrap_engine))
+    run_process(&home, || Node::start_validator(&home, wrap_engine))
 }
 
 fn run_process<Key>(home: &Home<Key>, start_node: impl FnOnce() -> Result<Node>) -> Result<()> {

@@ -46,7 +46,7 @@ fn sign_payment(chain_id: ChainId) -> Transaction {
 }
 
 impl Cluster {
-    fn create(validator_count: usize) -> Self {
+    fn create_homes(validator_count: usize) -> Self {
         let directory = TempDir::new().unwrap();
         let parameters = Parameters { asset_count: 2, market_count: 1, fee: 0, fee_account: get_address(2) };
         let allocation = Allocation { address: get_address(0), asset: 0, amount: 1_000_000 };
@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     fn start_node(&self, index: usize) -> Node {
-        Node::start(&self.homes[index], |engine| engine).unwrap()
+        Node::start_validator(&self.homes[index], |engine| engine).unwrap()
     }
 
     fn wait_for_status(&self, index: usize, condition: impl Fn(&EngineStatus) -> bool) -> EngineStatus {
@@ -128,7 +128,7 @@ impl Cluster {
 
 #[test]
 fn cluster_confirms_payments_across_restarts() {
-    let cluster = Cluster::create(4);
+    let cluster = Cluster::create_homes(4);
     let mut nodes: Vec<_> = (0..4).map(|index| cluster.start_node(index)).collect();
     (0..4).for_each(|index| drop(cluster.wait_for_vote(index)));
     (0..4).for_each(|index| cluster.confirm_payments(index, 100));
@@ -153,7 +153,7 @@ fn cluster_confirms_payments_across_restarts() {
 
 #[test]
 fn forged_transaction_is_refused_beside_valid_ones() {
-    let cluster = Cluster::create(1);
+    let cluster = Cluster::create_homes(1);
     let _node = cluster.start_node(0);
     cluster.wait_for_status(0, |status| status.phase == NodePhase::Active && status.height > Height(0));
     let chain_id = cluster.client.get_chain_id();
@@ -167,9 +167,9 @@ fn forged_transaction_is_refused_beside_valid_ones() {
 
 #[test]
 fn second_node_on_one_data_directory_is_refused() {
-    let cluster = Cluster::create(1);
+    let cluster = Cluster::create_homes(1);
     let _node = cluster.start_node(0);
-    let error = Node::start(&cluster.homes[0], |engine| engine).err().unwrap();
+    let error = Node::start_validator(&cluster.homes[0], |engine| engine).err().unwrap();
     assert!(format!("{error:#}").contains("another process"), "{error:#}");
 }
 
@@ -204,8 +204,9 @@ fn halt_worker_error_and_panic_stop_the_node_with_their_cause() {
         (|| panic!("injected"), "the engine thread failed: panic"),
     ];
     for (build_action, expected) in cases {
-        let cluster = Cluster::create(1);
-        let node = Node::start(&cluster.homes[0], |engine| ActionInjector { engine, build_action }).unwrap();
+        let cluster = Cluster::create_homes(1);
+        let node = Node::start_validator(&cluster.homes[0], |engine| ActionInjector { engine, build_action })
+            .unwrap();
         let error = node
             .run_until(async { tokio::time::timeout(TIMEOUT, std::future::pending()).await? })
             .unwrap_err();

@@ -73,7 +73,7 @@ pub struct RpcServer {
 impl RpcServer {
     /// Starts serving on the current Tokio runtime. The state of `backend` should be at the last
     /// height of the block log: index entries above its height are written again.
-    pub async fn start(config: RpcConfig, backend: Arc<dyn Backend>) -> Result<Self, StartError> {
+    pub async fn start_serving(config: RpcConfig, backend: Arc<dyn Backend>) -> Result<Self, StartError> {
         let build_listen_error = |error| StartError::Listen { address: config.listen_address, error };
         let listener = bind_listener(config.listen_address).map_err(build_listen_error)?;
         let local_address = listener.local_addr().map_err(build_listen_error)?;
@@ -108,7 +108,7 @@ impl RpcServer {
     }
 
     /// Closes the port, every connection and the index.
-    pub async fn stop(self) {
+    pub async fn stop_serving(self) {
         self.accept_task.abort();
         let _ = self.accept_task.await;
         self.service.list_connections().iter().for_each(|connection| connection.close_socket());

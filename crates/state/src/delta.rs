@@ -20,7 +20,7 @@ use crate::tree::{Layout, Node};
 /// New or deleted keys whose neighbors are found together; the records that one pass reads fit in the second-level cache.
 const SEARCH_BATCH_LENGTH: usize = 1024;
 
-/// Everything that `State::apply` copies.
+/// Everything that `State::apply_overlay` copies.
 pub(crate) struct Delta {
     pub layout: Layout,
     pub root: Hash,

@@ -1,7 +1,7 @@
 //! The keys that one block has touched, with their current values.
 //!
 //! A key is looked up in the state once per block. Its slot and its index hash stay in its entry, for
-//! the delta and for `State::apply`.
+//! the delta and for `State::apply_overlay`.
 
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;

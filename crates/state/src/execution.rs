@@ -26,7 +26,7 @@ pub trait Application {
 }
 
 /// The effect of one undecided block. Its entries cannot be read: it is either dropped, or passed
-/// to [`State::apply`] with a commit certificate.
+/// to [`State::apply_overlay`] with a commit certificate.
 pub struct Overlay {
     pub(crate) height: Height,
     pub(crate) parent_id: BlockId,
@@ -36,7 +36,7 @@ pub struct Overlay {
     pub(crate) committed_output: CommittedOutput,
 }
 
-/// The output of a block that [`State::apply`] has committed.
+/// The output of a block that [`State::apply_overlay`] has committed.
 #[derive(Clone, Debug)]
 pub struct CommittedOutput {
     pub output: Arc<ExecutionOutput>,

@@ -1,7 +1,7 @@
 //! The replicated state: one ordered, authenticated map in memory.
 //!
 //! [`execute_block`] runs an [`Application`] against a shared reference to the committed [`State`]
-//! and returns an [`Overlay`] with the new root. Only [`State::apply`], given a matching commit
+//! and returns an [`Overlay`] with the new root. Only [`State::apply_overlay`], given a matching commit
 //! certificate, makes its writes visible to reads, range proofs and snapshots.
 //!
 //! Entries occupy the slots of a dense array and link to the slot of the next key. The root depends

@@ -30,7 +30,7 @@ impl SnapshotChunk {
     }
 
     /// Checks that this is chunk `get_index()` of the state with `root`, and returns the chunk count.
-    pub fn verify(&self, root: Hash) -> Result<u32, SnapshotError> {
+    pub fn verify_proof(&self, root: Hash) -> Result<u32, SnapshotError> {
         self.decode_verified(root).ok_or(SnapshotError::InvalidChunk { index: self.index })?;
         Ok(self.layout.get_width(CHUNK_LEVEL))
     }
@@ -82,7 +82,7 @@ impl SnapshotRestorer {
     }
 
     /// Builds the tree and the key index.
-    pub fn finish(mut self) -> Result<State, SnapshotError> {
+    pub fn finish_restore(mut self) -> Result<State, SnapshotError> {
         let layout = self.layout.ok_or(SnapshotError::MissingChunk { index: 0 })?;
         let (mut records, mut leaves) = (RecordArray::default(), Vec::new());
         for index in 0..layout.get_width(CHUNK_LEVEL) {

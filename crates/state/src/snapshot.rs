@@ -1,6 +1,6 @@
 //! Reads the state of one height, chunk by chunk, while later blocks are applied.
 //!
-//! A snapshot copies only the top of the tree. Until it is dropped, `State::apply` saves the first
+//! A snapshot copies only the top of the tree. Until it is dropped, `State::apply_overlay` saves the first
 //! old record of each slot that it overwrites, so the snapshot grows with the number of distinct
 //! slots written, up to one copy of the records.
 
@@ -105,7 +105,7 @@ impl SnapshotRegistry {
 }
 
 impl State {
-    /// Pins the current height. Each live snapshot adds work to `apply`, so the caller bounds their number.
+    /// Pins the current height. Each live snapshot adds work to `apply_overlay`, so the caller bounds their number.
     pub fn begin_snapshot(&self) -> Snapshot {
         let content = Arc::new(SnapshotContent {
             height: self.get_height(),

@@ -1,4 +1,4 @@
-//! The committed state. [`State::apply`] is the only operation that changes it.
+//! The committed state. [`State::apply_overlay`] is the only operation that changes it.
 
 use std::fmt;
 
@@ -19,7 +19,7 @@ use crate::tree::{Layout, Node, Tree, hash_leaves};
 #[derive(Clone)]
 pub struct State {
     height: Height,
-    /// `None` until the first `apply`: neither genesis entries nor snapshots name their block.
+    /// `None` until the first `apply_overlay`: neither genesis entries nor snapshots name their block.
     block_id: Option<BlockId>,
     root: Hash,
     pub(crate) layout: Layout,
@@ -149,7 +149,7 @@ impl State {
 
     /// Commits `overlay` if it was executed on this state and `certificate` names its block and its
     /// result. The caller has verified the signatures. An error leaves the state unchanged.
-    pub fn apply(
+    pub fn apply_overlay(
         &mut self,
         overlay: Overlay,
         certificate: &Certificate,

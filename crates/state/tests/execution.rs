@@ -143,7 +143,7 @@ fn apply_rejects_a_certificate_for_anything_else() {
         let overlay = chain.execute_operations(&build_put(1));
         let mut certificate = build_certificate(&overlay);
         (certificate.vote.height, certificate.vote.ballot) = (Height(height), ballot);
-        chain.state.apply(overlay, &certificate).unwrap_err()
+        chain.state.apply_overlay(overlay, &certificate).unwrap_err()
     };
     for (height, ballot) in [
         (1, Ballot::Prevote(Some(decision.block_id))),
@@ -165,7 +165,7 @@ fn overlay_or_block_of_another_parent_is_rejected() {
     let mut fork = chain.clone();
     let is_rejected = |chain: &mut Chain, overlay| {
         let certificate = build_certificate(&overlay);
-        matches!(chain.state.apply(overlay, &certificate), Err(ApplyError::ParentMismatch(_)))
+        matches!(chain.state.apply_overlay(overlay, &certificate), Err(ApplyError::ParentMismatch(_)))
     };
     assert!(is_rejected(&mut chain, Chain::new([([9], [9])]).execute_operations(&build_put(1))));
 

@@ -65,7 +65,7 @@ proptest! {
             let mut bytes = encode_value(&chunk);
             *index.get_mut(&mut bytes) ^= mask;
             let edited = borsh::from_slice::<SnapshotChunk>(&bytes).ok();
-            prop_assert!(edited.is_none_or(|chunk| chunk.verify(state.get_root()).is_err()));
+            prop_assert!(edited.is_none_or(|chunk| chunk.verify_proof(state.get_root()).is_err()));
         }
     }
 }
@@ -111,7 +111,7 @@ fn chunk_verifies_only_under_its_own_index() {
             let relabelled: SnapshotChunk = borsh::from_slice(&bytes).unwrap();
             let expected =
                 if index == chunk.get_index() { Ok(4) } else { Err(SnapshotError::InvalidChunk { index }) };
-            assert_eq!(relabelled.verify(state.get_root()), expected);
+            assert_eq!(relabelled.verify_proof(state.get_root()), expected);
         }
     }
 }
@@ -130,7 +130,7 @@ fn restorer_needs_every_chunk_of_its_own_root() {
     }
     assert_eq!(restorer.get_chunk_count(), Some(4));
     assert!(restorer.has_chunk(3) && !restorer.has_chunk(2) && !restorer.is_complete());
-    assert_eq!(restorer.finish().unwrap_err(), SnapshotError::MissingChunk { index: 2 });
+    assert_eq!(restorer.finish_restore().unwrap_err(), SnapshotError::MissingChunk { index: 2 });
 }
 
 #[test]
@@ -150,6 +150,6 @@ fn chunks_of_the_largest_entries_are_within_the_limit() {
     let state = Chain::new((0..33_000).map(|index| (build_key(index), [1; MAX_VALUE_BYTES]))).state;
     for chunk in read_chunks(&state.begin_snapshot(), &state) {
         assert!(encode_value(&chunk).len() <= MAX_CHUNK_BYTES);
-        assert_eq!(chunk.verify(state.get_root()), Ok(3));
+        assert_eq!(chunk.verify_proof(state.get_root()), Ok(3));
     }
 }

@@ -15,7 +15,7 @@ fn build_certificate() -> Certificate {
 
 fn measure_vote_log(criterion: &mut Criterion, disk: &Arc<dyn Disk>) {
     let state = SigningState { lock: Some(build_certificate()), ..SigningState::default() };
-    let mut log = VoteLog::open(disk.clone()).unwrap().0;
+    let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
     criterion.bench_function("vote_log_append", |bencher| bencher.iter(|| log.append_state(&state).unwrap()));
 }
 
@@ -24,7 +24,7 @@ fn measure_block_log(criterion: &mut Criterion, disk: &Arc<dyn Disk>) {
     let build_transaction = |nonce| sign_transaction(ChainId::default(), 0, nonce, Timestamp(0), &payload);
     let transactions: Vec<_> = (0..8000).map(build_transaction).collect();
     let certificate = build_certificate();
-    let mut log = BlockLog::open(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
+    let mut log = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
     let mut height = Height(0);
     // Returns the durations of the body and of the commit.
     let mut write_block = || {

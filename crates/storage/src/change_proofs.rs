@@ -24,7 +24,7 @@ pub struct ChangeProofStore {
 impl ChangeProofStore {
     /// Verifies the stored proofs, and ignores them from the first invalid one on. A damaged file counts
     /// as empty: the block log or a peer supplies the proofs again.
-    pub fn open(disk: Arc<dyn Disk>, genesis: &Genesis) -> StorageResult<Self> {
+    pub fn open_store(disk: Arc<dyn Disk>, genesis: &Genesis) -> StorageResult<Self> {
         let proofs: Vec<ChangeProof> =
             discard_damage(FrameReader::read_file(&*disk, PATH, FORMAT))?.unwrap_or_default();
         let mut history = ValidatorHistory::from_genesis(genesis);

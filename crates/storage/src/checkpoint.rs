@@ -125,7 +125,7 @@ fn format_path(height: Height) -> String {
 }
 
 impl CheckpointStore {
-    pub fn open(disk: Arc<dyn Disk>) -> StorageResult<Self> {
+    pub fn open_store(disk: Arc<dyn Disk>) -> StorageResult<Self> {
         let parse_height = |name: &String| name.strip_suffix(EXTENSION)?.parse().ok().map(Height);
         let heights = prepare_directory(&*disk, DIRECTORY)?.iter().filter_map(parse_height).collect();
         Ok(Self { disk, heights: Arc::new(RwLock::new(heights)) })

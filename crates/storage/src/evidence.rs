@@ -25,7 +25,7 @@ pub struct EvidenceStore {
 
 impl EvidenceStore {
     /// A damaged file counts as empty.
-    pub fn open(disk: Arc<dyn Disk>) -> StorageResult<Self> {
+    pub fn open_store(disk: Arc<dyn Disk>) -> StorageResult<Self> {
         let records = discard_damage(FrameReader::read_file(&*disk, PATH, FORMAT))?.unwrap_or_default();
         Ok(Self { disk: Arc::new(Mutex::new(disk)), records: Arc::new(RwLock::new(records)) })
     }

@@ -46,7 +46,7 @@ impl VoteLog {
 
     /// Reads the log. An intact state is durable on return. A missing or damaged log stays so until the
     /// first append, so a crash before the rollback bounds are known cannot hide the loss.
-    pub fn open(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
+    pub fn open_log(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
         let content = match read_last_state(&*disk) {
             Ok(state) => VoteLogContent::Intact(state),
             Err(error) if error.is_missing_file() => VoteLogContent::Missing,

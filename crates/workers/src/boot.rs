@@ -111,18 +111,18 @@ impl ChainCursor {
 }
 
 /// Opens the data directory and replays it. Calls `load_genesis_state` only if no checkpoint is usable.
-pub fn boot<A: Application>(
+pub fn boot_workers<A: Application>(
     parameters: BootParameters,
     load_genesis_state: impl FnOnce() -> Result<State, WorkerError>,
 ) -> Result<(BootState, Workers<A>), WorkerError> {
     let (disk, config) = (&parameters.disk, parameters.storage);
     // First, because it frees the space of an incomplete checkpoint, which may have filled the disk.
-    let checkpoints = CheckpointStore::open(disk.clone())?;
+    let checkpoints = CheckpointStore::open_store(disk.clone())?;
     bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
-    let (vote_log, vote_log_content) = VoteLog::open(disk.clone())?;
-    let evidence = EvidenceStore::open(disk.clone())?;
-    let change_proofs = ChangeProofStore::open(disk.clone(), parameters.genesis)?;
-    let mut block_log = BlockLog::open(disk.clone(), config.segment_bytes)?;
+    let (vote_log, vote_log_content) = VoteLog::open_log(disk.clone())?;
+    let evidence = EvidenceStore::open_store(disk.clone())?;
+    let change_proofs = ChangeProofStore::open_store(disk.clone(), parameters.genesis)?;
+    let mut block_log = BlockLog::open_log(disk.clone(), config.segment_bytes)?;
     let block_reader = block_log.get_reader().clone();
 
     let (committed, mut cursor) = match load_newest_checkpoint::<A>(

@@ -162,7 +162,7 @@ impl<A: Application> ExecutionWorker<A> {
             certificate,
         });
         let mut committed = self.committed.0.write();
-        let receipt_tree = committed.state.apply(overlay, &certified.certificate)?.receipt_tree;
+        let receipt_tree = committed.state.apply_overlay(overlay, &certified.certificate)?.receipt_tree;
         committed.certified = Some(certified.clone());
         Ok(CommittedBlock { block, certified, output, receipt_tree })
     }
@@ -181,7 +181,7 @@ impl<A: Application> ExecutionWorker<A> {
 
     fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {
         let Restore { manifest, restorer } = self.restore.take().ok_or(WorkerError::NoRestore)?;
-        let state = restorer.finish()?;
+        let state = restorer.finish_restore()?;
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
         self.overlays.clear();
         let restored = CommittedState { state, certified: Some(certified.clone()) };

@@ -1,4 +1,4 @@
-//! The workers that perform the engine's actions on the disk and the state, and [`boot`], which builds them.
+//! The workers that perform the engine's actions on the disk and the state, and [`boot_workers`], which builds them.
 //!
 //! Workers are synchronous and use no thread, clock or randomness: the node runs each on its own thread,
 //! and a simulator runs the same code on a simulated disk. Any error from a worker stops the node.
@@ -12,7 +12,7 @@ mod logs;
 mod serving;
 mod state_file;
 
-pub use boot::{BootParameters, Workers, boot};
+pub use boot::{BootParameters, Workers, boot_workers};
 pub use checkpoint::{CheckpointJob, CheckpointWorker};
 pub use config::StorageConfig;
 pub use error::WorkerError;

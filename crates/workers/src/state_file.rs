@@ -19,7 +19,7 @@ pub(crate) fn load_state(checkpoint: &Checkpoint, root: Hash) -> Result<State, S
         let chunk: SnapshotChunk = borsh::from_slice(&bytes?).map_err(|error| build_error(&error))?;
         restorer.insert_chunk(&chunk).map_err(|error| build_error(&error))?;
     }
-    restorer.finish().map_err(|error| build_error(&error))
+    restorer.finish_restore().map_err(|error| build_error(&error))
 }
 
 /// Runs `access` on the directory and the name of `path`, and adds `path` to its error.

@@ -49,7 +49,7 @@ struct Arguments {
     /// Adds this many orders to each measured block, each of which crosses 50,000 of a million resting orders.
     #[arg(long, default_value_t = 0)]
     sweep_count: u64,
-    /// Threads that help with the roots and with `State::apply`.
+    /// Threads that help with the roots and with `State::apply_overlay`.
     #[arg(long, default_value_t = 0)]
     helper_count: usize,
 }
@@ -108,7 +108,7 @@ fn convert_record(record: TraceRecord) -> Result<Transaction> {
     build_transaction(record.account, &record.to_payload(derive_address).expect("read_rate is 0"))
 }
 
-/// Returns the times of the application, the roots, `State::apply` and their sum, and the CPU time of all threads.
+/// Returns the times of the application, the roots, `State::apply_overlay` and their sum, and the CPU time of all threads.
 fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Result<[Duration; 5]> {
     let evict_caches = || black_box(eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
     evict_caches();
@@ -120,7 +120,7 @@ fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Res
     let vote = Vote { height: block.get_height(), round: Round(0), ballot };
     evict_caches();
     let (apply_start, cpu_start) = (Instant::now(), read_process_time());
-    state.apply(overlay, &Certificate { vote, signatures: Vec::new() })?;
+    state.apply_overlay(overlay, &Certificate { vote, signatures: Vec::new() })?;
     let (apply_time, cpu_time) =
         (apply_start.elapsed(), execution_cpu_time + read_process_time() - cpu_start);
     Ok([

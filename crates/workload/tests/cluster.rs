@@ -40,7 +40,7 @@ fn create_homes(directory: &Path) -> Vec<Home> {
 fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let directory = tempfile::tempdir().unwrap();
     let homes = create_homes(directory.path());
-    let start_node = |home| Node::start(home, |engine| engine).unwrap();
+    let start_node = |home| Node::start_validator(home, |engine| engine).unwrap();
     let mut nodes: Vec<_> = homes.iter().map(start_node).collect();
     let endpoints: Vec<_> = nodes.iter().map(|node| node.get_rpc_address().to_string()).collect();
     let (runtime, genesis) = (tokio::runtime::Runtime::new().unwrap(), &homes[0].genesis);

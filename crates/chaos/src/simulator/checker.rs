@@ -158,7 +158,7 @@ impl Checker {
         let (overlay, output) = execute_block::<Exchange>(&self.state, block)
             .map_err(|error| ViolationKind::InvalidBlock.with_detail(error))?;
         self.state
-            .apply(overlay, certificate)
+            .apply_overlay(overlay, certificate)
             .map_err(|error| ViolationKind::ReplayMismatch.with_detail(error))?;
         if header.transaction_count > 0 {
             let totals = compute_asset_totals(&self.state);

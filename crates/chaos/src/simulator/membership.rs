@@ -149,7 +149,7 @@ impl Simulation<'_> {
         let Some(node) = member.filter(|_| !behind.iter().any(can_learn)) else { return };
         self.count_effect("change_imports");
         self.stop_process(node, false);
-        ChangeProofStore::open(self.nodes[node].disk.to_shared(), &self.genesis)
+        ChangeProofStore::open_store(self.nodes[node].disk.to_shared(), &self.genesis)
             .and_then(|store| store.insert_proofs(history.get_proofs().iter().map(Arc::as_ref)))
             .expect("a healed disk has no fault");
     }

@@ -13,7 +13,7 @@ use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
     BlockId, BlockRecord, Height, MonotonicTime, Now, SigningKey, SigningState, Timestamp, ValidatorIndex,
 };
-use jonquil_workers::{BootParameters, WorkerError, Workers, boot};
+use jonquil_workers::{BootParameters, WorkerError, Workers, boot_workers};
 use rand::RngExt;
 
 use super::checker::VotePosition;
@@ -188,7 +188,7 @@ impl Simulation<'_> {
             mempool: &self.plan.engine.mempool,
             seed: self.scheduler.rng.random(),
         };
-        let (boot_state, workers) = match boot(parameters, || Ok(self.genesis_state.clone())) {
+        let (boot_state, workers) = match boot_workers(parameters, || Ok(self.genesis_state.clone())) {
             Ok(booted) => booted,
             Err(error) => {
                 self.count_effect("failed_starts");

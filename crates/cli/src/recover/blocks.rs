@@ -47,7 +47,7 @@ async fn fetch_record(client: &Client, history: &ValidatorHistory, height: Heigh
 
 pub async fn repair_blocks(home: &Path, endpoints: &[String], is_json: bool) -> Result<()> {
     let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
-    let mut log = BlockLog::open(disk, load_config(home)?.storage.segment_bytes)?;
+    let mut log = BlockLog::open_log(disk, load_config(home)?.storage.segment_bytes)?;
     let reader = log.get_reader().clone();
     let (first, mut last) =
         reader.get_earliest_height().zip(reader.get_last_height()).context("no block is stored")?;

@@ -80,7 +80,8 @@ impl StoppedNode {
         let genesis = Genesis::read_file(&home.join(GENESIS_FILE_NAME))?;
         let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
         bind_chain(&*disk, genesis.compute_chain_id())?;
-        let history = Arc::unwrap_or_clone(ChangeProofStore::open(disk.clone(), &genesis)?.get_history());
+        let history =
+            Arc::unwrap_or_clone(ChangeProofStore::open_store(disk.clone(), &genesis)?.get_history());
         Ok(Self { genesis, history, disk })
     }
 }

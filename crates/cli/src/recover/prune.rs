@@ -14,7 +14,7 @@ pub fn prune_blocks(home: &Path, kept_block_count: u64, is_json: bool) -> Result
     // Fails unless `home` is a home, before anything is created in it.
     load_config(home)?;
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
-    let checkpoints = CheckpointStore::open(disk.clone())?;
+    let checkpoints = CheckpointStore::open_store(disk.clone())?;
     let (history_start, newest_height) = checkpoints
         .find_history_start()?
         .zip(checkpoints.list_heights().first().copied())

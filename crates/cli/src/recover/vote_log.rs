@@ -53,7 +53,7 @@ fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Optio
     let Some((height, block_id)) = state.lock.as_ref().and_then(|lock| get_subject(lock.vote)) else {
         return Ok(None);
     };
-    let log = BlockLog::open(disk, DEFAULT_SEGMENT_BYTES)?;
+    let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES)?;
     if log.get_reader().get_last_height() >= Some(height) {
         return Ok(None);
     }
@@ -64,7 +64,7 @@ fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Optio
 
 pub fn export_votes(home: &Path) -> Result<()> {
     let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
-    let state = get_complete_state(VoteLog::open(disk.clone())?.1)
+    let state = get_complete_state(VoteLog::open_log(disk.clone())?.1)
         .context("this vote log was lost or rolled back; rebuild it with `recover vote-log`")?;
     let export = VoteExport {
         chain_id: genesis.compute_chain_id(),
@@ -149,7 +149,7 @@ fn derive_state(
 
 pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) -> Result<()> {
     let StoppedNode { mut history, disk, .. } = StoppedNode::open_home(home)?;
-    let (mut log, content) = VoteLog::open(disk)?;
+    let (mut log, content) = VoteLog::open_log(disk)?;
     if get_complete_state(content).is_some() {
         bail!("this vote log is intact, and is left unchanged");
     }

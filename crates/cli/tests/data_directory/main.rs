@@ -18,7 +18,7 @@ use jonquil_exchange::Exchange;
 use jonquil_node::load_home;
 use jonquil_storage::FileSystemDisk;
 use jonquil_types::{Epoch, Height, read_json_file};
-use jonquil_workers::{BootParameters, boot, read_genesis_state};
+use jonquil_workers::{BootParameters, boot_workers, read_genesis_state};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -107,7 +107,8 @@ fn check_recovery(home_directory: &Path, expected: &ExpectedContent) {
         mempool: &home.config.engine.mempool,
         seed: 0,
     };
-    let (recovered, workers) = boot::<Exchange>(parameters, || panic!("the checkpoint is unusable")).unwrap();
+    let (recovered, workers) =
+        boot_workers::<Exchange>(parameters, || panic!("the checkpoint is unusable")).unwrap();
     let height = workers.committed_state.read_committed().state.get_height();
     assert!(expected.checkpoint_height < expected.min_height && expected.min_height <= height);
     let committee = recovered.history.get_latest();

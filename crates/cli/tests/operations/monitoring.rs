@@ -77,7 +77,7 @@ fn nothing_is_signed_or_committed_above_the_halt_height() {
     assert_eq!(halted.read_metric("height"), Some(HALT_HEIGHT));
     halted.stop_node();
     let disk = jonquil_storage::FileSystemDisk::new(network.workspace.get_path("v3/data"));
-    let (_, content) = jonquil_storage::VoteLog::open(std::sync::Arc::new(disk)).unwrap();
+    let (_, content) = jonquil_storage::VoteLog::open_log(std::sync::Arc::new(disk)).unwrap();
     let jonquil_storage::VoteLogContent::Intact(state) = content else { panic!("{content:?}") };
     let vote_heights = state.votes.iter().map(|signed| signed.vote.height);
     let heights: Vec<_> =

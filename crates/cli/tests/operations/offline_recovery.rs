@@ -24,7 +24,7 @@ fn create_home(workspace: &Workspace, index: u16, records: &[BlockRecord]) -> Ar
     write_key_file(&home.join(KEY_FILE_NAME), &derive_validator_key(0, ValidatorIndex(index))).unwrap();
     let disk: Arc<dyn Disk> =
         Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME)).unwrap());
-    let mut log = BlockLog::open(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
+    let mut log = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
     records.iter().for_each(|record| log.append_record(record).unwrap());
     log.sync_records().unwrap();
     disk
@@ -48,7 +48,7 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
                 (Some(certify_vote(0, &committee, prevote)), certificate.get_decision());
         }
         let disk = create_home(&workspace, index, &[BlockRecord::Body(block.clone())]);
-        VoteLog::open(disk).unwrap().0.append_state(&state).unwrap();
+        VoteLog::open_log(disk).unwrap().0.append_state(&state).unwrap();
         let export = workspace.run_command(&format!("recover export-votes --home v{index}"));
         fs::write(workspace.get_path(&format!("v{index}.votes")), export.stdout).unwrap();
     }

@@ -114,7 +114,7 @@ fn unknown_peer_cannot_join_the_mesh() {
     };
     let (event_sender, events) = std::sync::mpsc::channel();
     let record_event = move |event| _ = event_sender.send(event);
-    let _mesh = jonquil_network::Network::start(config, |_| NoFrames, record_event).unwrap();
+    let _mesh = jonquil_network::Network::start_mesh(config, |_| NoFrames, record_event).unwrap();
     target.wait_for_metric("network_rejected_handshakes_total", 4.0);
     assert_eq!(target.read_metric("reachable_validators"), Some(3.0));
     network.send_payment();

@@ -83,7 +83,7 @@ impl Fixture {
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
         let certificate = sign_vote(chain_id, vote, &[0, 1, 3]);
-        state.apply(overlay, &certificate).unwrap();
+        state.apply_overlay(overlay, &certificate).unwrap();
         let certified =
             CertifiedHeader { header: block.get_header().clone(), result: output.result, certificate };
         Self { block, output, state, certified }

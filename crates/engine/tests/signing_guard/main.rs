@@ -70,7 +70,8 @@ fn apply_random_step(node: &mut Node, random: &mut ChaCha8Rng) {
 fn power_losses_never_cause_two_signatures_for_one_position() {
     let (mut vote_count, mut proposal_count, mut lock_count) = (0, 0, 0);
     for seed in 0..100 {
-        let (mut node, mut random) = (Node::start(Disk::for_new_key()), ChaCha8Rng::seed_from_u64(seed));
+        let (mut node, mut random) =
+            (Node::start_validator(Disk::for_new_key()), ChaCha8Rng::seed_from_u64(seed));
         finish_handshake(&mut node, 0);
         (0..80).for_each(|_| apply_random_step(&mut node, &mut random));
         let mut votes = BTreeMap::new();
@@ -92,7 +93,7 @@ fn power_losses_never_cause_two_signatures_for_one_position() {
 
 #[test]
 fn a_vote_waits_for_the_previous_commit_and_for_the_vote_log() {
-    let mut node = Node::start(Disk::for_new_key());
+    let mut node = Node::start_validator(Disk::for_new_key());
     finish_handshake(&mut node, 0);
     (node.is_block_log_paused, node.is_vote_log_paused) = (true, false);
     node.sync_chain(1);
@@ -105,7 +106,7 @@ fn a_vote_waits_for_the_previous_commit_and_for_the_vote_log() {
 
 #[test]
 fn an_intact_log_counts_itself_after_a_delay() {
-    let mut node = Node::start(Disk::for_new_key());
+    let mut node = Node::start_validator(Disk::for_new_key());
     node.deliver_answers(&PEERS[..1], node.build_answer(0));
     assert_eq!(list_vote_heights(&mut node, 1), [0; 0]);
     node.restart_process();
@@ -116,7 +117,7 @@ fn an_intact_log_counts_itself_after_a_delay() {
 
 #[test]
 fn a_missing_log_needs_fresh_answers_from_a_quorum_of_others() {
-    let mut node = Node::start(Disk::default());
+    let mut node = Node::start_validator(Disk::default());
     let stale_answer = node.build_answer(0);
     node.restart_process();
     node.deliver_answers(&PEERS, stale_answer);
@@ -131,7 +132,7 @@ fn a_missing_log_needs_fresh_answers_from_a_quorum_of_others() {
 fn nothing_is_signed_up_to_the_bounds_even_after_another_restart() {
     for (certified_height, vote_heights, proposal_heights) in [(1, vec![4, 5], vec![5]), (2, vec![5], vec![])]
     {
-        let mut node = Node::start(Disk::default());
+        let mut node = Node::start_validator(Disk::default());
         finish_handshake(&mut node, certified_height);
         node.restart_process();
         finish_handshake(&mut node, certified_height);
@@ -142,13 +143,13 @@ fn nothing_is_signed_up_to_the_bounds_even_after_another_restart() {
 
 #[test]
 fn a_revealed_vote_or_proposal_sets_the_bounds() {
-    let mut earlier = Node::start(Disk::for_new_key());
+    let mut earlier = Node::start_validator(Disk::for_new_key());
     finish_handshake(&mut earlier, 0);
     earlier.advance_time(LONG_DELAY);
     let state = earlier.disk.signing_state.clone().unwrap();
     for (vote, proposal) in [(Some(state.votes[0]), None), (None, Some(state.proposals[0]))] {
         for (disk, expected_bounds) in [(Disk::for_new_key(), (2, 3)), (earlier.disk.clone(), (0, 0))] {
-            let mut node = Node::start(disk);
+            let mut node = Node::start_validator(disk);
             node.deliver_answers(&PEERS, ChallengeAnswer { vote, proposal, ..node.build_answer(0) });
             assert_eq!(get_bounds(&node), Some(expected_bounds));
         }
@@ -157,7 +158,7 @@ fn a_revealed_vote_or_proposal_sets_the_bounds() {
 
 #[test]
 fn a_rollback_that_is_revealed_in_the_handshake_survives_a_restart() {
-    let mut node = Node::start(Disk::for_new_key());
+    let mut node = Node::start_validator(Disk::for_new_key());
     let vote = Some(sign_own_vote(&node, build_prevote(1, 0, None)));
     node.deliver_answers(&PEERS[..1], ChallengeAnswer { vote, ..node.build_answer(0) });
     node.restart_process();
@@ -168,7 +169,7 @@ fn a_rollback_that_is_revealed_in_the_handshake_survives_a_restart() {
 /// The model's counterexample to `BoundsFromLateReveal`: the forgotten votes reach height 4.
 #[test]
 fn an_unrecorded_own_vote_stops_signing_until_a_quorum_of_others_has_answered() {
-    let mut node = Node::start(Disk::for_new_key());
+    let mut node = Node::start_validator(Disk::for_new_key());
     node.deliver_answers(&PEERS[..2], node.build_answer(0));
     assert_eq!(list_vote_heights(&mut node, 1), [1]);
     node.deliver_message(PEERS[0], Message::Votes(vec![sign_own_vote(&node, build_prevote(1, 1, None))]));
@@ -186,7 +187,7 @@ fn an_unrecorded_own_vote_stops_signing_until_a_quorum_of_others_has_answered() 
 
 #[test]
 fn replayed_own_votes_and_those_below_the_bound_do_not_stop_signing() {
-    let mut node = Node::start(Disk::default());
+    let mut node = Node::start_validator(Disk::default());
     finish_handshake(&mut node, 0);
     assert_eq!(list_vote_heights(&mut node, 4), [3, 4]);
     for vote in [node.sent_votes.clone(), vec![build_prevote(2, 7, None)]].concat() {
@@ -199,7 +200,7 @@ fn replayed_own_votes_and_those_below_the_bound_do_not_stop_signing() {
 /// The model's counterexample to `AnswerAfterDataLoss`.
 #[test]
 fn a_node_that_lost_data_answers_no_challenge_until_it_has_caught_up() {
-    let mut node = Node::start(Disk::default());
+    let mut node = Node::start_validator(Disk::default());
     assert!(!node.request_answer());
     finish_handshake(&mut node, 1);
     assert!(!node.request_answer());
@@ -220,7 +221,7 @@ fn a_node_that_lost_data_answers_no_challenge_until_it_has_caught_up() {
 #[test]
 fn the_locked_block_is_never_precommitted_with_another_result() {
     for (state_root, expected_rounds) in [(Hash::default(), vec![0, 2]), (Hash([1; 32]), vec![0])] {
-        let mut node = Node::start(Disk::for_new_key());
+        let mut node = Node::start_validator(Disk::for_new_key());
         finish_handshake(&mut node, 0);
         node.advance_time(LONG_DELAY);
         let block_id = Some(node.sent_proposals[0].block_id);

@@ -63,7 +63,7 @@ impl Disk {
 }
 
 impl Node {
-    pub fn start(disk: Disk) -> Self {
+    pub fn start_validator(disk: Disk) -> Self {
         let genesis = build_genesis(0, 4, Duration::from_millis(100), Hash::default());
         let mut node = Self {
             engine: disk.boot_engine(&genesis, Now::default()),

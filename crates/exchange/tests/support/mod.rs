@@ -61,7 +61,7 @@ impl Chain {
         let (overlay, output) = execute_block::<Exchange>(&self.state, block).unwrap();
         let ballot = Ballot::Precommit(Some(overlay.get_decision()));
         let vote = Vote { height: block.get_height(), round: Round(0), ballot };
-        self.state.apply(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
+        self.state.apply_overlay(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
         self.block_id = block.get_id();
         self.last_output = Some(output.clone());
         output.receipts.iter_receipts().map(|bytes| Receipt::from_bytes(bytes).unwrap()).collect()

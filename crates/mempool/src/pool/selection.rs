@@ -81,7 +81,7 @@ impl Mempool {
 
     /// Returns the first entry of each active account, in the order in which the accounts are served.
     fn iter_scheduled_entries(&self) -> impl Iterator<Item = Slot> {
-        // After a mass expiry the front of each lane is garbage until enough commits have removed it.
+        // After a mass expiry the front of each lane is expired until enough commits have removed it.
         let is_reversed = self.expiry_index.find_expired(self.replay_set.get_committed_time()).is_some();
         let mut lanes =
             [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane, is_reversed).fuse());

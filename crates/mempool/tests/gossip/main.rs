@@ -187,7 +187,7 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
     ];
     for (forgery_index, forge_batch) in forgeries.into_iter().enumerate() {
         let mut network = Network::new(100);
-        let junk = network.build_transaction(u64::MAX);
+        let filler = network.build_transaction(u64::MAX);
         network.filter = Box::new(move |from, _, mut message| {
             if from % 25 == 1 {
                 let batches = match &mut message {
@@ -196,7 +196,7 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
                     _ => &mut [],
                 };
                 for batch in batches.iter_mut().map(Arc::make_mut) {
-                    batch.transactions = vec![junk.clone()];
+                    batch.transactions = vec![filler.clone()];
                     forge_batch(batch);
                 }
             }
@@ -217,13 +217,13 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
 #[test]
 fn arbitrary_messages_keep_memory_bounded() {
     let (mut network, mut rng) = (Network::new(16), ChaCha8Rng::seed_from_u64(4));
-    let junk = network.build_transaction(u64::MAX);
+    let filler = network.build_transaction(u64::MAX);
     let mut peak_bytes = 0;
     for _ in 0..6000 {
         let sequence = [rng.random_range(0..300), u64::MAX - rng.random_range(0..3)][rng.random_range(0..2)];
         let number = BatchNumber { epoch: rng.random_range(0..2), sequence };
         let origin = ValidatorIndex(rng.random_range(0..18));
-        let transactions = vec![junk.clone(); rng.random_range(0..1100)];
+        let transactions = vec![filler.clone(); rng.random_range(0..1100)];
         let batch = Arc::new(Batch { origin, number, previous_digest: rng.random(), transactions });
         let message = match rng.random_range(0..9) {
             0 => GossipMessage::Publish(batch),

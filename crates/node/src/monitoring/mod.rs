@@ -91,7 +91,7 @@ impl Monitor {
 
 impl MonitoringServer {
     /// Listens only if `monitoring.listen_address` is set.
-    pub(crate) fn start<Key>(home: &Home<Key>) -> Result<Self> {
+    pub(crate) fn start_serving<Key>(home: &Home<Key>) -> Result<Self> {
         let monitor = Arc::new(Monitor {
             metrics: Metrics::new(&home.config),
             started_at: Instant::now(),

@@ -81,7 +81,7 @@ pub struct Node {
 
 fn apply_block(state: &mut State, block: &Block, certificate: &Certificate) {
     let (overlay, _) = execute_block::<Exchange>(state, block).unwrap();
-    state.apply(overlay, certificate).unwrap();
+    state.apply_overlay(overlay, certificate).unwrap();
 }
 
 fn build_header(block: &Block, certificate: &Certificate, output: &ExecutionOutput) -> CertifiedHeader {
@@ -207,7 +207,7 @@ impl Chain {
         let certificate = self.sign_vote(Vote { height: position.height, round: Round(0), ballot });
         let certified = CertifiedBlock { block: block.clone(), certificate: certificate.clone() };
         self.history.lock().add_block(&certified).unwrap();
-        let applied = state.apply(overlay, &certificate).unwrap();
+        let applied = state.apply_overlay(overlay, &certificate).unwrap();
         let committed =
             CommittedBlock { block, certificate, output: applied.output, receipt_tree: applied.receipt_tree };
         for (backend, feed) in &ledger.followers {
@@ -281,7 +281,7 @@ impl Chain {
             account_history: Some(self.has_account_history.load(Ordering::Relaxed)),
             limits: self.limits.lock().clone(),
         };
-        let server = RpcServer::start(config, backend.clone()).await.unwrap();
+        let server = RpcServer::start_serving(config, backend.clone()).await.unwrap();
         let mut ledger = self.ledger.lock();
         if last_height.0 >= ledger.blocks.len() as u64 {
             ledger
@@ -310,7 +310,7 @@ impl Node {
     }
 
     pub async fn stop_server(self) -> TempDir {
-        self.server.stop().await;
+        self.server.stop_serving().await;
         self.directory
     }
 }

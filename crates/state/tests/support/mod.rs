@@ -133,7 +133,7 @@ pub fn decode_reads(committed: &CommittedOutput) -> Entries {
     receipts.flat_map(|receipt| borsh::from_slice::<Entries>(receipt).unwrap()).collect()
 }
 
-/// Returns a certificate without signatures, which `State::apply` leaves to its caller.
+/// Returns a certificate without signatures, which `State::apply_overlay` leaves to its caller.
 pub fn build_certificate(overlay: &Overlay) -> Certificate {
     let ballot = Ballot::Precommit(Some(overlay.get_decision()));
     Certificate {
@@ -172,7 +172,7 @@ impl Chain {
     pub fn commit_overlay(&mut self, overlay: Overlay) -> CommittedOutput {
         let certificate = build_certificate(&overlay);
         self.block_id = overlay.get_block_id();
-        self.state.apply(overlay, &certificate).unwrap()
+        self.state.apply_overlay(overlay, &certificate).unwrap()
     }
 
     pub fn commit_operations(&mut self, operations: &[Operation]) -> CommittedOutput {
@@ -188,7 +188,7 @@ pub fn read_chunks(snapshot: &Snapshot, state: &State) -> Vec<SnapshotChunk> {
 pub fn restore_state(snapshot: &Snapshot, chunks: &[SnapshotChunk]) -> State {
     let mut restorer = SnapshotRestorer::new(snapshot.get_height(), snapshot.get_root());
     chunks.iter().rev().for_each(|chunk| restorer.insert_chunk(chunk).unwrap());
-    restorer.finish().unwrap()
+    restorer.finish_restore().unwrap()
 }
 
 pub fn build_config(cases: u32) -> ProptestConfig {

@@ -35,7 +35,7 @@ pub struct BlockLog {
 
 impl BlockLog {
     /// Opens or creates the log. All that is readable afterwards is durable.
-    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> StorageResult<Self> {
+    pub fn open_log(disk: Arc<dyn Disk>, segment_bytes: u64) -> StorageResult<Self> {
         let names = prepare_directory(&*disk, DIRECTORY)?;
         let mut sequences: BTreeSet<u64> = names.iter().filter_map(|name| parse_log_name(name)).collect();
         let indexed: Vec<_> = names.iter().filter_map(|name| SegmentRange::parse_index_name(name)).collect();
@@ -162,7 +162,7 @@ impl BlockLog {
 }
 
 /// Deletes the sealed segments that lie wholly below `height` from a log that is not open, and returns
-/// their number. Unlike `BlockLog::open`, it needs no free space.
+/// their number. Unlike `BlockLog::open_log`, it needs no free space.
 pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<usize> {
     let names = prepare_directory(disk, DIRECTORY)?;
     let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));

@@ -10,7 +10,7 @@ use crate::fixtures::*;
 const SEGMENT_BYTES: u64 = 2500;
 
 fn open_log(disk: &SimulatedDisk) -> BlockLog {
-    BlockLog::open(disk.to_shared(), SEGMENT_BYTES).unwrap()
+    BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).unwrap()
 }
 
 fn write_commits(log: &mut BlockLog, heights: RangeInclusive<u64>) {
@@ -56,7 +56,7 @@ fn acknowledged_records_survive_any_crash() {
         .flat_map(|height| [BlockRecord::Body(build_block(height + 1, 0)), build_commit(height)])
         .collect();
     let count_acknowledged = |disk: &SimulatedDisk| {
-        let Ok(mut log) = BlockLog::open(disk.to_shared(), SEGMENT_BYTES) else { return 0 };
+        let Ok(mut log) = BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES) else { return 0 };
         records
             .iter()
             .take_while(|record| log.append_record(record).and_then(|()| log.sync_records()).is_ok())
@@ -84,7 +84,7 @@ fn crash_during_recovery_loses_nothing() {
     log.append_record(&BlockRecord::Body(block.clone())).unwrap();
     write_commits(&mut log, 5..=5);
     let recover_log = |disk: &SimulatedDisk| {
-        BlockLog::open(disk.to_shared(), SEGMENT_BYTES)?.discard_commits_above(Height(2))
+        BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES)?.discard_commits_above(Height(2))
     };
     visit_crash_points(&disk, recover_log, |disk, result: StorageResult<()>| {
         let log = open_log(disk);
@@ -180,7 +180,7 @@ fn failed_write_is_never_followed_by_a_successful_sync() {
 fn another_thread_reads_the_real_disk_during_rotations() {
     let directory = tempfile::tempdir().unwrap();
     let open_real_log =
-        || BlockLog::open(Arc::new(FileSystemDisk::new(directory.path())), SEGMENT_BYTES).unwrap();
+        || BlockLog::open_log(Arc::new(FileSystemDisk::new(directory.path())), SEGMENT_BYTES).unwrap();
     let mut log = open_real_log();
     let reader = log.get_reader().clone();
     let writer_thread = std::thread::spawn(move || write_commits(&mut log, 1..=30));

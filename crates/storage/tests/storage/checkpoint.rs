@@ -16,7 +16,7 @@ fn build_content(height: u64) -> Content {
 }
 
 fn write_checkpoint(disk: &SimulatedDisk, height: u64) -> StorageResult<()> {
-    let (store, (metadata, chunks)) = (CheckpointStore::open(disk.to_shared())?, build_content(height));
+    let (store, (metadata, chunks)) = (CheckpointStore::open_store(disk.to_shared())?, build_content(height));
     let mut writer = store.create_checkpoint(Height(height))?;
     for chunk in chunks {
         writer.append_chunk(&chunk)?;
@@ -25,7 +25,7 @@ fn write_checkpoint(disk: &SimulatedDisk, height: u64) -> StorageResult<()> {
 }
 
 fn read_content(disk: &SimulatedDisk, height: Height) -> StorageResult<Content> {
-    let checkpoint = CheckpointStore::open(disk.to_shared())?.open_checkpoint(height)?;
+    let checkpoint = CheckpointStore::open_store(disk.to_shared())?.open_checkpoint(height)?;
     Ok((checkpoint.get_metadata().clone(), checkpoint.iter_chunks().collect::<Result<_, _>>()?))
 }
 
@@ -37,7 +37,7 @@ fn any_crash_leaves_two_complete_checkpoints_and_no_temporary_file() {
         &disk,
         |disk| write_checkpoint(disk, 6).is_ok(),
         |disk, is_acknowledged| {
-            let heights = CheckpointStore::open(disk.to_shared()).unwrap().list_heights();
+            let heights = CheckpointStore::open_store(disk.to_shared()).unwrap().list_heights();
             assert!(if is_acknowledged { heights == [Height(6), Height(4)] } else { heights.len() >= 2 });
             assert_eq!(disk.list_file_sizes().len(), heights.len());
             for height in heights {
@@ -66,7 +66,7 @@ fn any_bit_flip_or_truncation_is_damage() {
 fn open_checkpoint_has_random_access_after_its_deletion() {
     let disk = SimulatedDisk::new();
     write_checkpoint(&disk, 2).unwrap();
-    let store = CheckpointStore::open(disk.to_shared()).unwrap();
+    let store = CheckpointStore::open_store(disk.to_shared()).unwrap();
     let checkpoint = store.open_checkpoint(Height(2)).unwrap();
     store.remove_checkpoint(Height(2)).unwrap();
     assert_eq!(checkpoint.read_chunk(2).unwrap(), Some(vec![2; 40]));

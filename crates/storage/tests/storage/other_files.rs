@@ -17,16 +17,16 @@ fn build_evidence(signer: u16, height: u64) -> Evidence {
 #[test]
 fn evidence_is_durable_and_bounded_per_validator() {
     let disk = SimulatedDisk::new();
-    let store = EvidenceStore::open(disk.to_shared()).unwrap();
+    let store = EvidenceStore::open_store(disk.to_shared()).unwrap();
     for (signer, height) in [(0, 1), (0, 1), (0, 2), (0, 3), (0, 4), (0, 5), (1, 5)] {
         store.insert_evidence(build_evidence(signer, height)).unwrap();
     }
     disk.lose_power(0);
     let expected =
         [(0, 1), (0, 2), (0, 3), (0, 4), (1, 5)].map(|(signer, height)| build_evidence(signer, height));
-    assert_eq!(EvidenceStore::open(disk.to_shared()).unwrap().list_evidence(), expected);
+    assert_eq!(EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence(), expected);
     visit_bit_flips(&disk, |disk, _| {
-        assert_eq!(EvidenceStore::open(disk.to_shared()).unwrap().list_evidence(), [])
+        assert_eq!(EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence(), [])
     });
 }
 
@@ -34,13 +34,13 @@ fn evidence_is_durable_and_bounded_per_validator() {
 fn unknown_version_of_any_file_is_an_error_that_names_the_file() {
     let use_all_files = |disk: &SimulatedDisk| {
         bind_chain(disk, ChainId::default())?;
-        VoteLog::open(disk.to_shared())?.0.append_state(&Default::default())?;
-        EvidenceStore::open(disk.to_shared())?.insert_evidence(build_evidence(0, 1))?;
-        let mut log = BlockLog::open(disk.to_shared(), 1)?;
+        VoteLog::open_log(disk.to_shared())?.0.append_state(&Default::default())?;
+        EvidenceStore::open_store(disk.to_shared())?.insert_evidence(build_evidence(0, 1))?;
+        let mut log = BlockLog::open_log(disk.to_shared(), 1)?;
         if log.get_reader().read_block(Height(1))?.is_none() {
             log.append_record(&build_commit(1))?;
         }
-        let store = CheckpointStore::open(disk.to_shared())?;
+        let store = CheckpointStore::open_store(disk.to_shared())?;
         discard_damage(store.open_checkpoint(Height(0)))?;
         store.finish_checkpoint(store.create_checkpoint(Height(0))?, &CheckpointMetadata::GENESIS)
     };

@@ -10,7 +10,7 @@ fn build_state(index: u64) -> SigningState {
 }
 
 fn read_content(disk: &SimulatedDisk) -> VoteLogContent {
-    VoteLog::open(disk.to_shared()).unwrap().1
+    VoteLog::open_log(disk.to_shared()).unwrap().1
 }
 
 fn build_intact_content(index: u64) -> VoteLogContent {
@@ -21,7 +21,7 @@ fn build_intact_content(index: u64) -> VoteLogContent {
 fn write_log(last_index: u64) -> (SimulatedDisk, Vec<usize>) {
     let disk = SimulatedDisk::new();
     VoteLog::create_for_new_key(&disk).unwrap();
-    let mut log = VoteLog::open(disk.to_shared()).unwrap().0;
+    let mut log = VoteLog::open_log(disk.to_shared()).unwrap().0;
     let mut sizes = vec![disk.get_used_bytes() as usize];
     for index in 1..=last_index {
         log.append_state(&build_state(index)).unwrap();
@@ -40,7 +40,7 @@ fn missing_and_damaged_logs_stay_so_until_the_first_append() {
         assert_eq!(disk.get_operation_count(), 0);
         visit_crash_points(
             &disk,
-            |disk| VoteLog::open(disk.to_shared()).unwrap().0.append_state(&build_state(9)).is_ok(),
+            |disk| VoteLog::open_log(disk.to_shared()).unwrap().0.append_state(&build_state(9)).is_ok(),
             |disk, is_acknowledged| {
                 let content = read_content(disk);
                 assert!(
@@ -64,7 +64,7 @@ fn tail_torn_at_any_byte_gives_the_previous_state() {
     let (disk, sizes) = write_log(3);
     for size in sizes[2]..sizes[3] {
         let truncated_disk = copy_with_edit(&disk, VOTE_LOG_PATH, |bytes| bytes.truncate(size));
-        let (mut log, content) = VoteLog::open(truncated_disk.to_shared()).unwrap();
+        let (mut log, content) = VoteLog::open_log(truncated_disk.to_shared()).unwrap();
         assert_eq!(content, build_intact_content(2), "size {size}");
         log.append_state(&build_state(4)).unwrap();
         assert_eq!(read_content(&truncated_disk), build_intact_content(4), "size {size}");
@@ -85,7 +85,7 @@ fn bit_flip_is_damage_unless_it_is_in_the_last_frame() {
 #[test]
 fn acknowledged_or_recovered_state_survives_any_crash() {
     let count_appends = |disk: &SimulatedDisk| {
-        let Ok((mut log, _)) = VoteLog::open(disk.to_shared()) else { return 0 };
+        let Ok((mut log, _)) = VoteLog::open_log(disk.to_shared()) else { return 0 };
         (1..=4).take_while(|index| log.append_state(&build_state(*index)).is_ok()).count() as u64
     };
     visit_crash_points(&write_log(0).0, count_appends, |disk, index| {

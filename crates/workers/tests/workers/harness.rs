@@ -70,7 +70,7 @@ impl Chain {
             let block = chain.build_block(height, &(height as u32 % 7).to_be_bytes());
             let overlay = execute_block::<TestApplication>(&state, &block).unwrap().0;
             let certified = chain.certify_block(block, overlay.get_decision().result_hash);
-            state.apply(overlay, &certified.certificate).unwrap();
+            state.apply_overlay(overlay, &certified.certificate).unwrap();
             chain.blocks.push(certified);
             chain.roots.push(state.get_root());
         }
@@ -111,7 +111,7 @@ impl Chain {
         let mempool = &MempoolConfig::default();
         let parameters =
             BootParameters { disk, genesis: &self.genesis, storage: &self.config, mempool, seed: 0 };
-        let (boot_state, workers) = boot(parameters, || Ok(self.genesis_state.clone()))?;
+        let (boot_state, workers) = boot_workers(parameters, || Ok(self.genesis_state.clone()))?;
         let node = Node { chain: self, boot_state, workers, synced_height: 0 };
         let height = node.get_checked_height();
         let expected_blocks: Vec<_> =

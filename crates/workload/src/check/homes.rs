@@ -67,7 +67,7 @@ pub(super) fn read_homes(
 /// Adds the validator set changes that the nodes of `directories` have stored.
 pub(super) fn read_changes(directories: &[PathBuf], genesis: &Genesis, records: &mut Records) -> Result<()> {
     for directory in directories {
-        let store = ChangeProofStore::open(
+        let store = ChangeProofStore::open_store(
             Arc::new(FileSystemDisk::new(directory.join(DATA_DIRECTORY_NAME))),
             genesis,
         )?;
@@ -88,13 +88,13 @@ fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeCha
     let chain_id = home.genesis.compute_chain_id();
     ensure!(chain_id == records.get_latest_committee().chain_id, "it belongs to another chain, {chain_id}");
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
-    let blocks = BlockLog::open(disk.clone(), DEFAULT_SEGMENT_BYTES)?.get_reader().clone();
+    let blocks = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES)?.get_reader().clone();
     let heights = (1..=blocks.get_last_height().unwrap_or_default().0).map(Height);
     let chain = NodeChain {
         name: directory.display().to_string(),
         validator,
         headers: heights.filter_map(|height| blocks.read_certified_header(height).ok()?).collect(),
-        evidence: Some(EvidenceStore::open(disk)?.list_evidence()),
+        evidence: Some(EvidenceStore::open_store(disk)?.list_evidence()),
     };
     Ok((StoredNode { home, blocks }, chain))
 }
@@ -125,7 +125,7 @@ pub fn replay_chain(
         let Some(CertifiedBlock { block, certificate }) = read_block(height + 1) else { break };
         let Ok((overlay, output)) = execute_block::<Exchange>(&state, &block) else { break };
         replay.results.insert(height + 1, output.result);
-        if state.apply(overlay, &certificate).is_err() {
+        if state.apply_overlay(overlay, &certificate).is_err() {
             break;
         }
     }

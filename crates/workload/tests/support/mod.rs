@@ -74,7 +74,7 @@ impl TestChain {
         let block = Block::new(position, Default::default(), transactions);
         let (overlay, output) = execute_block::<Exchange>(&self.state, &block).unwrap();
         let certified = self.certify_header(block.get_header().clone(), output.result);
-        self.state.apply(overlay, &certified.certificate).unwrap();
+        self.state.apply_overlay(overlay, &certified.certificate).unwrap();
         self.parent_id = block.get_id();
         (block, output, certified)
     }
