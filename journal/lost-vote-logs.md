@@ -25,6 +25,7 @@ quorum, so:
 - Height `h - 1` is committed, and durable at a validator that voted at `h`. The rebuilt log signs nothing up to it.
 - If a block committed at `h`, one of them precommitted it, and so their highest lock is for that block. Tendermint's locking rule then
   holds for the rebuilt validators too.
+- If that block changes the validators, the next set may have gone on without them. The logs must then intersect its quorums too.
 
 The signer refuses every position before its newest vote, and the round machine resumes from that vote, so the engine needed no change.
 `f + 1` votes in `r + 1` make the others skip to it.
