@@ -142,9 +142,11 @@ impl Client {
     }
 
     /// Returns the index of the preferred endpoint among those that are not in `tried`, or `None`
-    /// if all are. A suspended endpoint is the last resort.
+    /// if all are. A suspended endpoint is the last resort, first one that still accepts submissions.
     pub(crate) fn select_endpoint(&self, tried: &[usize]) -> Option<usize> {
         let mut untried = (0..self.endpoints.len()).filter(|index| !tried.contains(index));
-        untried.clone().find(|&index| self.endpoints[index].check_availability()).or_else(|| untried.next())
+        (untried.clone().find(|&index| self.endpoints[index].check_availability()))
+            .or_else(|| untried.clone().find(|&index| self.endpoints[index].is_accepting()))
+            .or_else(|| untried.next())
     }
 }

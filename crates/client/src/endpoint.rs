@@ -59,6 +59,8 @@ struct Health {
     /// Suspensions since the last timely confirmation.
     failure_count: u32,
     last_confirmation_at: Option<Instant>,
+    /// It has accepted a submission since its last failure, not counting overdue confirmations.
+    is_accepting: bool,
     drops: DropRecord,
 }
 
@@ -109,11 +111,23 @@ impl Endpoint {
         false
     }
 
+    /// Whether late confirmations are the only possible reason for a suspension. A slow chain or a pause of
+    /// this process makes them late on healthy nodes too.
+    pub fn is_accepting(&self) -> bool {
+        let health = self.health.lock();
+        health.is_accepting && !health.drops.is_avoided(Instant::now())
+    }
+
     async fn probe_status(self: Arc<Self>) {
         let status = self.call_method::<NodeStatus>(methods::GET_STATUS, [(); 0]).await;
         if status.is_ok_and(|status| status.engine.phase == NodePhase::Active) {
             self.health.lock().next_probe_at = None;
         }
+    }
+
+    fn record_failure(&self) {
+        self.health.lock().is_accepting = false;
+        self.suspend_use();
     }
 
     fn suspend_use(&self) {
@@ -148,7 +162,7 @@ impl Endpoint {
 
     /// Suspends the node for an answer that failed verification.
     pub fn reject_answer(&self, error: VerificationError) -> ClientError {
-        self.suspend_use();
+        self.record_failure();
         ClientError::Verification { endpoint: self.name.clone(), error }
     }
 
@@ -156,7 +170,7 @@ impl Endpoint {
     pub fn close_connection(&self, connection: &Weak<Connection>) {
         let closed = self.connection.lock().take_if(|current| Arc::as_ptr(current) == connection.as_ptr());
         if closed.is_some() {
-            self.suspend_use();
+            self.record_failure();
         }
     }
 
@@ -191,7 +205,7 @@ impl Endpoint {
                 let error =
                     ClientError::Unreachable { endpoint: self.name.clone(), reason: reason.to_string() };
                 *last_failure = Some((Instant::now(), error.clone()));
-                self.suspend_use();
+                self.record_failure();
                 Err(error)
             }
         }
@@ -247,12 +261,15 @@ impl Endpoint {
                 Ok(results) => results,
                 Err(error) => return fail_batch(batch, || error.clone()),
             };
+        if results.iter().any(|result| matches!(result, SubmissionResult::Result(_))) {
+            self.health.lock().is_accepting = true;
+        }
         // A submission without a result sees its reply dropped, which counts as no response.
         for (item, result) in batch.into_iter().zip(results) {
             let _ = item.reply.send(match result {
                 SubmissionResult::Error(error) => {
                     if matches!(error.kind, ErrorKind::ChainStalled | ErrorKind::NodeBehind) {
-                        self.suspend_use();
+                        self.record_failure();
                     }
                     Err(ClientError::Rpc { endpoint: self.name.clone(), error })
                 }

@@ -53,12 +53,30 @@ async fn silent_and_stalled_nodes_are_skipped() {
     }
     assert_eq!(client.get_status().await.unwrap().engine.phase, NodePhase::Active);
     assert!(stalled.backend.submitted_ids.lock().is_empty());
-    let Outcome::Refused(error) =
-        client.with_endpoint_order(&[1]).submit_transaction(chain.sign_transfer(1)).await
-    else {
-        panic!("a stalled node must refuse")
-    };
-    assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::ChainStalled);
+
+    // A refusal that arrives after resend_timeout leaves the outcome unknown.
+    let config = ClientConfig { resend_timeout: Duration::from_secs(3600), ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[stalled.get_endpoint()], config).unwrap();
+    // The second submission finds the endpoint suspended.
+    for _ in 0..2 {
+        let Outcome::Refused(error) = client.submit_transaction(chain.sign_transfer(1)).await else {
+            panic!("a stalled node must refuse")
+        };
+        assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::ChainStalled);
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_a_late_confirmation_is_preferred_to_a_stalled_one() {
+    let chain = Chain::new(4);
+    let (stalled, healthy) = (chain.start_node().await, chain.start_node().await);
+    stalled.backend.behavior.lock().phase = NodePhase::Stalled;
+    let client = chain.build_client(&[stalled.get_endpoint(), healthy.get_endpoint()]);
+    let outcome = tokio::spawn(client.submit_transaction(chain.sign_transfer(1)));
+    // No block commits, so the resend shows that both endpoints have been suspended.
+    wait_until(async || healthy.backend.submitted_ids.lock().len() > 1).await;
+    assert_eq!(client.get_status().await.unwrap().engine.phase, NodePhase::Active);
+    outcome.abort();
 }
 
 #[tokio::test]
