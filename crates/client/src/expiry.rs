@@ -4,9 +4,11 @@
 //! the first with `time >= valid_from` to the last before the first with `time >= expires_at`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use jonquil_api::BlockDetail;
 use jonquil_types::{Epoch, Height, Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
@@ -18,6 +20,8 @@ use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 const MAX_CACHED_IDS: usize = 8 << 20;
 const MAX_CACHED_LISTS: usize = 4096;
 const FETCH_LOCK_COUNT: usize = 16;
+/// A window has hundreds of blocks, so one round trip for each could exceed `expiry_timeout`.
+const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The sorted 64-bit prefixes of a block's IDs. The absence of a prefix proves the absence of an ID.
@@ -105,20 +109,36 @@ impl Client {
         }
         let end = self.find_first_height(window.expires_at, latest.get_height()).await?;
         let start = self.find_first_height(window.valid_from, end).await?;
-        for height in (start.0..end.0).map(Height) {
-            let fetch = async {
-                let block = self.get_block(Some(height), BlockDetail::TransactionIds).await?;
-                Ok(cache.insert_list(
-                    (epoch, height),
-                    &block.transaction_ids.expect("verify_block requires the IDs"),
-                ))
-            };
-            let list = cache.fetch_once(height, || cache.get_list((epoch, height)), fetch).await?;
-            if list.binary_search(&get_prefix(&id)).is_ok() {
-                return Ok(self.find_confirmation(transaction, height).await);
-            }
+        if let Some(height) = self.find_listing_height(&id, epoch, start.0..end.0).await? {
+            return Ok(self.find_confirmation(transaction, height).await);
         }
         Ok((self.get_verifier().get_epoch() == epoch).then_some(Outcome::Expired))
+    }
+
+    /// Returns the first of `heights` whose ID list has the prefix of `id`.
+    async fn find_listing_height(
+        &self,
+        id: &TransactionId,
+        epoch: Epoch,
+        heights: Range<u64>,
+    ) -> Result<Option<Height>, ClientError> {
+        let downloads = stream::iter(heights).map(|height| self.fetch_id_list(epoch, Height(height)));
+        let mut lists = downloads.buffered(CONCURRENT_DOWNLOAD_COUNT);
+        while let Some((height, list)) = lists.try_next().await? {
+            if list.binary_search(&get_prefix(id)).is_ok() {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn fetch_id_list(&self, epoch: Epoch, height: Height) -> Result<(Height, PrefixList), ClientError> {
+        let (cache, key) = (&self.context.chain.id_lists, (epoch, height));
+        let fetch = async {
+            let block = self.get_block(Some(height), BlockDetail::TransactionIds).await?;
+            Ok(cache.insert_list(key, &block.transaction_ids.expect("verify_block requires the IDs")))
+        };
+        Ok((height, cache.fetch_once(height, || cache.get_list(key), fetch).await?))
     }
 
     async fn find_confirmation(&self, transaction: &Transaction, min_height: Height) -> Option<Outcome> {
