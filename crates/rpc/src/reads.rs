@@ -195,12 +195,17 @@ impl Service {
         let (cpu_seconds, peak_rss_bytes) = crate::process::read_resource_usage();
         let mut engine = self.backend.get_status();
         engine.counters.insert("rpc_rate_limited".into(), self.quotas.get_refusal_count());
+        let (validator_index, history) =
+            (self.backend.get_validator_index(), self.backend.get_validator_history());
+        // A set change can add this node or change its region while it runs.
+        let validators = history.get_latest().validators.as_slice();
+        let validator = validator_index.and_then(|index| validators.get(index.to_usize()));
         NodeStatus {
             engine,
             connection_count: self.quotas.get_connection_count(),
             chain_id: self.config.chain_id,
-            validator_index: self.backend.get_validator_index(),
-            region: self.config.region.clone(),
+            validator_index,
+            region: validator.map_or(&self.config.region, |validator| &validator.region).clone(),
             earliest_height: self.backend.get_earliest_height(),
             time: Timestamp::read_system_clock(),
             started_at: self.started_at,

@@ -110,7 +110,13 @@ impl Service {
     /// Waits briefly until the node may answer for `min_height`, and returns the height that it has.
     pub async fn wait_for_height(&self, min_height: Height) -> Result<Height, RpcError> {
         if self.backend.get_phase() == NodePhase::Recovering {
-            return Err(ErrorKind::NodeBehind.with_message("this node is recovering after a start"));
+            let is_nonmember =
+                self.config.validator_index.is_some() && self.backend.get_validator_index().is_none();
+            return Err(ErrorKind::NodeBehind.with_message(if is_nonmember {
+                "the key of this node is not in the validator set"
+            } else {
+                "this node is recovering after a start"
+            }));
         }
         let min_height = min_height.max(Height(1));
         let is_behind = *self.dispatched_height.borrow() < min_height;

@@ -45,6 +45,9 @@ fn set_changes_under_load_without_a_halt() {
     let (mut added, mut rotated) =
         (create_joining_home(workspace, "added"), create_joining_home(workspace, "rotated"));
     added.start_node(workspace);
+    added.wait_for_readiness("nonmember");
+    let added_endpoint = format!("--endpoints 127.0.0.1:{}", added.rpc_port);
+    workspace.assert_failure(&format!("query account 1 {added_endpoint}"), "not in the validator set");
     let load_command = "load --accounts 1000 --rate 300 --duration 8s --history history.jsonl --json";
     let mut load = workspace.build_command(&format!(
         "{load_command} --genesis net/genesis.json --endpoints {}",
@@ -60,6 +63,8 @@ fn set_changes_under_load_without_a_halt() {
     let set = workspace.run_json(&sign_change(workspace, "add", addition, &homes[1..]));
     workspace.assert_failure(&rival, "another change ended epoch 0");
     wait_for_vote(&added, &set);
+    let status = workspace.run_json(&format!("status {added_endpoint}"));
+    assert_eq!(status[0]["status"]["region"], set["validators"][4]["region"]);
 
     // Validator 2 is down for this change, and the chain then needs it for the next.
     localnet.kill_validator(2).unwrap();

@@ -29,7 +29,8 @@ impl Health {
             return Err("stopping: the node has received a signal".into());
         }
         self.check_heartbeat(MAX_READY_HEARTBEAT_AGE)?;
-        let status = &self.status.as_ref().ok_or("starting: reading the chain from the disk")?.engine;
+        let NodeStatus { engine: status, validator_index, .. } =
+            self.status.as_ref().ok_or("starting: reading the chain from the disk")?;
         let (height, round, reachable_count) =
             (status.height, status.round, status.reachable_validator_count);
         if let Some(halt_height) = self.halt_height.filter(|halt_height| height >= *halt_height) {
@@ -41,9 +42,10 @@ impl Health {
             NodePhase::Syncing => "behind",
             NodePhase::Stalled => "stalled",
         };
-        Err(match status.counters.get("upstream_connections") {
-            Some(count) => format!("{phase}: height {height}, {count} connected upstreams"),
-            None => {
+        Err(match (status.counters.get("upstream_connections"), validator_index) {
+            (Some(count), _) => format!("{phase}: height {height}, {count} connected upstreams"),
+            (None, None) => format!("nonmember: height {height}, the key is not in the validator set"),
+            (None, Some(_)) => {
                 format!("{phase}: height {height}, round {round}, {reachable_count} reachable validators")
             }
         })
