@@ -1,5 +1,6 @@
 //! What `tx`, `query` and `status` share: the client, the stored height and the naming of accounts.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -9,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind};
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
-use jonquil_types::{Address, Genesis, Height, SigningKey};
+use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey};
 use serde_json::Value;
 
 use crate::change_store::{load_changes, store_changes};
@@ -59,7 +60,13 @@ pub struct Session {
     genesis: Genesis,
     height_path: PathBuf,
     changes_path: PathBuf,
+    /// The files hold at least this height and this epoch, so a stream does not open them for each line.
+    stored_progress: Cell<(Height, Epoch)>,
     is_json: bool,
+}
+
+fn get_progress(client: &Client) -> (Height, Epoch) {
+    (client.get_highest_height(), client.get_verifier().get_epoch())
 }
 
 impl Session {
@@ -76,7 +83,8 @@ impl Session {
         let trusted_id = client.get_verifier().get_history().get_committees()[0].epoch_id;
         let changes_path = directory.join(format!("{trusted_id}.changes"));
         load_changes(&changes_path, client.get_verifier())?;
-        Ok(Self { changes_path, client, genesis, height_path, is_json: options.json })
+        let stored_progress = Cell::new(get_progress(&client));
+        Ok(Self { changes_path, stored_progress, client, genesis, height_path, is_json: options.json })
     }
 
     pub fn get_block_interval(&self) -> Duration {
@@ -96,10 +104,22 @@ impl Session {
         }
     }
 
+    fn store_progress(&self) -> Result<()> {
+        let ((height, epoch), (stored_height, stored_epoch)) =
+            (get_progress(&self.client), self.stored_progress.get());
+        if height > stored_height {
+            raise_stored_height(&self.height_path, height)?;
+        }
+        if epoch > stored_epoch {
+            store_changes(&self.changes_path, self.client.get_verifier())?;
+        }
+        self.stored_progress.set((height, epoch));
+        Ok(())
+    }
+
     /// Stores the highest verified height before it prints, so that no later call shows an older state.
     pub fn print_result(&self, value: &Value, text: impl Display) -> Result<()> {
-        let stored = raise_stored_height(&self.height_path, self.client.get_highest_height())
-            .and_then(|_| store_changes(&self.changes_path, self.client.get_verifier()));
+        let stored = self.store_progress();
         // A confirmation is printed even if the file cannot be written: the payment has happened.
         print_output(self.is_json, value, text)?;
         stored
