@@ -8,7 +8,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
-use jonquil_api::{Base64, ErrorKind, NodeStatus, SendTransactionsParameters, SubmissionResult, methods};
+use jonquil_api::{
+    Base64, ErrorKind, NodeStatus, SendTransactionsParameters, SubmissionResult, TransactionStatus, methods,
+};
 use jonquil_types::{NodePhase, Transaction};
 use jsonrpsee::client_transport::ws::Url;
 use parking_lot::Mutex;
@@ -261,7 +263,9 @@ impl Endpoint {
                 Ok(results) => results,
                 Err(error) => return fail_batch(batch, || error.clone()),
             };
-        if results.iter().any(|result| matches!(result, SubmissionResult::Result(_))) {
+        // A stalled node, too, answers `confirmed` to a resend.
+        let is_pending = |result: &SubmissionResult| matches!(result, SubmissionResult::Result(result) if result.status == TransactionStatus::Pending);
+        if results.iter().any(is_pending) {
             self.health.lock().is_accepting = true;
         }
         // A submission without a result sees its reply dropped, which counts as no response.
