@@ -34,8 +34,9 @@ pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 8;
 pub const HEIGHT_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Further calls that would wait for a height get `NodeBehind` at once.
 pub const MAX_HEIGHT_WAITERS: usize = 1024;
-/// How long a `sendTransactions` call waits for its predecessor before it goes ahead.
-pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a `sendTransactions` call waits for its predecessor before it goes ahead. Only a call that
+/// was refused whole leaves a gap, so this is set above the scheduling delays of a busy node.
+pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Disk reads that run at once.
 pub const MAX_RUNNING_DISK_READS: usize = 2;
