@@ -80,6 +80,11 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
     signed_votes = b"".join(vote + sign_vote(history, committee, vote, signer) for vote in votes)
     evidence = Call(0, "getEvidence", {}, 0, 0, [{"height": 1, "votes": encode_base64(signed_votes)}], None)
     yield "an honest equivocation", verdicts.check_evidence, append_call(record, evidence)
+    status = next(
+        item for item in record.calls if item.method == "getStatus" and item.node == node and item.result
+    )
+    quarantined = add_call(status, counters={"quarantined_peers": len(record.liars) + 1})
+    yield "an honest peer in quarantine", verdicts.check_quarantines, quarantined
     unmet = replace(record, expectations=[Expectation("mutation", False)])
     yield "an unmet expectation", verdicts.check_expectations, unmet
     yield "an empty record", verdicts.check_coverage, replace(record, calls=[])

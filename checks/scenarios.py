@@ -97,6 +97,8 @@ def run_liars(run: Run) -> None:
     cluster = run.cluster
     liars = cluster.record.liars = [1, 5, 8]
     accomplices = "--accomplices=1,5,8"
+    # A quarantine would disconnect the liars at their first behavior, and the others would test nothing.
+    cluster.configure_nodes(cluster.nodes, "engine.consensus", quarantine_duration="0s")
     cluster.start_nodes(node for node in cluster.nodes if node not in liars)
     cluster.start_nodes(liars, "--behavior=equivocation", accomplices)
     run.start_traffic()
@@ -134,6 +136,11 @@ def run_liars(run: Run) -> None:
     run.hold_stall()
     cluster.start_nodes([0])
     run.wait_for_progress("3 withhold votes, and the killed validator is back")
+    cluster.configure_nodes(cluster.nodes, "engine.consensus", quarantine_duration=None)
+    run.restart_nodes(run.get_honest_nodes())
+    run.restart_nodes(liars, "--behavior=equivocation", accomplices)
+    run.wait_for_progress("equivocation, with the quarantine", block_count=30)
+    run.expect_counter(0, "quarantined_peers")
 
 
 def run_retention(run: Run) -> None:

@@ -170,6 +170,15 @@ def check_evidence(history: History) -> Iterator[str]:
         yield f"honest validator {node} signed conflicting votes"
 
 
+def check_quarantines(history: History) -> Iterator[str]:
+    """An honest node disconnects no more peers than there are liars. Its status does not name them."""
+    for call in history.record.calls:
+        if call.method == "getStatus" and call.result and call.node not in history.record.liars:
+            count = call.result["counters"].get("quarantined_peers", 0)
+            if count > len(history.record.liars):
+                yield f"{describe_call(call)}: {count} quarantined peers"
+
+
 def check_expectations(history: History) -> Iterator[str]:
     yield from (f"not met: {item.description}" for item in history.record.expectations if not item.is_met)
 
@@ -203,6 +212,7 @@ CHECKS: list[Check] = [
     check_restarts,
     check_stalls,
     check_evidence,
+    check_quarantines,
     check_validator_sets,
     check_expectations,
     check_coverage,
