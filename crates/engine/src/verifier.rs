@@ -138,29 +138,31 @@ impl Verifier {
         let prepare_message = |(_, message): &mut (_, Message)| {
             let mut work = VerificationWork::default();
             let is_valid = self.verify_changes(message, &mut history, &mut work).is_some();
-            (collect_statements(message, &history).filter(|_| is_valid), work)
+            // Taken now: a later message of the batch may advance `history` past the epoch of this one.
+            let add_epoch = |height| Some((height, history.get_committee(height)?.epoch));
+            let assumed_position = message.get_signed_height().and_then(add_epoch);
+            (collect_statements(message, &history).filter(|_| is_valid), work, assumed_position)
         };
         let statements: Vec<_> = messages.iter_mut().map(prepare_message).collect();
-        let all_statements = statements.iter().flat_map(|(list, _)| list.iter().flatten().copied());
+        let all_statements = statements.iter().flat_map(|(list, ..)| list.iter().flatten().copied());
         let Verdicts { forged, mut uncached } = self.verify_statements(all_statements, &history);
-        let build_event =
-            |((from, message), (statements, mut work)): (_, (Option<Vec<Statement>>, VerificationWork))| {
-                let signed_at =
-                    statements.iter().flatten().map(|it| (it.signed.get_height(), it.epoch)).max();
-                for statement in statements.iter().flatten() {
-                    match uncached.remove(statement) {
-                        true => work.new_signature_count += 1,
-                        false => work.cached_signature_count += 1,
-                    }
+        let build_event = |((from, message), (statements, mut work, assumed_position)): (
+            _,
+            (Option<Vec<Statement>>, VerificationWork, _),
+        )| {
+            let signed_at = statements.iter().flatten().map(|it| (it.signed.get_height(), it.epoch)).max();
+            for statement in statements.iter().flatten() {
+                match uncached.remove(statement) {
+                    true => work.new_signature_count += 1,
+                    false => work.cached_signature_count += 1,
                 }
-                if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
-                    (Event::Message { from, message: VerifiedMessage { message, signed_at } }, work)
-                } else {
-                    let add_epoch = |height| Some((height, history.get_committee(height)?.epoch));
-                    let signed_at = message.get_signed_height().and_then(add_epoch);
-                    (Event::InvalidMessage { from, signed_at }, work)
-                }
-            };
+            }
+            if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
+                (Event::Message { from, message: VerifiedMessage { message, signed_at } }, work)
+            } else {
+                (Event::InvalidMessage { from, signed_at: assumed_position }, work)
+            }
+        };
         messages.into_iter().zip(statements).map(build_event).collect()
     }
 

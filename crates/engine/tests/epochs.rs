@@ -181,3 +181,14 @@ fn only_recent_evidence_quarantines_its_signer() {
     }
     assert_eq!(list_quarantined(&mut engine, 1), [3]);
 }
+
+/// With the later epoch, the engine would take the failure for a forgery and quarantine an honest peer.
+#[test]
+fn message_before_the_proof_in_one_batch_fails_under_the_earlier_epoch() {
+    let (fixture, height) = (Fixture::new(), LAST_HEIGHT + 20);
+    let messages = [Message::Certificate(build_commit(&fixture.new, height)), fixture.build_proof_message()];
+    let events =
+        fixture.verifier.verify_messages(messages.map(|message| (ValidatorIndex(1), message)).into());
+    let Event::InvalidMessage { signed_at, .. } = events[0] else { panic!("the certificate verified") };
+    assert_eq!(signed_at, Some((height, Epoch(0))));
+}
