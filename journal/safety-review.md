@@ -57,6 +57,9 @@ On a shared machine, with optimized builds.
 | Simulator, all faults, 4 to 16 validators | Seeds | Failed | Slowest recovery, virtual time |
 |---|---|---|---|
 | `003f580`, with 7,843 set changes | 0..20000 | 0 | 22.6 s |
+| `01875e4`, which adds the quarantine, with 1,250 set changes | 20000..23000 | 0 | 11.3 s |
+
+A run of seeds 20000..35000 on `01875e4` reached its 150 s limit on the loaded machine, and gave no result.
 
 libFuzzer ran each target for 60 s and found nothing. `validator_change` and `feed` are new, `client_answer` gained market events and
 account entries, and `exchange` gained batches and trade keys.
