@@ -53,6 +53,25 @@ At 20,000 tx/s the median machine was 97% busy while the validator used 0.65 of 
 the kernel, per packet. So that row measures a starved validator, not loss, and the first guess, that congestion-window
 restarts matter, has no support: turning them off gained nothing at 8,000 tx/s. Parts are cut to fit the initial window.
 
+With 200 Mbit/s links and 30 validators losing gossip, all of 20,000 tx/s is now confirmed, with a p99 of 2,070 ms.
+
+## Where frames cost more than bytes
+
+The same machines pay about as much CPU time per frame outside the validator as inside it, so the first settings cost the
+healthy case something. 30 s runs at 20,000 tx/s:
+
+| Lane limit | Frames per validator and second | Executed, p50 | Propose-to-commit p50 / p99 |
+|---|---|---|---|
+| 16 MiB/s, two runs | 1,310; 1,330 | 102; 100 | 221 / 264; 220 / 258 |
+| 128 MiB/s, one run | 1,040 | 96 | 217 / 252 |
+
+The limit is now 40 MiB/s, which splits only the busiest region at that rate. The capped and lossy runs above used 16.
+
+A shortage of CPU time also makes batches late. At 40,000 tx/s each node then forwarded 19 backups a second, each at about
+50 frames, where real loss needs 2. A relay now forwards at most 4. The limit on redundant pulls was first kept per origin;
+forged sequence numbers could exhaust it and lose a batch, so it is now part of the one congestion signal, which always
+leaves the last pull.
+
 ## What failed
 
 - A lower limit on pull replies, 4 MiB/s. With a third of 400 relays dropping, pulls are needed, and 444 deliveries were

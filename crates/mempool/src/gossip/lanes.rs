@@ -7,8 +7,9 @@ use jonquil_types::{MonotonicTime, Topology, ValidatorIndex};
 
 /// The groups form this many zones, one per region if there are four. Each zone has its own lanes.
 const ZONE_COUNT: usize = 4;
-/// Relay upload that one lane carries before the lanes double: about half of a 200 Mbit/s link.
-const LANE_BYTES_PER_SECOND: usize = 16 << 20;
+/// Relay upload that one lane carries before the lanes double. A lower value suits slow links, but each
+/// lane costs every member a frame per tick (`journal/constrained-links.md`).
+const LANE_BYTES_PER_SECOND: usize = 40 << 20;
 /// More lanes than this would give every member of a full group a turn in each tick.
 const MAX_SHARED_LANE_COUNT: usize = 4;
 /// The parts of one large batch may use this many.

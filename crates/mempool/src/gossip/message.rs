@@ -44,7 +44,7 @@ pub enum GossipMessage {
     /// From the origin to a relay: a batch of the previous tick again. A relay that lacks it passes this
     /// message on to its group.
     Backup(Arc<Batch>),
-    /// To the origin: the relay did not deliver this batch in time. It gets no reply.
+    /// To the origin: only a `Backup` delivered this batch.
     Missed(BatchNumber),
 }
 

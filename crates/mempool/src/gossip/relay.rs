@@ -24,6 +24,9 @@ const ORIGIN_BURST_DURATION: Duration = Duration::from_secs(1);
 /// therefore take at most one part in this many of the relayed bytes, after an initial credit.
 const BACKUP_SHARE_DIVISOR: usize = 8;
 const MAX_BACKUP_CREDIT_BYTES: usize = 64 << 10;
+/// A group that is short of CPU time is late too, and pays per frame. A loss of 0.5% needs half this rate.
+const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
+const BACKUP_BURST_DURATION: Duration = Duration::from_millis(750);
 
 pub struct Relay {
     /// The other members of the own group, starting with the relay of the next tick, which then holds a
@@ -36,6 +39,7 @@ pub struct Relay {
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
     backup_credit_bytes: usize,
+    backup_limiter: TokenBucket,
     pub deadline: Option<MonotonicTime>,
 }
 
@@ -49,6 +53,7 @@ impl Relay {
             queue: Vec::new(),
             queue_bytes: 0,
             backup_credit_bytes: MAX_BACKUP_CREDIT_BYTES,
+            backup_limiter: TokenBucket::default(),
             deadline: None,
         }
     }
@@ -74,7 +79,10 @@ impl Relay {
     }
 
     pub fn forward_backup(&mut self, batch: Arc<Batch>, context: &mut Context) {
-        if let Some(credit_bytes) = self.backup_credit_bytes.checked_sub(batch.get_size()) {
+        if let Some(credit_bytes) = self.backup_credit_bytes.checked_sub(batch.get_size())
+            && self.backup_limiter.get_debt(context.now) <= BACKUP_BURST_DURATION
+        {
+            self.backup_limiter.add_cost(BACKUP_INTERVAL, context.now);
             self.backup_credit_bytes = credit_bytes;
             context.statistics.forwarded_backup_count += 1;
             let origin = batch.origin;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
+use jonquil_types::{MonotonicTime, ValidatorIndex};
 
 use super::Context;
 use super::message::{Batch, BatchNumber, GossipAction, GossipMessage};
@@ -32,12 +32,6 @@ const MAX_LEAD: u64 = 16;
 const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
 /// Limits per origin on the held and the delivered batches. The receiver also limits the sum.
 const MAX_STREAM_BYTES: usize = 16 << 20;
-/// Limit on the batches that arrive both from a relay and in a reply of the origin. They were late, not lost,
-/// and every further pull would add to the congestion, since a whole group pulls the same batch.
-const MAX_REDUNDANT_BYTES_PER_SECOND: u64 = 16 << 10;
-/// Beyond the first debt the origin is not asked for batches. The second bounds how long that lasts.
-const REDUNDANT_BURST_DURATION: Duration = Duration::from_millis(250);
-const MAX_REDUNDANT_DEBT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -80,7 +74,6 @@ pub struct Stream {
     gaps: BTreeMap<u64, Gap>,
     /// When to ask the origin for its head, because a batch has an unknown epoch or a distant sequence.
     head_request_at: Option<MonotonicTime>,
-    redundancy_limiter: TokenBucket,
     /// Summed sizes of `held` and `recent`.
     pub stored_bytes: usize,
     pub deadline: Option<MonotonicTime>,
@@ -96,7 +89,6 @@ impl Stream {
             recent: VecDeque::new(),
             gaps: BTreeMap::new(),
             head_request_at: None,
-            redundancy_limiter: TokenBucket::default(),
             stored_bytes: 0,
             deadline: None,
         }
@@ -155,14 +147,7 @@ impl Stream {
             if first_sender.is_relaying && sender.is_replying
                 || first_sender.is_replying && sender.is_relaying
             {
-                context.congestion.record_late_batch(now);
-            }
-            if first_sender.is_replying != sender.is_replying
-                && [first_sender, sender].iter().any(|it| it.is_replying && it.index == self.origin)
-                && self.redundancy_limiter.get_debt(now) < MAX_REDUNDANT_DEBT
-            {
-                let byte_count = batch.get_size().min(MAX_REDUNDANT_BYTES_PER_SECOND as usize);
-                self.redundancy_limiter.add_bytes(byte_count, MAX_REDUNDANT_BYTES_PER_SECOND, now);
+                context.congestion.record_late_batch(batch.get_size(), now);
             }
             context.statistics.duplicate_batch_count += 1;
             return false;
@@ -323,14 +308,6 @@ impl Stream {
                 Some(member) => self.send_pull(member, member_sequences, context),
                 // A receiver without a reachable member would otherwise have only half of the attempts.
                 None => origin_sequences.append(&mut member_sequences),
-            }
-        }
-        if self.redundancy_limiter.get_debt(context.now) > REDUNDANT_BURST_DURATION
-            && let Some(head) = self.head
-        {
-            // The origin still learns which relays miss batches, so a liar gains little by causing duplicates.
-            for sequence in origin_sequences.drain(..) {
-                context.send_message([self.origin], GossipMessage::Missed(BatchNumber { sequence, ..head }));
             }
         }
         if needs_head || !origin_sequences.is_empty() {

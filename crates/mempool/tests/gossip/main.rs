@@ -46,7 +46,7 @@ fn measure_frame_rate(network: &mut Network, label: &str) -> usize {
 
 #[test]
 fn healthy_networks_deliver_once_in_order_with_few_frames() {
-    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 490), (400, 880)] {
+    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 410), (400, 730)] {
         let mut network = Network::new(count);
         assert!(measure_frame_rate(&mut network, "healthy") <= max_frame_rate);
         assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
@@ -279,7 +279,7 @@ fn late_batches_are_not_pulled_again_and_again() {
     network.run_until_idle();
     assert_eq!(network.count_missing(), 0);
     let (origin_bytes, published_bytes) = (network.link_bytes[0].iter().sum::<usize>(), 6600 * 250);
-    // The origin sends 11 copies, and 37 if receivers keep pulling.
+    // The origin sends over 30 copies if receivers keep pulling.
     assert!(origin_bytes < 20 * published_bytes, "{} copies", origin_bytes / published_bytes);
 }
 
@@ -287,12 +287,12 @@ fn late_batches_are_not_pulled_again_and_again() {
 fn a_busy_region_is_spread_over_several_relays_per_tick() {
     let mut network = Network::new(100);
     let origins = Vec::from_iter(0..25);
-    network.run_load(&origins, 10_000, 1200);
+    network.run_load(&origins, 20_000, 1200);
     network.link_bytes.iter_mut().for_each(|row| row.fill(0));
-    network.run_load(&origins, 10_000, 20);
+    network.run_load(&origins, 20_000, 20);
     let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
-    // A single relay would send the 200 transactions of a tick to 24 members.
-    assert!((1..200 * 250 * 24 / 2).contains(&uploads.max().unwrap()));
+    // A single relay would send the 400 transactions of a tick to 24 members.
+    assert!((1..400 * 250 * 24 / 2).contains(&uploads.max().unwrap()));
 }
 
 #[test]
