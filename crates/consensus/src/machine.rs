@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jonquil_types::{
     Ballot, BlockId, Certificate, Decision, Evidence, Hash, Height, Round, SignedVote, SigningState,
-    ValidatorSet, Vote, VoteKind,
+    ValidatorIndex, ValidatorSet, Vote, VoteKind,
 };
 
 use crate::FIRST_PLAIN_ROUND;
@@ -362,6 +362,10 @@ impl RoundMachine {
     /// Returns the number of votes in the current round that are `ballot`.
     pub fn count_ballots(&self, ballot: Ballot) -> usize {
         self.tally.count_ballots(self.round, ballot)
+    }
+
+    pub fn has_vote(&self, signer: ValidatorIndex, kind: VoteKind) -> bool {
+        self.tally.find_vote(self.round, kind, signer).is_some()
     }
 
     pub fn iter_prevotes(&self, round: Round) -> impl Iterator<Item = SignedVote> {

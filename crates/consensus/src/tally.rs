@@ -65,8 +65,17 @@ impl Tally {
         })
     }
 
+    pub(crate) fn find_vote(
+        &self,
+        round: Round,
+        kind: VoteKind,
+        signer: ValidatorIndex,
+    ) -> Option<SignedVote> {
+        self.steps.get(&(round, kind))?.votes.get(&signer).copied()
+    }
+
     pub(crate) fn find_conflict(&self, second: SignedVote) -> Option<Evidence> {
-        let first = *self.steps.get(&get_position(&second.vote))?.votes.get(&second.signer)?;
+        let first = self.find_vote(second.vote.round, second.vote.ballot.get_kind(), second.signer)?;
         first.conflicts_with(&second).then_some(Evidence { first, second })
     }
 

@@ -1,6 +1,6 @@
 //! Admits proposals to the propagator, and drops them with all that they hold when their round ends.
 
-use jonquil_consensus::{FIRST_PLAIN_ROUND, Input};
+use jonquil_consensus::Input;
 use jonquil_propagation::{Context, PropagationAction, PropagationMessage, Propagator};
 use jonquil_types::{
     BlockId, Certificate, Height, MonotonicTime, Proposal, Round, SignedProposal, SignedVote, ValidatorIndex,
@@ -131,12 +131,12 @@ impl Engine {
         self.proposals.iter().map(|signed| signed.proposal).find(|it| (it.height, it.round) == position)
     }
 
-    /// Whether the proposer of the current round, an early one, has signed several proposals for it.
+    /// Whether the proposer of the current round has signed several proposals for it.
     pub(super) fn has_split_proposal(&self) -> bool {
         let position = (self.chain.get_next_height(), self.current.machine.get_round());
         let mut rivals =
             self.proposals.iter().filter(|it| (it.proposal.height, it.proposal.round) == position);
-        position.1 < FIRST_PLAIN_ROUND && rivals.nth(1).is_some()
+        rivals.nth(1).is_some()
     }
 
     /// Returns when the block of an admitted proposal last came closer to a verdict.

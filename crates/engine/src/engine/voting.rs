@@ -131,19 +131,34 @@ impl Engine {
         self.expire_failed_steps();
     }
 
-    /// In an early round, ends each wait for which too many votes are nil to leave a quorum for a block. The
-    /// prevotes for a split proposal are not worth a wait either.
+    /// Ends each wait that is unlikely to yield a quorum for a block.
     fn expire_failed_steps(&mut self) {
+        let round = self.current.machine.get_round();
+        let steps = self.current.deadlines.keys().copied();
+        let failed_steps: Vec<_> =
+            steps.filter(|step| round < FIRST_PLAIN_ROUND && self.has_step_failed(*step)).collect();
+        for step in failed_steps {
+            self.current.deadlines.remove(&step);
+            self.push_input(Input::Timeout(step, round));
+        }
+    }
+
+    /// A quarantined validator without a vote counts as nil, which is a vote that it could have cast.
+    fn has_step_failed(&self, step: Step) -> bool {
         let (machine, validators) = (&self.current.machine, &self.committee.validators);
-        let (round, is_split) = (machine.get_round(), self.has_split_proposal());
-        let has_failed = |step: &Step| {
-            let nil = if *step == Step::Precommit { Ballot::Precommit(None) } else { Ballot::Prevote(None) };
-            is_split && *step == Step::Prevote
-                || round < FIRST_PLAIN_ROUND
-                    && machine.count_ballots(nil) > validators.get_count() - validators.get_quorum()
-        };
-        let failed = self.current.deadlines.extract_if(.., |step, _| has_failed(step));
-        self.tasks.extend(failed.map(|(step, _)| Task::Input(Input::Timeout(step, round))));
+        let nil = if step == Step::Precommit { Ballot::Precommit(None) } else { Ballot::Prevote(None) };
+        let mut nil_count = machine.count_ballots(nil);
+        if nil_count > 0 {
+            let quarantined = self.peer_table.get_quarantined_peers().keys();
+            let peers = quarantined.filter_map(|peer| self.peer_table.find_index(*peer));
+            nil_count += peers
+                .filter(|peer| {
+                    self.peer_table.is_validator(*peer) && !machine.has_vote(*peer, nil.get_kind())
+                })
+                .count();
+        }
+        nil_count > validators.get_count() - validators.get_quorum()
+            || step == Step::Prevote && self.has_split_proposal()
     }
 
     fn handle_round_start(&mut self, round: Round) {
