@@ -67,6 +67,9 @@ pub struct ScenarioArguments {
     #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "mixed")]
     #[arg(hide_possible_values = true)]
     pub behavior: Vec<Behavior>,
+    /// In byzantine, keep provably faulty validators connected, so that they lie for the whole run
+    #[arg(long)]
+    pub no_quarantine: bool,
     /// In gossip-lag, the lagging validators of one region lack the same transactions
     #[arg(long)]
     pub shared_misses: bool,

@@ -70,6 +70,11 @@ pub async fn run_byzantine(run: &mut Run<'_>) -> Result<()> {
             &format!("--behavior {behavior} --accomplices {accomplices} --seed {seed}"),
         )?;
     }
+    if run.arguments.no_quarantine {
+        for index in 0..run.get_validator_count() {
+            run.edit_config(index, |config| config.engine.consensus.quarantine_duration = Duration::ZERO)?;
+        }
+    }
     run.liars.clone_from(&liars);
     run.start_cluster().await?;
     run.start_load();
