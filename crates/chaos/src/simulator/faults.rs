@@ -57,12 +57,12 @@ impl Simulation<'_> {
         self.scheduler.schedule_at(self.scheduler.now.max(self.all_paused_until) + gap, task);
     }
 
-    /// Returns one victim, up to `f`, or any number.
+    /// Returns one target, up to `f`, or any number.
     fn draw_nodes(&mut self) -> Vec<NodeIndex> {
-        let (rng, node_count) = (&mut self.scheduler.rng, self.plan.victims.len());
+        let (rng, node_count) = (&mut self.scheduler.rng, self.plan.fault_targets.len());
         let max_count =
             choose_item(rng, &[1, self.genesis.validators.get_fault_tolerance().max(1), node_count]);
-        let mut nodes = self.plan.victims.clone();
+        let mut nodes = self.plan.fault_targets.clone();
         nodes.shuffle(rng);
         nodes.truncate(rng.random_range(1..=max_count));
         nodes

@@ -198,7 +198,7 @@ impl MeasureArguments {
             engine,
             storage: StorageConfig::default(),
             faults: Vec::new(),
-            victims: Vec::new(),
+            fault_targets: Vec::new(),
             injection_count: 0,
             injection_gap: Duration::ZERO,
             jitter: Duration::from_millis(1),

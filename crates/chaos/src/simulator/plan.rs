@@ -96,7 +96,7 @@ pub(super) struct Plan {
     pub storage: StorageConfig,
     pub faults: Vec<Fault>,
     /// The nodes that faults strike, except those that strike all.
-    pub victims: Vec<NodeIndex>,
+    pub fault_targets: Vec<NodeIndex>,
     pub injection_count: u32,
     /// Upper bound of the time between two injections.
     pub injection_gap: Duration,
@@ -163,15 +163,15 @@ impl Plan {
             roles.extend([Role::Honest; SPARE_VALIDATOR_COUNT]);
         }
         let node_count = roles.len() + roles.iter().filter(|role| **role == Role::Twins).count();
-        let mut victims: Vec<_> = (0..node_count).collect();
-        // With few victims the chain continues, and they fall behind it.
+        let mut fault_targets: Vec<_> = (0..node_count).collect();
+        // With few targets the chain continues, and they fall behind it.
         if rng.random_ratio(if has_retention { 3 } else { 1 }, 4) {
-            victims.shuffle(rng);
-            victims.truncate(rng.random_range(1..=(validator_count - 1) / 3));
+            fault_targets.shuffle(rng);
+            fault_targets.truncate(rng.random_range(1..=(validator_count - 1) / 3));
         }
         Self {
             roles,
-            victims,
+            fault_targets,
             block_interval: Duration::from_millis(choose_item(rng, &[100, 200, 200, 400])),
             engine: draw_engine_config(&faults, options, rng),
             storage: draw_storage_config(has_retention, rng),
