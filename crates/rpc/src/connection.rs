@@ -117,6 +117,7 @@ impl Connection {
         if self.is_closing.swap(true, Ordering::Relaxed) {
             return;
         }
+        self.get_quota().count_slow_subscriber();
         tracing::debug!(peer = ?self.socket.0.writer.peer_addr().ok(), "disconnecting a slow subscriber");
         // At the end of its input, the WebSocket server writes its queue and a close frame.
         let _ = self.socket.shut_down_socket(Shutdown::Read);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use jonquil_api::{ErrorKind, RpcError};
-use jonquil_types::TokenBucket;
+use jonquil_types::{Counters, TokenBucket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -62,13 +62,20 @@ const EXEMPT_ALLOWANCE: Allowance = Allowance {
     subscription_count: UNLIMITED,
 };
 
+/// Of all clients together.
+#[derive(Default)]
+struct ClientCounters {
+    refusals: AtomicU64,
+    slow_subscribers: AtomicU64,
+}
+
 pub struct QuotaTable {
     allowance: Allowance,
     exempt_addresses: Vec<IpAddr>,
     connections: CountLimit,
     /// A client stays until it has no connection and no debt, so that reconnecting gains nothing.
     clients: Mutex<HashMap<IpAddr, Arc<ClientQuota>>>,
-    refusal_count: Arc<AtomicU64>,
+    counters: Arc<ClientCounters>,
 }
 
 pub struct ClientQuota {
@@ -76,7 +83,7 @@ pub struct ClientQuota {
     transactions: RateLimit,
     connections: CountLimit,
     subscriptions: CountLimit,
-    refusal_count: Arc<AtomicU64>,
+    counters: Arc<ClientCounters>,
 }
 
 /// Counts one connection for as long as it lives.
@@ -156,7 +163,11 @@ impl CountLimit {
 
 impl ClientQuota {
     fn count_refusal(&self) {
-        self.refusal_count.fetch_add(1, Ordering::Relaxed);
+        self.counters.refusals.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn count_slow_subscriber(&self) {
+        self.counters.slow_subscribers.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn charge_request(&self) -> Result<(), RpcError> {
@@ -211,7 +222,7 @@ impl QuotaTable {
                 fit_descriptor_limit(limits.max_connections.get()),
             ),
             clients: Mutex::default(),
-            refusal_count: Arc::default(),
+            counters: Arc::default(),
         }
     }
 
@@ -236,7 +247,7 @@ impl QuotaTable {
             transactions: RateLimit::new("client_transactions_per_second", allowance.transaction_rate),
             connections: CountLimit::new("client_connections", allowance.connection_count),
             subscriptions: CountLimit::new("client_subscriptions", allowance.subscription_count),
-            refusal_count: self.refusal_count.clone(),
+            counters: self.counters.clone(),
         };
         clients.entry(key).or_insert_with(|| Arc::new(build_quota())).clone()
     }
@@ -253,8 +264,10 @@ impl QuotaTable {
         self.connections.get_used_count()
     }
 
-    pub fn get_refusal_count(&self) -> u64 {
-        self.refusal_count.load(Ordering::Relaxed)
+    pub fn add_counters(&self, counters: &mut Counters) {
+        counters.insert("rpc_rate_limited".into(), self.counters.refusals.load(Ordering::Relaxed));
+        counters
+            .insert("rpc_slow_subscribers".into(), self.counters.slow_subscribers.load(Ordering::Relaxed));
     }
 }
 

@@ -194,7 +194,7 @@ impl Service {
     pub fn get_status(&self) -> NodeStatus {
         let (cpu_seconds, peak_rss_bytes) = crate::process::read_resource_usage();
         let mut engine = self.backend.get_status();
-        engine.counters.insert("rpc_rate_limited".into(), self.quotas.get_refusal_count());
+        self.quotas.add_counters(&mut engine.counters);
         let (validator_index, history) =
             (self.backend.get_validator_index(), self.backend.get_validator_history());
         // A set change can add this node or change its region while it runs.

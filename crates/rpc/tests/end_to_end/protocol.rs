@@ -165,7 +165,7 @@ async fn a_connection_gets_one_notification_with_its_own_transactions_in_sequenc
 #[tokio::test]
 async fn a_subscriber_that_does_not_read_its_responses_is_disconnected() {
     const CALL_COUNT: usize = 1500;
-    const BLOCK_COUNT: usize = 200;
+    const MAX_HEIGHT: Height = Height(2000);
     let chain = Chain::new(1);
     let node = chain.start_node().await;
     chain.commit_block(Vec::new());
@@ -175,15 +175,12 @@ async fn a_subscriber_that_does_not_read_its_responses_is_disconnected() {
     for id in 0..CALL_COUNT {
         slow.send_json(json!({"jsonrpc": "2.0", "id": id, "method": "rpc.discover"})).await;
     }
-    // The server shares this thread, so each of these calls lets it work on those of `slow`.
     let client = chain.build_client(&[node.get_endpoint()]);
-    for _ in 0..CALL_COUNT / 10 {
-        client.get_status().await.unwrap();
-    }
     let mut blocks = client.subscribe_blocks(None).await.unwrap();
-    for _ in 0..BLOCK_COUNT {
+    while client.get_status().await.unwrap().engine.counters["rpc_slow_subscribers"] == 0 {
         let height = chain.commit_block(Vec::new());
         assert_eq!(blocks.receive_update().await.unwrap().get_height(), height);
+        assert!(height < MAX_HEIGHT, "the subscriber is still connected at height {height}");
     }
     let mut is_told = false;
     while let Some(Ok(message)) =
