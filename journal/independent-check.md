@@ -18,8 +18,8 @@ its own signing, certificate and proof verification, and balance model.
 | `protocol.md` | A node with an old or empty disk catches up before it answers, and never signs twice; recovery needs no operator | `check_restarts`, `check_evidence`, `check_expectations` |
 | `storage.md` | Damage costs only time; a failed write stops the node with its cause; retention frees the disk; pruned peers serve snapshots; evidence is stored | `check_expectations` |
 
-Not checked here: power loss (SIGKILL keeps the page cache), ENOSPC itself (a file size limit gives EFBIG), orders, WebSocket
-subscriptions, the limits on input, more than `f` liars, and speed. An honest double vote is seen only if a node stores it.
+Not checked here: power loss (SIGKILL keeps the page cache), ENOSPC itself (a file size limit gives EFBIG),
+the limits on input, more than `f` liars, and speed. An honest double vote is seen only if a node stores it.
 
 ## Result
 
@@ -86,3 +86,76 @@ the changed amount belonged to a transfer to its own sender, which changes no ba
 transfer between two accounts. Judged again, the same four records report all 64.
 
 A new run on `458eef8`, after the last fixes, passed all 48 checks and reported all 64 falsified records.
+
+## Followers, streams, the exchange and set changes
+
+**Options.** Comparing nodes with each other cannot show an omission that they all share, and replaying the load's orders would
+need every body. So the genesis gets two markets that only the check's three traders use, and a Python model of `docs/exchange.md`
+replays their transactions in block order. It gives the exact bytes of each receipt and of each market's events, and each account's
+history. A stream or a page must equal them, so a gap, a duplicate and an addition are one comparison.
+
+| Source | Promise | Check |
+|---|---|---|
+| `streams.md` | No gap, duplicate or uncommitted data across failover and resume; a snapshot is the book | `check_streams`, `check_proofs` |
+| `streams.md` | A cursor works on any node; history and status survive SIGKILL | `check_history`, `check_statuses` |
+| `followers.md` | The same reads, confirmations and refusals as a validator; no read before it has caught up | All checks, on followers |
+| `exchange.md` | Both batch modes; a revoked grant fails, also after a new one; a trade key moves no funds | `check_batches`, `check_trade_keys`, `check_balances` |
+| `validators.md` | A change needs a quorum of its set and survives crashes; the retired set alone commits and accepts nothing | `check_validator_sets`, `check_proofs`, `check_stalls` |
+| `operations.md` | Nothing commits above the halt height; rebuilt vote logs neither fork nor sign twice; a damaged block is repaired | `check_expectations`, `check_agreement`, `check_evidence`, `check_durability` |
+| `protocol.md` | Only a faulty peer is quarantined | `check_quarantines` |
+
+Not checked here: lying upstreams, liars during a change, fees, work limits and `recover prune`. Nodes refuse a trade key's transfer
+at admission, so only `reference_model.rs` executes one.
+
+### Bugs found
+
+**A follower reported a committed transaction as `pending`.** It happened to 16 resends in one run of `followers`. Any upstream that
+lagged or did not answer counted as an acceptance, and only refusals were looked up. The follower now looks up each accepted ID in its
+index, and refuses an expired transaction itself, which could otherwise have become `expired` after its block was deleted. The lookup
+runs on the RPC thread, because the queue of disk reads would put every submission behind history pages. With two followers at
+20,000 tx/s, in three alternating runs on a busy machine, the median time to `pending` was 15.8, 16.6 and 23.4 ms before and 16.9, 16.6
+and 31.4 ms after; its p99 was 39, 46 and 188 ms before and 55, 53 and 225 ms after. The builds also differ in other commits.
+
+**A node quarantined an honest peer after a set change.** With an empty disk it verified a message of epoch 3 under epoch 0, and the
+change proofs followed in the same batch. The failure was labelled with the epoch at the end of the batch, so it looked like a forgery.
+`check_quarantines` saw it in its first run of `changes`.
+
+**`read-load` always reported 0 slow subscribers**, because no node had that counter.
+
+### What failed in the check itself
+
+- It expected receipts from `earliestHeight` on. A restored node lacks those up to its snapshot, as documented; only they are now excused.
+- A replay had the 3 s timeout of a live stream, which 5 of 50 replays exceeded at a load average of 200. It now has 30 s.
+- The quarantine would have ended all but the first behaviour of `liars` without any failure. It is off there until a last step.
+
+### Review of the test changes since `9cedfe8`
+
+| Change | Finding | Now |
+|---|---|---|
+| Gossip frame bounds, from 450 and 800 to 600 and 950 | Wider than the measured 466 and 849 need | 490 and 880 |
+| The slow subscriber test was replaced | The new one has no unread responses | Both exist |
+| Bit flips also select `validators.dat` | Before a change it has no proof, yet the node counted as damaged | Selected only after a change |
+| `458eef8`, the lost locked body | Narrower than before, but it excused the last height of the history, which no certificate shows a quorum to have committed | Only lower heights; 1,500 seeds with 359 restores pass |
+| The lock check takes the quorum of the height | A missing set gave a quorum of 0, which accepts anything | It panics |
+| New gossip messages | Lying relays cover them, but the flood lacked `Reply` | Added |
+
+The other changes follow renamed interfaces or add cases. The simulator imports change proofs for a node, as an operator would, only when
+no lagging node has a link to a peer in a later epoch.
+
+### Result
+
+A release build with the first two fixes, on a shared 32-core machine: all 19 checks passed in all seven scenarios, and all 283 falsified
+records were reported.
+
+| Scenario | Calls and notifications | Blocks | Transactions | Receipts verified | Stalls |
+|---|---|---|---|---|---|
+| `outages` | 60,845 | 319 | 113,242 | 32,290 | 4 |
+| `disks` | 29,223 | 234 | 77,839 | 16,580 | 1 |
+| `liars` | 74,019 | 477 | 187,200 | 49,095 | 1 |
+| `retention` | 77,122 | 872 | 191,848 | 30,116 | 0 |
+| `followers` | 51,171 | 398 | 127,793 | 26,637 | 3 |
+| `changes` | 27,015 | 256 | 92,203 | 7,361 | 1 |
+| `recovery` | 24,360 | 211 | 54,722 | 11,887 | 1 |
+
+`check_network.py` on 2 cores gave its verdict 7 s after 90 s of 20,000 tx/s on 7 local validators (1.8 million IDs), and 14 s after 60 s of
+1,500 tx/s on 100 (39 blocks on an overloaded machine).
