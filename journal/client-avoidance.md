@@ -19,3 +19,13 @@ first, but only for the transactions that reach it. A regression test fails with
 
 Rejected by reasoning: a cap on the share of avoided endpoints, since a client's whole region may lie; and a threshold
 relative to the client's overall drop rate, which a third of liars can raise.
+
+**The last resort.** One overdue confirmation suspends a healthy node. With every endpoint suspended, requests followed the order of
+preference, and so went to a silent or stalled node first. Pausing the process of the failover test at random for up to 200 ms showed
+it in 28 of 120 runs. Preferring a node that has accepted a submission since its last failure left 1 of 120, probably because a stalled
+node answers `confirmed` to a resend. Counting only `pending` left 0 of 240. Ranking by the latest acceptance was rejected by
+reasoning: it would crowd all of a client's load onto one node.
+
+**Proving an expiry.** The client downloaded the ID lists of a window one by one. With a 100 ms round trip, a lifetime of 25 s took
+16.9 to 21.6 s of the 30 s timeout. Eight concurrent downloads take 3.8 to 6.2 s (three runs each, not alternated, on a busy machine).
+On loopback they gain little: 1.0 to 2.0 s before, 0.6 to 1.6 s after. The searches for the ends of the window are still sequential.
