@@ -296,6 +296,15 @@ impl Localnet {
 
     /// Waits until each running validator has reported the phase `Active`. An exit is an error.
     pub async fn wait_until_active(&mut self, timeout: Duration) -> Result<()> {
+        self.wait_until_active_except(&[], timeout).await
+    }
+
+    /// As [`Self::wait_until_active`], but the validators at `exempt_indexes` may report any phase.
+    pub async fn wait_until_active_except(
+        &mut self,
+        exempt_indexes: &[usize],
+        timeout: Duration,
+    ) -> Result<()> {
         let start_time = Instant::now();
         let client = Client::new(&self.genesis, &self.endpoints, ClientConfig::default())?;
         for index in self.list_running() {
@@ -303,6 +312,7 @@ impl Localnet {
             loop {
                 let description = match client.get_status().await {
                     Ok(status) if status.engine.phase == NodePhase::Active => break,
+                    Ok(_) if exempt_indexes.contains(&index) => break,
                     Ok(status) => format!("its phase is {:?}", status.engine.phase),
                     Err(error) => error.to_string(),
                 };

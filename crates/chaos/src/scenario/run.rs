@@ -159,7 +159,8 @@ impl<'a> Run<'a> {
     pub async fn start_cluster(&mut self) -> Result<()> {
         eprintln!("Starting {} validators", self.get_validator_count());
         (0..self.get_validator_count()).try_for_each(|index| self.start_validator(index))?;
-        self.localnet.wait_until_active(self.arguments.localnet.start_timeout).await
+        // A liar that is quarantined for its first message is never active.
+        self.localnet.wait_until_active_except(&self.liars, self.arguments.localnet.start_timeout).await
     }
 
     pub fn start_load(&mut self) {
