@@ -152,6 +152,9 @@ impl Stream {
             context.statistics.duplicate_batch_count += 1;
             return false;
         }
+        if sender.index == self.origin {
+            self.report_differing_copies(number, context);
+        }
         self.stored_bytes += batch.get_size();
         let received = Received { batch, sender, digest, arrived_at: now };
         let can_hold =
@@ -172,6 +175,18 @@ impl Stream {
         }
         self.trim_recent(has_room, now);
         true
+    }
+
+    /// Call it when the origin itself sends a batch with `number` that equals no stored copy. Only a
+    /// `Forward` counts: a reply or a backup may repeat what its sender got from another relay.
+    fn report_differing_copies(&self, number: BatchNumber, context: &mut Context) {
+        let validator_count = context.topology.get_validator_count();
+        let senders = self.iter_recent(number).chain(self.iter_held(number)).map(|copy| copy.sender);
+        for Sender { index: relay, .. } in senders.filter(|sender| sender.is_relaying) {
+            if context.alterations.record_difference(relay, self.origin, validator_count, context.now) {
+                context.actions.push(GossipAction::ReportForgery(relay));
+            }
+        }
     }
 
     fn deliver_batch(&mut self, received: Received, context: &mut Context) {

@@ -310,3 +310,23 @@ fn late_batches_of_many_origins_cause_few_pulls() {
     assert_eq!(network.count_missing(), 0);
     assert!(pull_rate < 150, "{pull_rate} pulls per validator and second");
 }
+
+#[test]
+fn relays_that_alter_batches_are_reported_and_lying_origins_frame_nobody() {
+    let mut network = Network::new(31);
+    let junk = network.build_transaction(u64::MAX);
+    network.filter = Box::new(move |from, _, mut message| {
+        let batches = match &mut message {
+            GossipMessage::Publish(batch) | GossipMessage::Backup(batch) => std::slice::from_mut(batch),
+            GossipMessage::Forward(batches) => &mut batches[..],
+            _ => &mut [],
+        };
+        for batch in batches.iter_mut().filter(|_| is_faulty(from)) {
+            Arc::make_mut(batch).transactions = vec![junk.clone()];
+        }
+        vec![message]
+    });
+    network.run_load(&Vec::from_iter(0..31), 3000, 2000);
+    network.run_until_idle();
+    assert_eq!(network.reported_relays, (0..31).filter(|index| is_faulty(*index)).collect());
+}
