@@ -42,6 +42,12 @@ parent. The checkpoint worker now reports the restored checkpoint, and voting wa
 - The durability check once raised a false alarm. A process fsynced a body, wrote its precommit and failed before
   sending it. Its successor sent that precommit, and the checker knew only the successor's fsyncs. It now also
   counts the bodies that the start read from the disk.
+- Seed 24479 reported an equivocation that the protocol names as a limit. Validator 0 prevoted in round 1 of height 5 at
+  6.76 s, all nodes lost power at 6.80 s and again at 9.28 s, and its disk was rolled back to height 4. No peer held the vote, all five
+  answers were empty, and it prevoted nil at 13.84 s. Its start at 13.26 s had correctly recorded no witness. But a bit flip at
+  13.46 s, which left the process running, replaced that record with an empty one, and only a start fills it. New damage now keeps the
+  record, and only delays the recovery until the next start. The rule is unchanged: a process is excused exactly if it would have
+  been without the flip.
 - A missing lock rule is checked directly on the votes, because a fork would need several further rare events.
   Even so only 4 of 300 unrestricted seeds report it. A missing handshake shows in 10 of 300, a kept overlay in 52,
   an ignored minimum height in 74, the fork of too many Twins in 77, and a vote before its fsync in all.

@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::network::{LinkEffect, LinkRule};
-use super::node::{CrashTrigger, Damage, Slowdown};
+use super::node::{CrashTrigger, Slowdown};
 use super::plan::Role;
 use super::scheduler::{NodeIndex, Task, choose_item};
 use super::simulation::Simulation;
@@ -258,7 +258,8 @@ impl Simulation<'_> {
         let is_allowed =
             self.healing.is_none() && (self.is_tolerated(&impaired) || fault == Fault::EmptyDiskBeyondBudget);
         if is_allowed {
-            self.nodes[node].damage = Some(Damage::default());
+            // A process that survives a bit flip may still be running on an old vote log.
+            self.nodes[node].damage.get_or_insert_default().has_booted = false;
         }
         is_allowed
     }

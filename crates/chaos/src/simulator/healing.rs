@@ -134,7 +134,8 @@ impl Simulation<'_> {
                     .get_last_vote(node.validator)
                     .is_some_and(|(height, ..)| height > healed_height);
                 // A node that learns of its rollback after the handshake stops signing until a restart.
-                let has_old_log = node.damage.as_ref().is_some_and(|damage| damage.witnesses.is_some());
+                let has_old_log =
+                    node.damage.as_ref().is_some_and(|it| it.has_booted && it.witnesses.is_some());
                 process.protocol.get_phase() == NodePhase::Active
                     && target_height.is_some_and(|target| target <= height)
                     && (has_voted || has_old_log)

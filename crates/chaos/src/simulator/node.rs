@@ -62,7 +62,7 @@ pub(super) enum CrashTrigger {
 
 #[derive(Default)]
 pub(super) struct Damage {
-    /// Whether a process has started since the damage.
+    /// Whether a process has started since the latest damage. The other fields describe the latest start.
     pub has_booted: bool,
     /// The highest height of a vote before that start.
     pub vote_height: Height,
@@ -308,11 +308,7 @@ impl Simulation<'_> {
     /// Called before a new signature at `height` leaves. A validator that signs at a height of its lost
     /// votes counts toward `f` only if some quorum of peers held none of those votes.
     pub fn update_damage(&mut self, index: NodeIndex, height: Height, is_vote: bool) {
-        let Node { validator, damage: Some(damage @ Damage { has_booted: true, .. }), .. } =
-            &self.nodes[index]
-        else {
-            return;
-        };
+        let Node { validator, damage: Some(damage), .. } = &self.nodes[index] else { return };
         let validators = self.get_validator_set(height);
         let is_running = |(witness, start_count): &&(NodeIndex, u32)| {
             self.nodes[*witness].start_count == *start_count && self.is_member(*witness, &validators)
@@ -324,7 +320,7 @@ impl Simulation<'_> {
         let is_beyond_loss = height > damage.vote_height + 2;
         if is_hidden && !is_beyond_loss {
             self.checker.faulty.insert(*validator);
-        } else if is_beyond_loss && is_vote && !self.checker.faulty.contains(validator) {
+        } else if is_beyond_loss && is_vote && damage.has_booted && !self.checker.faulty.contains(validator) {
             self.nodes[index].damage = None;
             self.count_effect("recoveries_from_damage");
         }
