@@ -1,5 +1,8 @@
 //! Every scenario at a small size. No assertion depends on the speed of the machine.
 
+#[path = "../../cli/tests/support/ports.rs"]
+mod ports;
+
 use std::process::{Command, Output};
 
 use parking_lot::Mutex;
@@ -7,9 +10,10 @@ use serde_json::Value;
 
 const SMALL_RUN_OPTIONS: &str =
     "--accounts 1000 --duration 4s --block-interval 50ms --pending 1000 --ignore-speed --json";
-const BASE_PORT: u16 = 9000;
+/// Two per node, for up to ten nodes.
+const PORT_COUNT: u16 = 20;
 
-/// One cluster runs at a time, which also frees the ports for the next.
+/// One cluster runs at a time.
 static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
 
 fn run_program(arguments: &str) -> Output {
@@ -19,7 +23,7 @@ fn run_program(arguments: &str) -> Output {
 /// Returns whether the command succeeded, and its report.
 fn run_scenario(arguments: &str) -> (bool, Value) {
     let _guard = CLUSTER_LOCK.lock();
-    let base_port = BASE_PORT + (std::process::id() % 20) as u16 * 20;
+    let base_port = ports::find_port_range(PORT_COUNT);
     // Without latency a fast machine commits a block before its fragment broadcast is due, so no
     // proposer could exit during one.
     let network = if arguments.starts_with("proposer-crash") { "" } else { "--no-latency" };

@@ -1,15 +1,18 @@
 //! Runs the `jonquil` binary in a temporary directory.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+mod ports;
+
 use std::path::PathBuf;
 use std::process::{Command, Output};
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use jonquil::{Localnet, NodeCommand};
 use serde_json::Value;
 use tempfile::TempDir;
+
+pub use self::ports::find_port_range;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_jonquil");
 /// Only bounds a failing test; no test asserts a speed.
@@ -86,18 +89,6 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 
 pub fn find_base_port() -> u16 {
     find_port_range(8)
-}
-
-/// Returns the first of `count` free ports, below the ephemeral range. One process never gets a range twice,
-/// and its process ID selects the start of the search, so that concurrent test runs rarely meet.
-pub fn find_port_range(count: u16) -> u16 {
-    static NEXT_OFFSET: AtomicU32 = AtomicU32::new(0);
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let candidates = std::iter::repeat_with(|| {
-        let offset = std::process::id() * 64 + NEXT_OFFSET.fetch_add(count.into(), Ordering::Relaxed);
-        10_000 + (offset % 3000) as u16
-    });
-    candidates.take(100).find(|&base| (base..base + count).all(is_free)).expect("a range of ports is free")
 }
 
 /// Fields drop in order, so the processes end before their directory is removed.
