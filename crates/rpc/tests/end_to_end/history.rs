@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use jonquil_api::Base64;
-use jonquil_client::{BlockDetail, Client, ErrorKind, TransactionLookup};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ErrorKind, TransactionLookup};
 use jonquil_types::{Height, Timestamp, Transaction};
 use serde_json::json;
 
@@ -71,8 +71,7 @@ async fn a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor
     chain.commit_block(Vec::new());
     let node = chain.start_node().await;
     node.backend.behavior.lock().is_partitioned = true;
-    let window = Duration::from_secs(2);
-    let transaction = chain.sign_expiring_transfer(1, Timestamp::read_system_clock() + window);
+    let transaction = chain.sign_transfer(1);
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
     let parameters = json!({"transaction": Base64::from_bytes(transaction.as_bytes())});
     assert_eq!(connection.call_method("sendTransaction", parameters).await["result"]["status"], "pending");
@@ -81,15 +80,18 @@ async fn a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor
     let snapshot_height = chain.commit_block(Vec::new());
     node.restore_snapshot();
 
-    let client = chain.build_client(&[node.get_endpoint()]);
+    let timeout = Duration::from_secs(30);
+    let config =
+        ClientConfig { connect_timeout: timeout, request_timeout: timeout, ..ClientConfig::default() };
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap();
     let error = client.with_min_height(snapshot_height).get_transaction(transaction.get_id()).await;
     assert_eq!(error.unwrap_err().get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
-    // The first commit ends the gap in the feed, and the second starts an expiry sweep.
-    for delay in [Duration::ZERO, window] {
-        tokio::time::sleep(delay).await;
+    // The first commit ends the gap in the feed, the second starts an expiry sweep, and the third follows it.
+    let expires_at = transaction.get_window().expires_at;
+    for min_block_time in [Timestamp(0), expires_at, expires_at] {
+        chain.set_min_block_time(min_block_time);
         let client = client.with_min_height(chain.commit_block(Vec::new()));
         wait_until(async || client.get_transaction(transaction.get_id()).await.is_ok()).await;
-        tokio::time::sleep(Duration::from_millis(100)).await;
         assert_eq!(client.get_transaction(transaction.get_id()).await, Ok(TransactionLookup::Unknown));
     }
 }

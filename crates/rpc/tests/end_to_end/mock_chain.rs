@@ -44,6 +44,7 @@ struct Ledger {
     used_nonces: HashSet<NonceKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
     damaged_height: Option<Height>,
+    min_block_time: Timestamp,
     pending_change: Option<Arc<SignedChange>>,
 }
 
@@ -192,7 +193,7 @@ impl Chain {
             height: Height(ledger.blocks.len() as u64 + 1),
             parent_id: parent
                 .map_or(self.genesis.compute_chain_id().to_genesis_block_id(), |parent| parent.get_id()),
-            time: Timestamp::read_system_clock(),
+            time: Timestamp::read_system_clock().max(ledger.min_block_time),
             ..BlockPosition::default()
         };
         ledger.pending_nonces.clone_from(&ledger.withheld_nonces);
@@ -231,6 +232,11 @@ impl Chain {
                 chain.commit_block(Vec::new());
             }
         });
+    }
+
+    /// Lets later blocks run ahead of the system clock.
+    pub fn set_min_block_time(&self, time: Timestamp) {
+        self.ledger.lock().min_block_time = time;
     }
 
     /// No node can read the block at `height` from its disk.
