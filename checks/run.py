@@ -78,9 +78,11 @@ class Run:
         value = self.get_status(node).get("counters", {}).get(counter, 0)
         self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
 
-    def expect_restore(self, node: int) -> None:
+    def expect_restore(self, node: int, checkpoint_interval: int) -> None:
+        """A snapshot is a checkpoint, so its height is a multiple of `checkpoint_interval`."""
         self.expect_counter(node, "restored_snapshots")
-        self.cluster.record.restores.append((node, self.clients.shown_height))
+        height = self.clients.shown_height
+        self.cluster.record.restores.append((node, height - height % checkpoint_interval))
 
     def run_schedule(self, schedule: Callable[["Run"], None]) -> None:
         """A timeout or a failed command ends the schedule, and is recorded as a violation."""

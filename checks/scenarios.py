@@ -178,7 +178,7 @@ def run_retention(run: Run) -> None:
     cluster.start_nodes([2])
     run.wait_for_progress("an old disk among pruned peers", block_count=10)
     for node in [2, 3, 6]:
-        run.expect_restore(node)
+        run.expect_restore(node, checkpoint_interval=16)
     cluster.kill_nodes([0, 1])
     run.wait_for_progress("the quorum needs all restored validators")
     # Node 6 keeps running, so the final reads test what it remembers from before its pause.
@@ -214,7 +214,7 @@ def run_followers(run: Run) -> None:
     cluster.erase_disk(5)
     cluster.start_nodes([4, 5])
     run.wait_for_progress("followers with an old and an empty disk")
-    run.expect_restore(5)
+    run.expect_restore(5, checkpoint_interval=32)
     cluster.kill_nodes([1, 3])
     run.hold_stall()
     cluster.kill_nodes([0, 2])

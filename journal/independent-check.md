@@ -159,3 +159,16 @@ records were reported.
 
 `check_network.py` on 2 cores gave its verdict 7 s after 90 s of 20,000 tx/s on 7 local validators (1.8 million IDs), and 14 s after 60 s of
 1,500 tx/s on 100 (39 blocks on an overloaded machine).
+
+### Review of the later test changes
+
+| Change | Finding | Now |
+|---|---|---|
+| A restored node may answer `HistoryPruned` | The bound was the chain's height after the restore, above the snapshot | Rounded down to a checkpoint height |
+| The replay timeout, from 3 s to 30 s | No promise depends on it. An incomplete replay still fails, and live streams keep 3 s | Unchanged |
+| The busy-region test doubled its load | As strict for four lanes, but nothing covered the step from one lane to two | Both loads, with limits of 67% and 40% of a tick (measured 55% and 34%) |
+
+`a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor_expired` failed once under load, and its output was not kept. It
+passed 790 runs on crowded cores. Stopping the process for 2.2 s failed 139 of 300 runs: in 133 the client timed out in a
+read that the node holds for 0.5 s, and in 6 the 2 s validity window ended before the commit. None had a wrong status. The test now has 30 s timeouts, moves the
+block time instead of sleeping, and a later block proves that the expiry sweep has run. It passed all 300 such runs.
