@@ -48,6 +48,10 @@ parent. The checkpoint worker now reports the restored checkpoint, and voting wa
   13.46 s, which left the process running, replaced that record with an empty one, and only a start fills it. New damage now keeps the
   record, and only delays the recovery until the next start. The rule is unchanged: a process is excused exactly if it would have
   been without the flip.
+- Seed 32634 reported a precommit before the fsync of its body. Node 0 had fsynced the body of height 56 and then the precommit,
+  and crashed before sending it. A flipped bit cut its block log to height 39, so the start did not read that body. It caught up and sent
+  the logged precommit, which is no different from having sent it before the crash. The check now accepts exactly that vote: found by
+  the start on a damaged disk, with a body that an earlier process had fsynced. New precommits and undamaged nodes are checked as before.
 - A missing lock rule is checked directly on the votes, because a fork would need several further rare events.
   Even so only 4 of 300 unrestricted seeds report it. A missing handshake shows in 10 of 300, a kept overlay in 52,
   an ignored minimum height in 74, the fork of too many Twins in 77, and a vote before its fsync in all.

@@ -269,8 +269,9 @@ impl Simulation<'_> {
         let has_parent = durable.commit_height + 1 >= vote.height;
         require!(has_parent, NotDurable, "node {node} sent {vote:?} before the fsync of the previous commit");
         if let Ballot::Precommit(Some(decision)) = vote.ballot {
-            let has_body =
-                durable.bodies.contains(&decision.block_id) || durable.commit_height >= vote.height;
+            let has_body = durable.bodies.contains(&decision.block_id)
+                || durable.commit_height >= vote.height
+                || durable.inherited_precommit == Some(vote);
             require!(has_body, NotDurable, "node {node} sent {vote:?} before the fsync of the body");
         }
         self.update_damage(node, vote.height, true);

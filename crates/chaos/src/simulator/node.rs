@@ -11,7 +11,8 @@ use jonquil_node::Protocol;
 use jonquil_storage::{SimulatedDisk, VoteLog};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
-    BlockId, BlockRecord, Height, MonotonicTime, Now, SigningKey, SigningState, Timestamp, ValidatorIndex,
+    Ballot, BlockId, BlockRecord, Height, MonotonicTime, Now, SigningKey, SigningState, Timestamp,
+    ValidatorIndex, Vote,
 };
 use jonquil_workers::{BootParameters, WorkerError, Workers, boot_workers};
 use rand::RngExt;
@@ -37,6 +38,8 @@ pub(super) struct Node {
     pub is_excluded: bool,
     /// The last commit that a snapshot restore has begun to write.
     pub history_height: Height,
+    /// The bodies that stopped processes had fsynced.
+    pub synced_bodies: BTreeSet<BlockId>,
     pub clock_offset_micros: i64,
     /// The fault that makes writes fail, and the time from which a restart finds it repaired.
     pub write_fault: Option<(Fault, MonotonicTime)>,
@@ -101,6 +104,8 @@ pub(super) struct DurableRecords {
     pub signing_state: SigningState,
     pub commit_height: Height,
     pub bodies: BTreeSet<BlockId>,
+    /// A precommit that the start found on a damaged disk, and whose body an earlier process had fsynced.
+    pub inherited_precommit: Option<Vote>,
 }
 
 impl Deref for Replica {
@@ -136,6 +141,7 @@ impl Node {
             start_count: 0,
             is_excluded: false,
             history_height: Height(0),
+            synced_bodies: BTreeSet::new(),
             clock_offset_micros: 0,
             write_fault: None,
             damage: None,
@@ -148,6 +154,13 @@ impl Node {
     /// Returns the process unless it is stopped or paused.
     pub fn get_running_process(&self) -> Option<&Process> {
         self.process.as_deref().filter(|process| process.backlog.is_none())
+    }
+
+    fn find_inherited_precommit(&self, signing_state: &SigningState) -> Option<Vote> {
+        self.damage.as_ref()?;
+        signing_state.votes.iter().map(|signed| signed.vote).find(|vote| {
+            matches!(vote.ballot, Ballot::Precommit(Some(it)) if self.synced_bodies.contains(&it.block_id))
+        })
     }
 
     pub fn repair_writes(&mut self) {
@@ -209,8 +222,10 @@ impl Simulation<'_> {
         workers: Workers<Exchange>,
     ) -> Process {
         let (started_at, key) = (self.scheduler.now, self.nodes[index].key.clone());
+        let signing_state = boot_state.signing_state.clone().unwrap_or_default();
         let durable = DurableRecords {
-            signing_state: boot_state.signing_state.clone().unwrap_or_default(),
+            inherited_precommit: self.nodes[index].find_inherited_precommit(&signing_state),
+            signing_state,
             commit_height: workers.committed_state.read_committed().state.get_height(),
             bodies: boot_state.undecided_blocks.iter().map(|block| block.get_id()).collect(),
         };
@@ -347,7 +362,9 @@ impl Simulation<'_> {
         self.write_trace(format_args!("node {node} stops, is_power_loss: {is_power_loss}"));
         self.collect_counters(node);
         self.close_sessions(node, is_power_loss);
-        self.nodes[node].process = None;
+        if let Some(process) = self.nodes[node].process.take() {
+            self.nodes[node].synced_bodies.extend(process.durable.bodies);
+        }
         self.nodes[node].start_count += 1;
         if is_power_loss {
             self.nodes[node].disk.lose_power(self.scheduler.rng.random());
