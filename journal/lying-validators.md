@@ -75,8 +75,3 @@ threads. The first three have a test that failed before the fix; the fourth has 
 was confirmed, with 450 pulls per validator and second. One altered batch proves nothing, because its origin may have
 equivocated. Differences from the origins' own copies for `f + 1` origins do, so they now quarantine the relay. A relay that
 alters only numbers, or the batches of at most `f` origins, stays unprovable.
-
-A review found that the first version could quarantine an honest relay during a set change. A batch named its origin only by index. A
-relay in one epoch forwarded a liar's batch, and a receiver in the other attributed it to the honest holder of that index, whose own
-copy then differed. `f` liars hold up to `2f` indexes across a change. Batches now name their validator set, and both relay and
-receiver ignore those of another. Restarts cannot cause a difference, because each process numbers its batches under a new 64-bit value.

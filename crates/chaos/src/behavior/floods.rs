@@ -135,9 +135,7 @@ impl LyingEngine {
         let (origin, length) = (self.choose_boundary_validator(), self.choose_length(ITEM_LIMIT));
         let (epoch, sequence) = (self.choose_item([0, u64::MAX]), self.choose_boundary(u64::MAX));
         let number = BatchNumber { epoch, sequence };
-        let (validator_epoch, transactions) = (self.committee.epoch, Vec::new());
-        let batch =
-            Arc::new(Batch { validator_epoch, origin, number, previous_digest: sequence, transactions });
+        let batch = Arc::new(Batch { origin, number, previous_digest: sequence, transactions: Vec::new() });
         self.choose_item([
             GossipMessage::Publish(batch.clone()),
             GossipMessage::Backup(batch.clone()),

@@ -48,13 +48,13 @@ impl EpochComponents {
         let topology = Arc::new(Topology::new(validators));
         // A node outside the set never calls the components that need a position in it.
         let position = if table.is_validator(own_index) { own_index } else { ValidatorIndex(0) };
-        let (epoch, relay_count) = (table.get_committee().epoch, config.consensus.vote_relay_count.into());
+        let relay_count = config.consensus.vote_relay_count.into();
         Self {
             complaints: Complaints::new(validators.get_count(), config.mempool.min_age, seed),
             peers: Peers::new(table.get_peer_count(), validators.get_count(), own_index),
             vote_relay: VoteRelay::new(topology.clone(), position, relay_count, validators.get_quorum()),
             downloader: Downloader::new(table.get_peer_count(), topology.get_group(position), own_index),
-            gossip: Gossip::new(config.gossip.clone(), epoch, topology.clone(), position, seed, now),
+            gossip: Gossip::new(config.gossip.clone(), topology.clone(), position, seed, now),
             propagator: Propagator::new(config.propagation.clone(), topology, position, seed),
         }
     }

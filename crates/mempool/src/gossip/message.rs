@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Channel, Epoch, Transaction, ValidatorIndex, hash_value};
+use jonquil_types::{Channel, Transaction, ValidatorIndex, hash_value};
 
 /// Limit on [`Batch::get_size`]. A larger batch is ignored.
 pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -22,8 +22,6 @@ pub struct BatchNumber {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
-    /// The validator set in which `origin` is an index.
-    pub validator_epoch: Epoch,
     pub origin: ValidatorIndex,
     pub number: BatchNumber,
     /// Digest of the preceding batch, which exposes a relay that altered it.

@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Counters, Epoch, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, Topology, Transaction,
-    ValidatorIndex, hash_value,
+    Counters, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, Topology, Transaction, ValidatorIndex,
+    hash_value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,7 +69,6 @@ struct Statistics {
 
 /// What the roles share between calls.
 struct Shared {
-    validator_epoch: Epoch,
     topology: Arc<Topology>,
     own_index: ValidatorIndex,
     statistics: Statistics,
@@ -86,9 +85,8 @@ impl Shared {
         reachable: &'a [bool],
         actions: &'a mut Vec<GossipAction>,
     ) -> Context<'a> {
-        let Self { topology, own_index, statistics, attribution, lanes, congestion, alterations, .. } = self;
+        let Self { topology, own_index, statistics, attribution, lanes, congestion, alterations } = self;
         Context {
-            validator_epoch: self.validator_epoch,
             topology,
             own_index: *own_index,
             now: now.monotonic,
@@ -105,7 +103,6 @@ impl Shared {
 
 /// What the roles share during one call.
 struct Context<'a> {
-    validator_epoch: Epoch,
     topology: &'a Topology,
     own_index: ValidatorIndex,
     now: MonotonicTime,
@@ -175,11 +172,6 @@ impl Receiver {
 
     /// Returns whether `sender` may deliver `batch`: its own, or any other origin's inside the group.
     fn check_batch(sender: ValidatorIndex, batch: &Batch, context: &mut Context) -> bool {
-        // In another set the index may be another validator's. A liar could then have an honest relay
-        // forward a batch that contradicts an honest origin.
-        if batch.validator_epoch != context.validator_epoch {
-            return false;
-        }
         let topology = context.topology;
         let is_member = topology.get_group_index(sender) == topology.get_group_index(context.own_index);
         let is_valid = batch.origin.to_usize() < topology.get_validator_count()
@@ -209,7 +201,6 @@ impl Gossip {
     /// `seed` and `now` derive the epoch, which must differ between two runs of one validator.
     pub fn new(
         config: GossipConfig,
-        validator_epoch: Epoch,
         topology: Arc<Topology>,
         own_index: ValidatorIndex,
         seed: u64,
@@ -228,7 +219,6 @@ impl Gossip {
             receiver: Receiver { streams, deadlines: BTreeSet::new(), stored_bytes: 0 },
             reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
             shared: Shared {
-                validator_epoch,
                 topology,
                 own_index,
                 statistics: Statistics::default(),

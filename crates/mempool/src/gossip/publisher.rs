@@ -179,8 +179,7 @@ impl Publisher {
         context: &mut Context,
     ) {
         let Self { next_number: number, previous_digest, .. } = *self;
-        let (validator_epoch, origin) = (context.validator_epoch, context.own_index);
-        let batch = Arc::new(Batch { validator_epoch, origin, number, previous_digest, transactions });
+        let batch = Arc::new(Batch { origin: context.own_index, number, previous_digest, transactions });
         self.next_number.sequence += 1;
         self.previous_digest = batch.compute_digest();
         context.record_volume(context.own_index, batch.get_size());

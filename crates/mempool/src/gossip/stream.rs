@@ -190,7 +190,7 @@ impl Stream {
     }
 
     fn deliver_batch(&mut self, received: Received, context: &mut Context) {
-        let Batch { origin, number, previous_digest, ref transactions, .. } = *received.batch;
+        let Batch { origin, number, previous_digest, ref transactions } = *received.batch;
         if !transactions.is_empty() {
             let (sender, size) = (received.sender.index, received.batch.get_size());
             let member_count = context.topology.get_group(context.own_index).len();

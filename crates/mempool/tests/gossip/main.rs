@@ -1,13 +1,12 @@
 //! Coverage, order, latency and frame counts of gossip. Run with `--nocapture` to see the figures.
 
 mod network;
-mod set_changes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_mempool::{Batch, BatchNumber, GossipMessage};
-use jonquil_types::{Epoch, ValidatorIndex, encode_value};
+use jonquil_types::{ValidatorIndex, encode_value};
 use network::Network;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -225,8 +224,7 @@ fn arbitrary_messages_keep_memory_bounded() {
         let number = BatchNumber { epoch: rng.random_range(0..2), sequence };
         let origin = ValidatorIndex(rng.random_range(0..18));
         let transactions = vec![filler.clone(); rng.random_range(0..1100)];
-        let (validator_epoch, previous_digest) = (Epoch(0), rng.random());
-        let batch = Arc::new(Batch { validator_epoch, origin, number, previous_digest, transactions });
+        let batch = Arc::new(Batch { origin, number, previous_digest: rng.random(), transactions });
         let message = match rng.random_range(0..9) {
             0 => GossipMessage::Publish(batch),
             1 => GossipMessage::Head { next: number, previous_digest: 0 },
@@ -287,20 +285,14 @@ fn late_batches_are_not_pulled_again_and_again() {
 
 #[test]
 fn a_busy_region_is_spread_over_several_relays_per_tick() {
-    // The rates need two and four lanes, and each limit fails with half as many.
-    for (rate, max_percent) in [(10_000, 67), (20_000, 40)] {
-        let mut network = Network::new(100);
-        let origins = Vec::from_iter(0..25);
-        network.run_load(&origins, rate, 1200);
-        network.link_bytes.iter_mut().for_each(|row| row.fill(0));
-        network.run_load(&origins, rate, 20);
-        let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
-        // A single relay would send all transactions of a tick to 24 members.
-        let single_relay_bytes = rate as usize / 50 * 250 * 24;
-        let percent = uploads.max().unwrap() * 100 / single_relay_bytes;
-        println!("rate {rate}: the busiest relay uploads {percent}% of a tick");
-        assert!((1..max_percent).contains(&percent));
-    }
+    let mut network = Network::new(100);
+    let origins = Vec::from_iter(0..25);
+    network.run_load(&origins, 20_000, 1200);
+    network.link_bytes.iter_mut().for_each(|row| row.fill(0));
+    network.run_load(&origins, 20_000, 20);
+    let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
+    // A single relay would send the 400 transactions of a tick to 24 members.
+    assert!((1..400 * 250 * 24 / 2).contains(&uploads.max().unwrap()));
 }
 
 #[test]

@@ -85,7 +85,6 @@ impl Network {
     pub fn build_node(&self, index: usize) -> Gossip {
         Gossip::new(
             GossipConfig::default(),
-            Epoch(0),
             self.topology.clone(),
             ValidatorIndex(index as u16),
             0,
