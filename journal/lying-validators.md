@@ -68,10 +68,3 @@ threads. The first three have a test that failed before the fix; the fourth has 
 - A relay can still charge a false origin with up to 2 MiB/s plus ten times the median relay's volume.
 - More than a third of one group can raise the minimum age at that group's proposers, by at most 100 ms.
 - After four collections without `f + 1` equal manifests, the largest group wins, and may be the liars'.
-
-## Relays that alter batches
-
-`corrupting-relay` was the costliest behaviour on 100 machines once the provable ones were quarantined: 65% of 20,000 tx/s
-was confirmed, with 450 pulls per validator and second. One altered batch proves nothing, because its origin may have
-equivocated. Differences from the origins' own copies for `f + 1` origins do, so they now quarantine the relay. A relay that
-alters only numbers, or the batches of at most `f` origins, stays unprovable.

@@ -4,7 +4,7 @@ use jonquil_mempool::{GossipAction, GossipMessage, Inserted};
 use jonquil_types::{NodePhase, TransactionId, ValidatorIndex, VerifiedTransaction};
 
 use super::Engine;
-use crate::{Action, Message, Misbehavior, SubmissionError, TransactionSource};
+use crate::{Action, Message, SubmissionError, TransactionSource};
 
 /// Further behind than this, gossip is only relayed: its transactions commit before the node catches up.
 const MAX_LAG_FOR_GOSSIP: u64 = 16;
@@ -54,9 +54,6 @@ impl Engine {
         for action in actions {
             match action {
                 GossipAction::Send { to, message } => self.send_message(to, Message::Gossip(message)),
-                GossipAction::ReportForgery(relay) => {
-                    _ = self.quarantine_peer(relay, Misbehavior::ForgedMessage)
-                }
                 GossipAction::Deliver { .. } if is_far_behind => {}
                 GossipAction::Deliver { origin, transactions, .. } => {
                     let transactions = self.mempool.filter_unverified(transactions);

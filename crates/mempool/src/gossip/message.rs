@@ -54,8 +54,6 @@ pub enum GossipAction {
         to: Vec<ValidatorIndex>,
         message: GossipMessage,
     },
-    /// This peer has provably altered a batch of an honest origin.
-    ReportForgery(ValidatorIndex),
     /// Unverified transactions, to be verified and inserted in order. `sender` is the authenticated peer;
     /// `origin` is a valid index, but only the claim of `sender`; it is `sender` if that peer relays far
     /// more than the others.

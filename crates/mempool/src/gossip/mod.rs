@@ -1,7 +1,6 @@
 //! Spreads admitted transactions in two hops: from the origin to one relay in each group, and from each
 //! relay to its group. Delivery is best effort; block repair covers what gossip loses.
 
-mod alterations;
 mod attribution;
 mod congestion;
 mod lanes;
@@ -21,7 +20,6 @@ use jonquil_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::alterations::Alterations;
 use self::attribution::Attribution;
 use self::congestion::Congestion;
 use self::lanes::Lanes;
@@ -75,7 +73,6 @@ struct Shared {
     attribution: Attribution,
     lanes: Lanes,
     congestion: Congestion,
-    alterations: Alterations,
 }
 
 impl Shared {
@@ -85,7 +82,7 @@ impl Shared {
         reachable: &'a [bool],
         actions: &'a mut Vec<GossipAction>,
     ) -> Context<'a> {
-        let Self { topology, own_index, statistics, attribution, lanes, congestion, alterations } = self;
+        let Self { topology, own_index, statistics, attribution, lanes, congestion } = self;
         Context {
             topology,
             own_index: *own_index,
@@ -96,7 +93,6 @@ impl Shared {
             attribution,
             lanes,
             congestion,
-            alterations,
         }
     }
 }
@@ -112,7 +108,6 @@ struct Context<'a> {
     attribution: &'a mut Attribution,
     lanes: &'a mut Lanes,
     congestion: &'a mut Congestion,
-    alterations: &'a mut Alterations,
 }
 
 impl Context<'_> {
@@ -225,7 +220,6 @@ impl Gossip {
                 attribution: Attribution::default(),
                 lanes: Lanes::default(),
                 congestion: Congestion::default(),
-                alterations: Alterations::default(),
             },
         }
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, ValidatorIndex};
+use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
 
 use super::Context;
 use super::message::{Batch, BatchNumber, GossipAction, GossipMessage};
@@ -32,6 +32,10 @@ const MAX_LEAD: u64 = 16;
 const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
 /// Limits per origin on the held and the delivered batches. The receiver also limits the sum.
 const MAX_STREAM_BYTES: usize = 16 << 20;
+/// Limit on the pulls of one stream, since a lying origin can keep gaps open for ever. The burst covers the
+/// second that an honest origin needs to suspend its dropping relays. Block repair fetches the rest.
+const PULL_INTERVAL: Duration = Duration::from_millis(500);
+const PULL_BURST_COUNT: u32 = 100;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -74,6 +78,7 @@ pub struct Stream {
     gaps: BTreeMap<u64, Gap>,
     /// When to ask the origin for its head, because a batch has an unknown epoch or a distant sequence.
     head_request_at: Option<MonotonicTime>,
+    pull_limiter: TokenBucket,
     /// Summed sizes of `held` and `recent`.
     pub stored_bytes: usize,
     pub deadline: Option<MonotonicTime>,
@@ -89,6 +94,7 @@ impl Stream {
             recent: VecDeque::new(),
             gaps: BTreeMap::new(),
             head_request_at: None,
+            pull_limiter: TokenBucket::default(),
             stored_bytes: 0,
             deadline: None,
         }
@@ -152,9 +158,6 @@ impl Stream {
             context.statistics.duplicate_batch_count += 1;
             return false;
         }
-        if sender.index == self.origin {
-            self.report_differing_copies(number, context);
-        }
         self.stored_bytes += batch.get_size();
         let received = Received { batch, sender, digest, arrived_at: now };
         let can_hold =
@@ -175,18 +178,6 @@ impl Stream {
         }
         self.trim_recent(has_room, now);
         true
-    }
-
-    /// Call it when the origin itself sends a batch with `number` that equals no stored copy. Only a
-    /// `Forward` counts: a reply or a backup may repeat what its sender got from another relay.
-    fn report_differing_copies(&self, number: BatchNumber, context: &mut Context) {
-        let validator_count = context.topology.get_validator_count();
-        let senders = self.iter_recent(number).chain(self.iter_held(number)).map(|copy| copy.sender);
-        for Sender { index: relay, .. } in senders.filter(|sender| sender.is_relaying) {
-            if context.alterations.record_difference(relay, self.origin, validator_count, context.now) {
-                context.actions.push(GossipAction::ReportForgery(relay));
-            }
-        }
     }
 
     fn deliver_batch(&mut self, received: Received, context: &mut Context) {
@@ -331,7 +322,11 @@ impl Stream {
         abandoned_sequences
     }
 
-    fn send_pull(&self, peer: ValidatorIndex, sequences: Vec<u64>, context: &mut Context) {
+    fn send_pull(&mut self, peer: ValidatorIndex, sequences: Vec<u64>, context: &mut Context) {
+        if self.pull_limiter.get_debt(context.now) >= PULL_INTERVAL * PULL_BURST_COUNT {
+            return;
+        }
+        self.pull_limiter.add_cost(PULL_INTERVAL, context.now);
         context.statistics.pull_count += 1;
         let epoch = self.head.map_or(0, |head| head.epoch);
         context.send_message([peer], GossipMessage::Pull { origin: self.origin, epoch, sequences });

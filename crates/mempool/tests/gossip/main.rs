@@ -312,21 +312,15 @@ fn late_batches_of_many_origins_cause_few_pulls() {
 }
 
 #[test]
-fn relays_that_alter_batches_are_reported_and_lying_origins_frame_nobody() {
-    let mut network = Network::new(31);
-    let junk = network.build_transaction(u64::MAX);
-    network.filter = Box::new(move |from, _, mut message| {
-        let batches = match &mut message {
-            GossipMessage::Publish(batch) | GossipMessage::Backup(batch) => std::slice::from_mut(batch),
-            GossipMessage::Forward(batches) => &mut batches[..],
-            _ => &mut [],
-        };
-        for batch in batches.iter_mut().filter(|_| is_faulty(from)) {
-            Arc::make_mut(batch).transactions = vec![junk.clone()];
+fn an_origin_that_skips_numbers_causes_a_bounded_number_of_pulls() {
+    let mut network = Network::new(16);
+    network.filter = Box::new(|_, _, mut message| {
+        if let GossipMessage::Publish(batch) = &mut message {
+            Arc::make_mut(batch).number.sequence *= 2;
         }
         vec![message]
     });
-    network.run_load(&Vec::from_iter(0..31), 3000, 2000);
-    network.run_until_idle();
-    assert_eq!(network.reported_relays, (0..31).filter(|index| is_faulty(*index)).collect());
+    network.run_load(&[0], 500, 10_000);
+    let pull_count = network.sum_counter("gossip_pulls") / 15;
+    assert!((50..=125).contains(&pull_count), "{pull_count} pulls per validator");
 }

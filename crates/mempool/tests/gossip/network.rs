@@ -1,6 +1,6 @@
 //! Gossip instances on virtual time, with the delays of the reference network and FIFO links.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +34,6 @@ pub struct Network {
     pub latencies: Vec<Duration>,
     pub duplicate_count: usize,
     pub reordered_count: usize,
-    pub reported_relays: BTreeSet<usize>,
     topology: Arc<Topology>,
     delays: Vec<Vec<Duration>>,
     last_arrivals: Vec<Vec<MonotonicTime>>,
@@ -64,7 +63,6 @@ impl Network {
             latencies: Vec::new(),
             duplicate_count: 0,
             reordered_count: 0,
-            reported_relays: BTreeSet::new(),
             topology: Arc::new(Topology::new(&validators)),
             delays: regions()
                 .map(|from| regions().flat_map(|to| get_reference_delay(from, to)).collect())
@@ -188,7 +186,6 @@ impl Network {
                 GossipAction::Send { to, message } => {
                     to.iter().for_each(|to| self.send_message(index, to.to_usize(), message.clone()))
                 }
-                GossipAction::ReportForgery(relay) => _ = self.reported_relays.insert(relay.to_usize()),
                 GossipAction::Deliver { origin, transactions, .. } => {
                     transactions.iter().for_each(|item| self.record_delivery(index, origin, item.get_nonce()))
                 }
