@@ -265,6 +265,7 @@ impl QuotaTable {
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
+        counters.insert("rpc_connections".into(), self.get_connection_count());
         counters.insert("rpc_rate_limited".into(), self.counters.refusals.load(Ordering::Relaxed));
         counters
             .insert("rpc_slow_subscribers".into(), self.counters.slow_subscribers.load(Ordering::Relaxed));

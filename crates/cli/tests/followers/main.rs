@@ -45,6 +45,7 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     let reads = cluster.run_json(archive, &format!("{read_arguments} --read-rate 50 --duration 2s"));
     let counts = ["connections", "subscriptions", "reads"].map(|name| reads[name]["succeeded"].as_u64());
     assert_eq!(counts, [8, 12, 100].map(Some), "{reads}");
+    assert!(reads["nodes"][0]["connections"].as_u64() >= Some(8), "{reads}");
     assert!(reads["fan_out_ms"]["count"].as_u64() > Some(0), "{reads}");
     let report = parse_output(load.wait_with_output().unwrap());
     assert!(report["offered"].as_u64() > Some(0) && report["confirmed"] == report["offered"], "{report}");

@@ -13,13 +13,12 @@ use prometheus_client::metrics::info::Info;
 use super::Monitor;
 
 /// The entries of `EngineStatus::counters` that can decrease.
-const GAUGE_NAMES: [&str; 6] = [
+const GAUGE_NAMES: [&str; 5] = [
     "admission_rate_limit",
     "feed_connections",
     "quarantined_peers",
     "upstream_connections",
     "rpc_connections",
-    "rpc_subscriptions",
 ];
 
 pub(super) struct StatusCollector(pub(super) Arc<Monitor>);

@@ -44,7 +44,6 @@ pub struct NodeUsage {
     pub peak_rss_bytes: u64,
     pub blocks: u64,
     pub connections: u64,
-    pub subscriptions: u64,
     pub slow_subscribers: u64,
 }
 
@@ -57,7 +56,6 @@ pub(super) fn compute_usage(endpoint: &str, before: &NodeStatus, after: &NodeSta
         peak_rss_bytes: after.peak_rss_bytes,
         blocks: after.engine.height.0.saturating_sub(before.engine.height.0),
         connections: get_counter(after, "rpc_connections"),
-        subscriptions: get_counter(after, "rpc_subscriptions"),
         slow_subscribers: get_counter(after, "rpc_slow_subscribers")
             .saturating_sub(get_counter(before, "rpc_slow_subscribers")),
     }
