@@ -68,3 +68,21 @@ threads. The first three have a test that failed before the fix; the fourth has 
 - A relay can still charge a false origin with up to 2 MiB/s plus ten times the median relay's volume.
 - More than a third of one group can raise the minimum age at that group's proposers, by at most 100 ms.
 - After four collections without `f + 1` equal manifests, the largest group wins, and may be the liars'.
+
+## Relays and origins that alter batches
+
+Once provable liars are quarantined, `corrupting-relay` is the costliest behaviour on 100 machines, and it is not solved.
+33 validators alter every batch that they publish or relay. One run of 120 s at 20,000 tx/s each:
+
+| Build | Confirmed | Pulls per validator and second |
+|---|---|---|
+| With the congestion signal | 65% | 450 |
+| And a quarantine for a relay whose copies differ from those of `f + 1` origins (`f70ca2a`) | 56% | 820 |
+| Instead, at most 2 pulls a second per stream | CORRUPT_SHARE | CORRUPT_PULLS |
+
+The quarantine caught every liar, but only inside its own group: origins elsewhere kept it as a relay, so its batches were
+now lost whole. It also needed care across a set change, where one index names two validators (`9fa390e`). It was removed.
+The guess that relays were the source was half wrong, since the liars' own streams keep gaps open too.
+
+What remains, from reading the code: a forged signature fails the whole verification batch, which is then checked singly,
+and a third of the gossip arrives only by block repair. Signed batches would make an alteration provable to everyone.
