@@ -285,14 +285,20 @@ fn late_batches_are_not_pulled_again_and_again() {
 
 #[test]
 fn a_busy_region_is_spread_over_several_relays_per_tick() {
-    let mut network = Network::new(100);
-    let origins = Vec::from_iter(0..25);
-    network.run_load(&origins, 20_000, 1200);
-    network.link_bytes.iter_mut().for_each(|row| row.fill(0));
-    network.run_load(&origins, 20_000, 20);
-    let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
-    // A single relay would send the 400 transactions of a tick to 24 members.
-    assert!((1..400 * 250 * 24 / 2).contains(&uploads.max().unwrap()));
+    // The rates need two and four lanes, and each limit fails with half as many.
+    for (rate, max_percent) in [(10_000, 67), (20_000, 40)] {
+        let mut network = Network::new(100);
+        let origins = Vec::from_iter(0..25);
+        network.run_load(&origins, rate, 1200);
+        network.link_bytes.iter_mut().for_each(|row| row.fill(0));
+        network.run_load(&origins, rate, 20);
+        let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
+        // A single relay would send all transactions of a tick to 24 members.
+        let single_relay_bytes = rate as usize / 50 * 250 * 24;
+        let percent = uploads.max().unwrap() * 100 / single_relay_bytes;
+        println!("rate {rate}: the busiest relay uploads {percent}% of a tick");
+        assert!((1..max_percent).contains(&percent));
+    }
 }
 
 #[test]
