@@ -42,7 +42,7 @@ pub struct LocalnetOptions {
     /// Number of followers. With any, the load goes through them
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub followers: u16,
-    /// Target time between blocks [default: 170ms]
+    /// Target time between blocks [default: 135ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
     /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]

@@ -20,7 +20,7 @@ use serde_json::json;
 use crate::layout::NetworkLayout;
 use crate::output::{build_row, format_table, print_output, warn_about_test_keys};
 
-pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(170);
+pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(135);
 pub const STATE_FILE_NAME: &str = "genesis.state";
 
 #[derive(Debug, Args)]
@@ -52,7 +52,7 @@ pub struct TestnetArguments {
     /// Fund the accounts of this trace instead of those of the built-in workload
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
-    /// Target time between blocks [default: 170ms]
+    /// Target time between blocks [default: 135ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_interval: Option<Duration>,
     /// Peer port of the first validator on each host. RPC uses the next port, and so on in pairs
