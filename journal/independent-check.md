@@ -172,3 +172,8 @@ records were reported.
 passed 790 runs on crowded cores. Stopping the process for 2.2 s failed 139 of 300 runs: in 133 the client timed out in a
 read that the node holds for 0.5 s, and in 6 the 2 s validity window ended before the commit. None had a wrong status. The test now has 30 s timeouts, moves the
 block time instead of sleeping, and a later block proves that the expiry sweep has run. It passed all 300 such runs.
+
+## At 100 validators
+
+`check_network.py` ran beside 20,000 tx/s for 90 s on `4cadf5e`, while 11 validators lied, 4 lost power, 7 were killed, 7 paused
+and 4 cut off. It made 16,274 calls and read 364 blocks. All 14 verdicts passed, and all 18 mutations were reported.

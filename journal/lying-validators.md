@@ -78,7 +78,7 @@ Once provable liars are quarantined, `corrupting-relay` is the costliest behavio
 |---|---|---|
 | With the congestion signal | 65% | 450 |
 | And a quarantine for a relay whose copies differ from those of `f + 1` origins (`f70ca2a`) | 56% | 820 |
-| Instead, at most 2 pulls a second per stream | CORRUPT_SHARE | CORRUPT_PULLS |
+| Instead, at most 2 pulls a second per stream | 73% | 166 |
 
 The quarantine caught every liar, but only inside its own group: origins elsewhere kept it as a relay, so its batches were
 now lost whole. It also needed care across a set change, where one index names two validators (`9fa390e`). It was removed.

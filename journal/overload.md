@@ -86,3 +86,16 @@ without AVX-512 IFMA. Runs alternate. The later build also selects the faster ve
 **The goals of 1 s for cancels and 400 ms for the gap are missed.** The confirm p99 is worst in the first second of the
 surge, 1.7-1.9 s. The likely cause of the gap is a block with submissions that only its proposer has verified, which the
 others repair. With four validators a proposer's own submissions are up to 40% of its block.
+
+## At 100 validators
+
+125,000 tx/s for 10 s on two cores. A lower target for the verification thread's utilization was expected to leave CPU time
+for blocks. It changed nothing, so the damage is probably done in the first second, before the throttle acts.
+
+| Target utilization | Confirmed per s | Gap p99, ms | Median cancel, ms | Recovery |
+|---|---|---|---|---|
+| 0.95, kept | 42,000 | 1,430 | 2,070 | 8 s |
+| 0.75 | 41,600 | 1,720 | 2,500 | 8 s |
+| 0.6 | 43,400 | 1,810 | 2,660 | None in 20 s |
+
+Not tried: a standing limit on each node's admission rate, relative to its recent rate, which would need no feedback.

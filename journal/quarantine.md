@@ -60,3 +60,8 @@ this state by being late; a batch that they then drop is pulled after 320 ms ins
 - The first version labelled an invalid message with the epoch that the verifier knew at the end of its batch. A lagging
   node could then quarantine an honest peer after a set change. The simulator shares one verifier among its nodes, and so
   cannot find such a defect.
+
+## On 100 machines
+
+At 20,000 tx/s, `mixed` went from 58% confirmed to 99.6%, and `split-brain` from a confirm p99 of 2,320 ms to 876. The build
+also had the congestion signal, so the gains were not separated.

@@ -99,3 +99,23 @@ without AVX-512 IFMA. Both builds had their default `transaction_verifier` chang
 
 Consensus latency and CPU use did not change. The median confirmation is 7 ms (2%) slower, and the ranges do not overlap, so the
 time is added before the proposal or after the commit. The cause was not isolated, nor that of the 45 MB.
+
+## At 100 validators
+
+The curves are in `docs/benchmarks.md`. One machine had predicted 80,000 tx/s on two cores, and the machines hold 25,000.
+The wrong guess was that a validator's cost does not depend on the size of the network: at 30,000 tx/s one machine showed
+0.85 cores in the validator (0.34 verification, 0.15 engine, 0.15 execution, 0.15 sockets) and 0.5 in the tunnel, which pays
+per frame. Past that, late verification causes repair and pulls, and the frames triple.
+
+| Tried at 40,000 tx/s on two cores, 30 s each | Confirmed |
+|---|---|
+| Four lanes per region (120 s) | 70% |
+| One lane | 76% |
+| One lane, 40 ms tick | 84% |
+| 50 ms tick, 40 ms minimum age, 250 ms blocks, no fragment broadcast | 85% |
+| Defaults, with the congestion signal of gossip | 84% |
+
+Sixteen four-core validators confirmed about 90,000 tx/s whether 100,000, 125,000 or 150,000 were offered. Without the
+fragment broadcast it was 90,000, and with `block_work_limit = 250ms` as well, 83,000. So neither the upload nor the block
+size is the limit; the cycle from one precommit to the next is. Proposing on the prevote quorum would save only about 45 ms
+of its 340.

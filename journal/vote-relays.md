@@ -52,16 +52,21 @@ validators. A second level, in which a group's votes are combined before they cr
 
 ## Block interval
 
-With the later CPU savings, on the same 100 machines, 170 ms gave 412 / 566 and 200 ms gave 423 / 597, so 170 ms is the
-default. 150 ms was not measured again.
+With the later CPU savings, on the same 100 machines, 170 ms gave 412 / 566 and 200 ms gave 423 / 597. Shorter intervals
+were compared later; cells are confirm p50 / p99, then the gap p99, and each column is one set of machines.
 
-## Open: slow and lossy links
+| Interval | 30 s | 42 s | 120 s |
+|---|---|---|---|
+| 170 ms | 416 / 584, 241 | 413 / 575, 225 | 419 / 631, 261 |
+| 150 ms | 427 / 625, 227 | 417 / 571, 197 | |
+| 135 ms | 417 / 579, 198 | 410 / 561, 190 | 425 / 627, 224; 422 / 607, 222 |
+| 170 ms, 10 ms tick | | 475 / 774, 272 | |
 
-Caps of 200 Mbit/s, and an MTU of 1,500 with loss, both overload the cluster (`docs/benchmarks.md`). Caps of 80 Mbit/s on 30
-validators or on one region were tried first; those runs did not end in time and left no complete report. Nothing has been
-tried against it yet. Late batches are pulled while they are still in flight, which adds traffic when there is least room.
-Candidates: pull delays that follow the measured lateness, more relays per tick for a busy region, and pacing of the bulk
-connections.
+Below about 158 ms the network sets the pace. 135 ms gives the same latency as 170 within the noise, and a lower gap p99 in
+every column, so it is the default. A 10 ms tick doubles the frames, and stays off.
+
+Slow and lossy links are in [constrained-links.md](constrained-links.md). Caps of 80 Mbit/s on 30 validators or on one
+region were tried before that work; those runs did not end in time and left no complete report.
 
 ## More relays after a fallback
 
