@@ -28,6 +28,7 @@ struct Shard {
     pending: HashMap<TransactionId, Tracked>,
     expired: HashSet<TransactionId>,
     expiry_order: VecDeque<TransactionId>,
+    gap_count: u64,
 }
 
 struct Tracked {
@@ -43,6 +44,8 @@ pub struct Registration<'a> {
     tracker: &'a Tracker,
     id: TransactionId,
     is_accepted: bool,
+    /// Of the shard, when the call began. An acceptance from before a gap counts for nothing after it.
+    gap_count: u64,
 }
 
 impl Tracker {
@@ -76,7 +79,7 @@ impl Tracker {
             }
             tracked.subscribers.push(subscriber.clone());
         }
-        Some(Registration { tracker: self, id, is_accepted: false })
+        Some(Registration { tracker: self, id, is_accepted: false, gap_count: shard.gap_count })
     }
 
     /// Returns the status of a transaction that is in no committed block.
@@ -107,14 +110,16 @@ impl Tracker {
     /// which a node that restored a snapshot never indexes. Its subscribers are still notified.
     pub fn forget_acceptances(&self) {
         for shard in &self.shards {
-            shard.lock().pending.values_mut().for_each(|tracked| tracked.is_accepted = false);
+            let mut shard = shard.lock();
+            shard.gap_count += 1;
+            shard.pending.values_mut().for_each(|tracked| tracked.is_accepted = false);
         }
     }
 
     /// Marks as expired what no block at `block_time` or later can include.
     pub fn expire_transactions(&self, block_time: Timestamp) {
         for shard in &self.shards {
-            let Shard { pending, expired, expiry_order } = &mut *shard.lock();
+            let Shard { pending, expired, expiry_order, .. } = &mut *shard.lock();
             let is_expired =
                 |_: &_, item: &mut Tracked| item.open_call_count == 0 && item.expires_at <= block_time;
             for (id, tracked) in pending.extract_if(is_expired) {
@@ -139,13 +144,38 @@ impl Registration<'_> {
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut entry) = self.tracker.get_shard(&self.id).lock().pending.entry(self.id) {
+        let mut shard = self.tracker.get_shard(&self.id).lock();
+        let is_accepted = self.is_accepted && shard.gap_count == self.gap_count;
+        if let Entry::Occupied(mut entry) = shard.pending.entry(self.id) {
             let tracked = entry.get_mut();
-            tracked.is_accepted |= self.is_accepted;
+            tracked.is_accepted |= is_accepted;
             tracked.open_call_count = tracked.open_call_count.saturating_sub(1);
             if !tracked.is_accepted && tracked.open_call_count == 0 {
                 entry.remove();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::ChainId;
+    use jonquil_types::testing::sign_transaction;
+
+    use super::*;
+
+    #[test]
+    fn an_acceptance_that_is_recorded_after_a_gap_never_becomes_an_expiry() {
+        for (has_gap, expected) in [(false, TransactionStatus::Expired), (true, TransactionStatus::Unknown)] {
+            let (tracker, transaction) =
+                (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
+            let registration = tracker.register_transaction(&transaction, None).unwrap();
+            if has_gap {
+                tracker.forget_acceptances();
+            }
+            registration.record_decision(true);
+            tracker.expire_transactions(transaction.get_window().expires_at);
+            assert_eq!(tracker.get_status(&transaction.get_id()), expected);
         }
     }
 }
