@@ -119,3 +119,7 @@ Sixteen four-core validators confirmed about 90,000 tx/s whether 100,000, 125,00
 fragment broadcast it was 90,000, and with `block_work_limit = 250ms` as well, 83,000. So neither the upload nor the block
 size is the limit; the cycle from one precommit to the next is. Proposing on the prevote quorum would save only about 45 ms
 of its 340.
+
+The features' cost at 100 validators is within the noise. Confirm p50 / p99 of 45 s runs, alternating on two sets of machines:
+`9cedfe8` gave 414 / 572, 411 / 598 and 408 / 584, and `3fc2e23` gave 416 / 583, 419 / 677, 410 / 573 and 410 / 705. The 677 run had
+`checkpoint_interval = 256`. In consecutive 120 s runs the later build gave 427 / 711 and the earlier one 421 / 706.

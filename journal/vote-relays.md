@@ -57,9 +57,9 @@ were compared later; cells are confirm p50 / p99, then the gap p99, and each col
 
 | Interval | 30 s | 42 s | 120 s |
 |---|---|---|---|
-| 170 ms | 416 / 584, 241 | 413 / 575, 225 | 419 / 631, 261 |
+| 170 ms | 416 / 584, 241 | 413 / 575, 225 | 419 / 631, 261; 427 / 711, 300 |
 | 150 ms | 427 / 625, 227 | 417 / 571, 197 | |
-| 135 ms | 417 / 579, 198 | 410 / 561, 190 | 425 / 627, 224; 422 / 607, 222 |
+| 135 ms | 417 / 579, 198 | 410 / 561, 190 | 425 / 627, 224; 422 / 607, 222; 420 / 600, 208 |
 | 170 ms, 10 ms tick | | 475 / 774, 272 | |
 
 Below about 158 ms the network sets the pace. 135 ms gives the same latency as 170 within the noise, and a lower gap p99 in
