@@ -17,7 +17,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("JONQUIL_BINARY", str(REPOSITORY / "target/debug/jonquil"))
 VALIDATOR_COUNT = 4
 # A validator and the first follower.
-NODE_INDEXES = [3, VALIDATOR_COUNT]
+ENDPOINT_INDEXES = [3, VALIDATOR_COUNT]
 PORT_COUNT = 20
 TIMEOUT_SECONDS = 60
 

@@ -14,7 +14,7 @@ import pytest
 
 import jonquil
 from checkout import PaymentStore
-from localnet import NODE_INDEXES, REPOSITORY, TIMEOUT_SECONDS, Localnet, start_process, wait_until
+from localnet import ENDPOINT_INDEXES, REPOSITORY, TIMEOUT_SECONDS, Localnet, start_process, wait_until
 
 AMOUNT = 500
 INVOICE = "order-17'; --"
@@ -96,7 +96,7 @@ def checkout(localnet: Localnet, client: jonquil.Client, tmp_path: Path) -> Chec
     return Checkout(localnet, client, tmp_path)
 
 
-@pytest.mark.parametrize("node_index", NODE_INDEXES)
+@pytest.mark.parametrize("node_index", ENDPOINT_INDEXES)
 def test_fails_over_when_its_node_is_killed(checkout: Checkout, localnet: Localnet, node_index: int) -> None:
     with (
         withhold_acceptance(localnet.endpoints[node_index]) as (endpoint, is_accepted),
@@ -107,7 +107,7 @@ def test_fails_over_when_its_node_is_killed(checkout: Checkout, localnet: Localn
             checkout.assert_charged_once(process)
 
 
-@pytest.mark.parametrize("node_index", NODE_INDEXES)
+@pytest.mark.parametrize("node_index", ENDPOINT_INDEXES)
 def test_resumes_when_both_are_killed_after_the_commit(
     checkout: Checkout, localnet: Localnet, node_index: int
 ) -> None:

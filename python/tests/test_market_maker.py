@@ -9,10 +9,10 @@ import pytest
 
 import jonquil
 from jonquil import Client, Place, Signer, SigningKey
-from localnet import NODE_INDEXES, REPOSITORY, TIMEOUT_SECONDS, Localnet, start_process, wait_until
+from localnet import ENDPOINT_INDEXES, REPOSITORY, TIMEOUT_SECONDS, Localnet, start_process, wait_until
 
 
-@pytest.mark.parametrize("node_index", NODE_INDEXES)
+@pytest.mark.parametrize("node_index", ENDPOINT_INDEXES)
 def test_market_maker_reprices(
     localnet: Localnet, client: Client, signer: Signer, tmp_path: Path, node_index: int
 ) -> None:
