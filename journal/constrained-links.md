@@ -7,7 +7,7 @@ they confirmed 70%. The mean upload is only 48 Mbit/s, so the cause had to be bu
 
 The counters of those runs showed both:
 
-| | Healthy, 30 s | Capped | Lossy |
+| | Healthy, a quarter of a 120 s run | Capped, 30 s | Lossy, 30 s, no idle restart |
 |---|---|---|---|
 | Published batches | 110,000 | 50,000 | 53,000 |
 | Pulls | 1,300 | 337,000 | 695,000 |
@@ -32,7 +32,7 @@ the machines did. Cells are submit-to-commit p50 / p99 in ms, then pulls.
 | No origin pulls while replies are redundant | 372 / 520, 1,318 | 504 / 698, 47,784 | 540 / 949, 30,828 |
 | Backups behind the next batch, and parts of 6 KiB while they are on | | | 491 / 752, 20,225 |
 
-- **Lanes** divide the largest burst by four. They cost about 80 frames per validator and second in the gossip test.
+- **Lanes** divide the largest burst by four, by calculation. They cost about 80 frames per validator and second in the gossip test.
 - **Backups** only paid once a batch and its backup fitted one initial congestion window. Sent first, a backup delayed the
   new batch by a round trip, which made the next backup necessary.
 - **Redundant pulls.** In the gossip test with five of six relays 150 ms late, the origin sends 11 copies of its

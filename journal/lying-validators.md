@@ -80,9 +80,9 @@ Once provable liars are quarantined, `corrupting-relay` is the costliest behavio
 | And a quarantine for a relay whose copies differ from those of `f + 1` origins (`f70ca2a`) | 56% | 820 |
 | Instead, at most 2 pulls a second per stream | 73% | 166 |
 
-The quarantine caught every liar, but only inside its own group: origins elsewhere kept it as a relay, so its batches were
-now lost whole. It also needed care across a set change, where one index names two validators (`9fa390e`). It was removed.
-The guess that relays were the source was half wrong, since the liars' own streams keep gaps open too.
+There were 552 quarantines, about one per honest validator and liar of its group. Origins elsewhere kept such a liar as a
+relay, so its batches were probably lost whole. It also needed care across a set change, where one index names two validators (`9fa390e`). It was removed.
+From reading the behaviour, the liars' own streams keep gaps open too.
 
 What remains, from reading the code: a forged signature fails the whole verification batch, which is then checked singly,
 and a third of the gossip arrives only by block repair. Signed batches would make an alteration provable to everyone.

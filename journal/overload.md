@@ -99,3 +99,6 @@ for blocks. It changed nothing, so the damage is probably done in the first seco
 | 0.6 | 43,400 | 1,810 | 2,660 | None in 20 s |
 
 Not tried: a standing limit on each node's admission rate, relative to its recent rate, which would need no feedback.
+
+Before the congestion signal of gossip, a surge of 200,000 tx/s gave a gap p99 of 2,110 ms and a median cancel of 5,140 ms, with
+28,831 submissions unresolved and no recovery in the remaining 15 s.

@@ -65,3 +65,5 @@ this state by being late; a batch that they then drop is pulled after 320 ms ins
 
 At 20,000 tx/s, `mixed` went from 58% confirmed to 99.6%, and `split-brain` from a confirm p99 of 2,320 ms to 876. The build
 also had the congestion signal, so the gains were not separated.
+Before both, `censoring-proposal` had a p99 of 1,660 ms and `dropped-submissions` 1,730; afterwards 1,670 and 776. Neither is
+quarantined, and each is one run, so the second difference may be noise.

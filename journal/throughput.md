@@ -123,3 +123,7 @@ of its 340.
 The features' cost at 100 validators is within the noise. Confirm p50 / p99 of 45 s runs, alternating on two sets of machines:
 `9cedfe8` gave 414 / 572, 411 / 598 and 408 / 584, and `3fc2e23` gave 416 / 583, 419 / 677, 410 / 573 and 410 / 705. The 677 run had
 `checkpoint_interval = 256`. In consecutive 120 s runs the later build gave 427 / 711 and the earlier one 421 / 706.
+
+Worse runs, of 30 s each and before the congestion signal. On two cores, 30,000 tx/s confirmed 98.3%, 60,000 confirmed 50% and
+80,000 confirmed 37%. Sixteen four-core validators had a p99 of 1,390 ms at 60,000 tx/s, from a slow first six seconds, and
+confirmed 97% of 75,000. A 10 ms tick at 150 ms blocks gave 674 / 1,310 while files were being copied to the machines.
