@@ -27,7 +27,7 @@ pub use self::message::{Batch, BatchNumber, GossipAction, GossipMessage};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
 use self::publisher::Publisher;
 use self::relay::Relay;
-use self::stream::{Sender, Stream};
+use self::stream::{Route, Sender, Stream};
 
 const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
@@ -245,11 +245,12 @@ impl Gossip {
             return;
         }
         let context = &mut shared.build_context(now, reachable, actions);
-        let sender = Sender {
-            index: from,
-            is_replying: matches!(message, GossipMessage::Reply(_)),
-            is_relaying: matches!(message, GossipMessage::Forward(_)),
+        let route = match message {
+            GossipMessage::Forward(_) => Route::Relay,
+            GossipMessage::Reply(_) => Route::Pull,
+            _ => Route::Push,
         };
+        let sender = Sender { index: from, route };
         match message {
             GossipMessage::Publish(batch) => {
                 if batch.origin != from {

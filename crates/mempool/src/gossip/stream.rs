@@ -43,13 +43,21 @@ enum Source {
     Origin,
 }
 
+/// The kind of message that carried a batch.
+#[derive(Clone, Copy)]
+pub enum Route {
+    /// `Publish` or `Backup`.
+    Push,
+    /// `Forward`, the regular path from a relay to its group.
+    Relay,
+    /// `Reply`, which answers a pull.
+    Pull,
+}
+
 #[derive(Clone, Copy)]
 pub struct Sender {
     pub index: ValidatorIndex,
-    /// The batch answers a pull.
-    pub is_replying: bool,
-    /// The batch is on its regular path.
-    pub is_relaying: bool,
+    pub route: Route,
 }
 
 struct Received {
@@ -150,8 +158,8 @@ impl Stream {
         }
         let copy = self.iter_recent(number).chain(self.iter_held(number)).find(|copy| copy.digest == digest);
         if let Some(first_sender) = copy.map(|copy| copy.sender) {
-            if first_sender.is_relaying && sender.is_replying
-                || first_sender.is_replying && sender.is_relaying
+            if let (Route::Relay, Route::Pull) | (Route::Pull, Route::Relay) =
+                (first_sender.route, sender.route)
             {
                 context.congestion.record_late_batch(batch.get_size(), now);
             }
