@@ -66,6 +66,15 @@ enum AttemptResult {
     Unconfirmed,
 }
 
+/// What the nodes' replies to the sends of one transaction have claimed. It is not verified.
+#[derive(Default)]
+struct Acceptance {
+    /// When a node first answered that the transaction is pending.
+    accepted_at: Option<std::time::Instant>,
+    /// A node already held the transaction when it was sent there, so it is slow, not dropped.
+    has_spread: bool,
+}
+
 struct Submission {
     client: Client,
     transaction: Transaction,
@@ -73,12 +82,10 @@ struct Submission {
     tried: Vec<usize>,
     /// Whether a node has refused it for lack of capacity.
     was_throttled: bool,
-    accepted_at: Option<std::time::Instant>,
+    acceptance: Acceptance,
     /// The first endpoint, if it did not confirm the transaction while a later one was confirmed, and the
     /// time of the resend.
     overtaken_endpoint: Option<(Arc<Endpoint>, Timestamp)>,
-    /// A node already held it when it was sent there, so it is slow, not dropped.
-    has_spread: bool,
 }
 
 impl Outcome {
@@ -162,9 +169,8 @@ impl Client {
             transaction,
             tried: Vec::new(),
             was_throttled: false,
-            accepted_at: None,
+            acceptance: Acceptance::default(),
             overtaken_endpoint: None,
-            has_spread: false,
         };
         let first_attempt = submission.send_to_next_endpoint();
         let sent_at = first_attempt.sent_at;
@@ -172,7 +178,9 @@ impl Client {
             let confirmation = tokio::select! {
                 biased;
                 confirmation = registration.wait_for_confirmation() => confirmation,
-                outcome = submission.drive_attempts(first_attempt) => return (outcome, submission.accepted_at),
+                outcome = submission.drive_attempts(first_attempt) => {
+                    return (outcome, submission.acceptance.accepted_at);
+                }
             };
             submission.client.context.resend_timer.record_latency(sent_at.elapsed());
             if submission.was_throttled {
@@ -187,11 +195,12 @@ impl Client {
             // A block that was proposed before the resend shows that the first node did spread it.
             if let Some((endpoint, resent_at)) = submission.overtaken_endpoint
                 && confirmation.header.header.time > resent_at
-                && !submission.has_spread
+                && !submission.acceptance.has_spread
             {
                 endpoint.record_drop();
             }
-            (Outcome::from_confirmation(&submission.transaction, confirmation), submission.accepted_at)
+            let outcome = Outcome::from_confirmation(&submission.transaction, confirmation);
+            (outcome, submission.acceptance.accepted_at)
         }
     }
 }
@@ -235,7 +244,7 @@ impl Submission {
             let doubling_count = (send_count + 1usize).saturating_sub(PROMPT_SEND_COUNT).min(8);
             let deadline = attempt.sent_at + context.resend_timer.get_timeout() * (1 << doubling_count);
             let (endpoint, sent_at) = (attempt.endpoint.clone(), attempt.sent_at);
-            let result = attempt.wait_for_result(deadline, &mut self.accepted_at, &mut self.has_spread).await;
+            let result = attempt.wait_for_result(deadline, &mut self.acceptance).await;
             let is_pass_complete = self.tried.len() == self.client.endpoints.len();
             let mut was_sent = true;
             match result {
@@ -284,13 +293,9 @@ impl Submission {
 }
 
 impl Attempt {
-    async fn wait_for_result(
-        self,
-        deadline: Instant,
-        accepted_at: &mut Option<std::time::Instant>,
-        has_spread: &mut bool,
-    ) -> AttemptResult {
+    async fn wait_for_result(self, deadline: Instant, acceptance: &mut Acceptance) -> AttemptResult {
         let Self { endpoint, sent_at, reply } = self;
+        let Acceptance { accepted_at, has_spread } = acceptance;
         let reply = reply.map(|reply| {
             let acknowledgement = reply?;
             *has_spread |= acknowledgement.as_ref().is_ok_and(|item| item.was_pending);
