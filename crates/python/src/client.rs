@@ -14,7 +14,7 @@ use crate::conversion::{ToPython, build_value_error, convert_argument, convert_s
 use crate::errors::{Returned, Submitted, convert_error};
 use crate::executor::Executor;
 use crate::signing::Transaction;
-use crate::stream::{Updates, open_stream, read_book_updates, read_updates};
+use crate::stream::{BookSource, UpdateSource, open_stream};
 
 #[pyclass(frozen, module = "jonquil._native")]
 pub struct NativeClient {
@@ -62,7 +62,7 @@ impl NativeClient {
         self.executor.start_call(py, || build_future(self.client.clone()))
     }
 
-    fn start_stream<F: Future<Output = Result<Updates, ClientError>> + Send + 'static>(
+    fn start_stream<S: UpdateSource, F: Future<Output = Result<S, ClientError>> + Send + 'static>(
         &self,
         py: Python<'_>,
         subscribe: impl FnOnce(Client) -> F,
@@ -217,16 +217,14 @@ impl NativeClient {
     /// Stream every block from `from_height` on, or else after the latest block.
     #[pyo3(signature = (*, from_height=None))]
     fn subscribe_blocks(&self, py: Python<'_>, from_height: Option<u64>) -> PyResult<Call> {
-        self.start_stream(py, async move |client| {
-            client.subscribe_blocks(from_height.map(Height)).await.map(read_updates)
-        })
+        self.start_stream(py, async move |client| client.subscribe_blocks(from_height.map(Height)).await)
     }
 
     /// Stream the best `depth` levels of each side: a snapshot, and then the book after every block.
     #[pyo3(signature = (market, *, depth=20))]
     fn subscribe_book(&self, py: Python<'_>, market: u16, depth: u32) -> PyResult<Call> {
         self.start_stream(py, async move |client| {
-            Ok(read_book_updates(client.subscribe_book(market).await?, depth))
+            Ok(BookSource { stream: client.subscribe_book(market).await?, depth })
         })
     }
 
@@ -239,7 +237,7 @@ impl NativeClient {
         from_height: Option<u64>,
     ) -> PyResult<Call> {
         self.start_stream(py, async move |client| {
-            client.subscribe_book_changes(market, from_height.map(Height)).await.map(read_updates)
+            client.subscribe_book_changes(market, from_height.map(Height)).await
         })
     }
 
@@ -252,7 +250,7 @@ impl NativeClient {
         from_height: Option<u64>,
     ) -> PyResult<Call> {
         self.start_stream(py, async move |client| {
-            client.subscribe_market_fills(market, from_height.map(Height)).await.map(read_updates)
+            client.subscribe_market_fills(market, from_height.map(Height)).await
         })
     }
 
@@ -266,7 +264,7 @@ impl NativeClient {
     ) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
         self.start_stream(py, async move |client| {
-            client.subscribe_account_fills(address, from_height.map(Height)).await.map(read_updates)
+            client.subscribe_account_fills(address, from_height.map(Height)).await
         })
     }
 
@@ -280,7 +278,7 @@ impl NativeClient {
     ) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
         self.start_stream(py, async move |client| {
-            client.subscribe_confirmations(address, from_height.map(Height)).await.map(read_updates)
+            client.subscribe_confirmations(address, from_height.map(Height)).await
         })
     }
 }

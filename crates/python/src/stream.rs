@@ -14,7 +14,6 @@ use crate::errors::build_closed_error;
 use crate::executor::Executor;
 
 type Update = Box<dyn ToPython + Send>;
-pub type Updates = BoxStream<'static, Update>;
 
 /// An update of a [`BookStream`], and the book after it.
 pub struct BookState(pub Verified<BookUpdate>, pub OrderBook);
@@ -28,38 +27,46 @@ pub struct NativeStream {
 }
 
 struct Source {
-    updates: tokio::sync::Mutex<Updates>,
+    updates: tokio::sync::Mutex<BoxStream<'static, Update>>,
     next_update: Mutex<Option<Update>>,
 }
 
 /// A [`NativeStream`] that is not yet a Python object.
 pub struct OpenedStream(Mutex<Option<NativeStream>>);
 
-pub fn read_updates<T: Send + 'static>(stream: Stream<T>) -> Updates
+/// A stream of the client library whose updates convert to Python objects.
+pub trait UpdateSource: Send + 'static {
+    fn receive_boxed_update(&mut self) -> impl Future<Output = Update> + Send;
+}
+
+/// A [`BookStream`] whose updates come with the best `depth` levels of each side.
+pub struct BookSource {
+    pub stream: BookStream,
+    pub depth: u32,
+}
+
+impl<T: Send + 'static> UpdateSource for Stream<T>
 where
     Verified<T>: ToPython,
 {
-    let receive_update = |mut stream: Stream<T>| async move {
-        let update: Update = Box::new(stream.receive_update().await);
-        Some((update, stream))
-    };
-    unfold(stream, receive_update).boxed()
+    async fn receive_boxed_update(&mut self) -> Update {
+        Box::new(self.receive_update().await)
+    }
 }
 
-pub fn read_book_updates(stream: BookStream, depth: u32) -> Updates {
-    let receive_update = move |mut stream: BookStream| async move {
-        let result = stream.receive_update().await;
-        let update: Update = Box::new(result.map(|update| BookState(update, stream.get_book(depth))));
-        Some((update, stream))
-    };
-    unfold(stream, receive_update).boxed()
+impl UpdateSource for BookSource {
+    async fn receive_boxed_update(&mut self) -> Update {
+        let result = self.stream.receive_update().await;
+        Box::new(result.map(|update| BookState(update, self.stream.get_book(self.depth))))
+    }
 }
 
-pub async fn open_stream(
+pub async fn open_stream<S: UpdateSource>(
     executor: Arc<Executor>,
-    subscription: impl Future<Output = Result<Updates, ClientError>>,
+    subscription: impl Future<Output = Result<S, ClientError>>,
 ) -> Result<OpenedStream, ClientError> {
-    let (updates, abort_handle) = abortable(subscription.await?);
+    let receive_update = |mut source: S| async move { Some((source.receive_boxed_update().await, source)) };
+    let (updates, abort_handle) = abortable(unfold(subscription.await?, receive_update));
     let source = Source { updates: updates.boxed().into(), next_update: Mutex::default() };
     let stream = NativeStream { source: Mutex::new(Some(Arc::new(source))), abort_handle, executor };
     Ok(OpenedStream(Mutex::new(Some(stream))))
