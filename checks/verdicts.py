@@ -81,10 +81,7 @@ def check_balances(history: History) -> Iterator[str]:
 
 
 def check_statuses(history: History) -> Iterator[str]:
-    """An honest node does not deny a transaction at a height that it has passed.
-
-    Only `unknown` and a refusal are limited to the blocks from `earliestHeight` on.
-    """
+    """An honest node does not deny a transaction at a height that it has passed, stored or not."""
     statuses = defaultdict(list)
     for call in history.record.calls:
         if call.method == "getStatus" and call.result:
@@ -95,15 +92,8 @@ def check_statuses(history: History) -> Iterator[str]:
             continue
         height, answer = position[0], call.error or call.result["status"]
         index = bisect_left(statuses[call.node], call.sent_at, key=lambda status: status.sent_at)
-        adjacent = [status.result for status in statuses[call.node][max(index - 1, 0) : index + 1]]
-        has_passed = height <= (call.result or adjacent[0])["height"]
-        is_stored = has_passed and all(height >= status["earliestHeight"] for status in adjacent)
-        denials = {
-            "expired": True,
-            "pending": has_passed,
-            "unknown": is_stored,
-            "InvalidTransaction": is_stored,
-        }
+        has_passed = height <= (call.result or statuses[call.node][max(index - 1, 0)].result)["height"]
+        denials = {"expired": True} | dict.fromkeys(("pending", "unknown", "InvalidTransaction"), has_passed)
         if denials.get(answer):
             yield f"{describe_call(call)}: {answer} for a transaction at height {height}"
 

@@ -1,7 +1,7 @@
 //! Parameters. Each method takes one JSON object, in which an unknown member is an error.
 
 use jonquil_exchange::{MarketId, OrderId};
-use jonquil_types::{Address, Height, TransactionId};
+use jonquil_types::{Address, Height, Timestamp, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
 
@@ -53,7 +53,12 @@ pub enum BlockDetail {
     Full,
 }
 
-define_read_parameters!(GetTransactionParameters { pub id: TransactionId, });
+define_read_parameters!(GetTransactionParameters {
+    pub id: TransactionId,
+    /// The start of the transaction's validity window. A node needs no earlier block to answer `unknown`.
+    #[serde(default)]
+    pub valid_from: Timestamp,
+});
 
 define_read_parameters!(GetAccountParameters {
     pub address: Address,

@@ -6,6 +6,7 @@
 mod backend;
 mod cache;
 mod connection;
+mod coverage;
 mod events;
 mod feed;
 mod history;

@@ -57,6 +57,7 @@ impl Service {
         proof_only: bool,
     ) -> Result<StateResult<Q::Answer>, RpcError> {
         self.begin_read(min_height, known_heights).await?;
+        self.check_recency()?;
         let mut answer = None;
         self.backend.visit_state(&mut |state, certified| {
             let height = certified.header.height;
@@ -114,7 +115,7 @@ impl Service {
 
     pub async fn get_transaction(
         self: Arc<Self>,
-        GetTransactionParameters { id, min_height, known_heights }: GetTransactionParameters,
+        GetTransactionParameters { id, valid_from, min_height, known_heights }: GetTransactionParameters,
     ) -> Result<TransactionResult, RpcError> {
         let height = self.begin_read(min_height, &known_heights).await?;
         // The tracker is read first, because a commit enters the index before it leaves the tracker.
@@ -122,14 +123,20 @@ impl Service {
         let is_tracked = height <= *self.dispatched_height.borrow();
         let status = if is_tracked { self.tracker.get_status(&id) } else { TransactionStatus::Unknown };
         match self.find_inclusions(vec![id], height).await.remove(0) {
-            Ok(Some(inclusion)) => Ok(build_confirmed_result(
-                &inclusion,
-                height,
-                !known_heights.contains(&inclusion.0.summary.height),
-            )),
-            Err(error) if status != TransactionStatus::Pending => Err(error),
-            _ => Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false }),
+            Ok(Some(inclusion)) => {
+                let needs_header = !known_heights.contains(&inclusion.0.summary.height);
+                return Ok(build_confirmed_result(&inclusion, height, needs_header));
+            }
+            // Only an acceptance by the own engine rules out a commit without the index.
+            Err(error) if status != TransactionStatus::Pending || self.backend.is_forwarding() => {
+                return Err(error);
+            }
+            _ => self.check_recency()?,
         }
+        if status == TransactionStatus::Unknown {
+            self.read_history_start().await?.check_window(valid_from)?;
+        }
+        Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false })
     }
 
     pub async fn get_block(
@@ -143,7 +150,7 @@ impl Service {
         }
         let latest_height =
             self.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
-        let height = height.unwrap_or(latest_height);
+        let height = height.map_or_else(|| self.check_recency().map(|()| latest_height), Ok)?;
         let mut result = wait_for_block_log(|| self.read_block_result(height, detail)).await?;
         result.certified_header.take_if(|_| known_heights.contains(&height));
         Ok(result)

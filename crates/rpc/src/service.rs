@@ -10,6 +10,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::cache::BlockCache;
 use crate::connection::Connection;
+use crate::coverage::HistoryStart;
 use crate::events::EventProver;
 use crate::index::{Location, TransactionIndex};
 use crate::limits::{
@@ -28,6 +29,7 @@ pub struct Service {
     pub started_at: Timestamp,
     pub index: Arc<TransactionIndex>,
     pub tracker: Tracker,
+    pub history_start: Mutex<HistoryStart>,
     /// Filled by the feed. Reads of old blocks use a cache of their own, so they evict nothing here.
     pub recent_blocks: BlockCache<BlockReceipts>,
     loaded_blocks: BlockCache<BlockReceipts>,
@@ -78,6 +80,7 @@ impl Service {
             started_at: Timestamp::read_system_clock(),
             index,
             tracker: Tracker::default(),
+            history_start: Mutex::default(),
             recent_blocks: BlockCache::new(),
             loaded_blocks: BlockCache::new(),
             loaded_events: BlockCache::new(),

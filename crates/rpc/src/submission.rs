@@ -11,7 +11,7 @@ use jonquil_api::{
 use jonquil_engine::SubmissionError;
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
-use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
+use jonquil_types::{Height, NodePhase, Timestamp, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
 use crate::connection::Connection;
@@ -27,7 +27,17 @@ struct Candidate<'a> {
     /// In the call.
     index: usize,
     id: TransactionId,
+    valid_from: Timestamp,
     registration: Registration<'a>,
+}
+
+/// A refused transaction that may already be committed.
+struct PossibleResend {
+    /// In the call.
+    index: usize,
+    id: TransactionId,
+    valid_from: Timestamp,
+    refusal: Refusal,
 }
 
 impl Refusal {
@@ -131,7 +141,8 @@ impl Service {
         for (index, transaction) in self.screen_transactions(encoded, &mut results) {
             match self.tracker.register_transaction(&transaction, subscriber.as_ref()) {
                 Some(registration) => {
-                    candidates.push(Candidate { index, id: transaction.get_id(), registration });
+                    let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
+                    candidates.push(Candidate { index, id, valid_from, registration });
                     transactions.push(transaction);
                 }
                 None => results[index] = Some(Err(Refusal::from(AdmissionError::MempoolFull).to_error())),
@@ -208,7 +219,8 @@ impl Service {
         let is_forwarding = self.backend.is_forwarding();
         // Read before the lookups, which then rule out a commit up to this height.
         let pending_height = if is_forwarding { height.min(self.index.get_indexed_height()) } else { height };
-        for (Candidate { index, id, registration }, mut decision) in candidates.into_iter().zip(decisions) {
+        for (candidate, mut decision) in candidates.into_iter().zip(decisions) {
+            let Candidate { index, id, valid_from, registration } = candidate;
             // The lookup runs on this thread, because the filters of the index answer it for a new ID.
             if is_forwarding && decision.is_ok() && matches!(self.index.find_location(&id), Ok(Some(_))) {
                 decision = Err(AdmissionError::NonceUsed.into());
@@ -226,7 +238,7 @@ impl Service {
             if let Err(refusal) = decision
                 && refusal.may_hide_commit()
             {
-                possible_resends.push((index, id, refusal));
+                possible_resends.push(PossibleResend { index, id, valid_from, refusal });
             }
         }
         if !possible_resends.is_empty() {
@@ -238,18 +250,27 @@ impl Service {
     async fn resolve_resends(
         self: &Arc<Self>,
         height: Height,
-        resends: Vec<(usize, TransactionId, Refusal)>,
+        resends: Vec<PossibleResend>,
         results: &mut [Option<ItemResult>],
     ) {
         if height == Height(0) {
             return;
         }
         let inclusions = match self.wait_for_height(height).await {
-            Ok(_) => self.find_inclusions(resends.iter().map(|(_, id, _)| *id).collect(), height).await,
+            Ok(_) => self.find_inclusions(resends.iter().map(|resend| resend.id).collect(), height).await,
             Err(error) => vec![Err(error); resends.len()],
         };
+        let history_start = self.read_history_start().await;
         let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
-        for ((index, _, refusal), inclusion) in resends.into_iter().zip(inclusions) {
+        for (PossibleResend { index, valid_from, refusal, .. }, inclusion) in
+            resends.into_iter().zip(inclusions)
+        {
+            let inclusion = match inclusion {
+                Ok(None) => {
+                    history_start.clone().and_then(|start| start.check_window(valid_from)).map(|()| None)
+                }
+                found => found,
+            };
             results[index] = Some(match inclusion {
                 Ok(Some(_)) if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL => {
                     let message =
