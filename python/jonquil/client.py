@@ -27,6 +27,7 @@ class ClientOptions(TypedDict, total=False):
     max_send_count: int
     max_refusal_count: int
     max_read_attempt_count: int
+    max_block_age: float
 
 
 class BaseClient:

@@ -16,7 +16,7 @@ const MIN_KNOWN_LEVEL_COUNT: usize = MAX_QUERY_LIMIT as usize / 2;
 pub enum BookUpdate {
     /// Replaces all earlier state. It is the first update, and recurs only in a book of over 1,000 levels.
     Snapshot(OrderBook),
-    /// Of the height after that of the previous update.
+    /// Of the height after that of the previous update, and only of prices that the last snapshot covers.
     Changes(Vec<LevelChange>),
 }
 
@@ -50,13 +50,17 @@ impl BookSide {
         if self.side == Side::Buy { !price } else { price }
     }
 
-    fn apply_change(&mut self, &LevelChange { price, quantity, order_count, .. }: &LevelChange) {
+    /// Returns false for a price beyond the known levels, which is ignored because its neighbors are unknown.
+    fn apply_change(&mut self, &LevelChange { price, quantity, order_count, .. }: &LevelChange) -> bool {
         let rank = self.get_rank(price);
         if quantity == 0 {
-            self.levels.remove(&rank);
-        } else if self.last_known_rank.is_none_or(|last| rank <= last) {
+            return self.levels.remove(&rank).is_some();
+        }
+        let is_known = self.last_known_rank.is_none_or(|last| rank <= last);
+        if is_known {
             self.levels.insert(rank, PriceLevel { price, quantity, order_count });
         }
+        is_known
     }
 
     fn needs_snapshot(&self) -> bool {
@@ -87,18 +91,26 @@ impl Client {
 impl BookStream {
     /// Applies the next update and returns it. See [`Stream::receive_update`].
     pub async fn receive_update(&mut self) -> Result<Verified<BookUpdate>, ClientError> {
-        if self.bids.needs_snapshot() || self.asks.needs_snapshot() {
-            let min_height = self.changes.get_next_height();
-            *self = self.client.with_min_height(min_height).subscribe_book(self.market).await?;
+        loop {
+            if self.needs_snapshot() {
+                *self = self.client.with_min_height(self.get_height()).subscribe_book(self.market).await?;
+            }
+            if let Some(Verified { header, value }) = self.pending_snapshot.take() {
+                return Ok(Verified { header, value: BookUpdate::Snapshot(value) });
+            }
+            let Verified { header, value: mut changes } = self.changes.receive_update().await?;
+            changes.retain(|change| {
+                if change.side == Side::Buy { &mut self.bids } else { &mut self.asks }.apply_change(change)
+            });
+            // After a sweep of the known levels, these changes would show an empty side.
+            if !self.needs_snapshot() {
+                return Ok(Verified { header, value: BookUpdate::Changes(changes) });
+            }
         }
-        if let Some(Verified { header, value }) = self.pending_snapshot.take() {
-            return Ok(Verified { header, value: BookUpdate::Snapshot(value) });
-        }
-        let Verified { header, value: changes } = self.changes.receive_update().await?;
-        for change in &changes {
-            if change.side == Side::Buy { &mut self.bids } else { &mut self.asks }.apply_change(change);
-        }
-        Ok(Verified { header, value: BookUpdate::Changes(changes) })
+    }
+
+    fn needs_snapshot(&self) -> bool {
+        self.bids.needs_snapshot() || self.asks.needs_snapshot()
     }
 
     /// Returns the height that [`Self::get_book`] shows.
@@ -106,7 +118,8 @@ impl BookStream {
         self.changes.get_next_height() - 1
     }
 
-    /// Returns up to `depth` of the best levels of each side, with no level missing between them.
+    /// Returns up to `depth` of the best levels of each side, with no level missing between them. After each
+    /// update, at least 500 levels of a side are known, or all.
     pub fn get_book(&self, depth: u32) -> OrderBook {
         let (bids, has_more_bids) = self.bids.list_levels(depth as usize);
         let (asks, has_more_asks) = self.asks.list_levels(depth as usize);

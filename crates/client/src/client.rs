@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::endpoint::Endpoint;
 use crate::expiry::IdListCache;
+use crate::recency::TipPolls;
 use crate::resend_timer::ResendTimer;
 use crate::retry_budget::RetryBudget;
 use crate::submission::Waiters;
@@ -27,6 +28,7 @@ pub struct Client {
     all_endpoints: Arc<[Arc<Endpoint>]>,
     /// In order of preference; never empty.
     pub(crate) endpoints: Arc<[Arc<Endpoint>]>,
+    pub(crate) tip_polls: Arc<TipPolls>,
     min_height: Option<Height>,
 }
 
@@ -84,7 +86,11 @@ impl Client {
         let chain = get_chain_cache(trusted);
         // A transaction that misses a block or two must not look dropped on a chain with slower blocks.
         let interval_ratio = genesis.block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0);
-        let config = ClientConfig { resend_timeout: config.resend_timeout.mul_f64(interval_ratio), ..config };
+        let config = ClientConfig {
+            resend_timeout: config.resend_timeout.mul_f64(interval_ratio),
+            max_block_age: config.max_block_age.saturating_add(genesis.block_interval),
+            ..config
+        };
         let context = Arc::new(Context {
             resend_timer: ResendTimer::new(config.resend_timeout),
             retry_budget: RetryBudget::new(),
@@ -96,7 +102,13 @@ impl Client {
         });
         let endpoints: Arc<[_]> =
             endpoints.iter().map(|text| Endpoint::new(text, context.clone())).collect::<Result<_, _>>()?;
-        Ok(Self { context, all_endpoints: endpoints.clone(), endpoints, min_height: None })
+        Ok(Self {
+            context,
+            all_endpoints: endpoints.clone(),
+            endpoints,
+            tip_polls: Arc::default(),
+            min_height: None,
+        })
     }
 
     /// Returns a view that uses only the endpoints at `indexes` in the list given to [`Client::new`],
@@ -108,6 +120,7 @@ impl Client {
         assert!(!indexes.is_empty(), "indexes must not be empty");
         Self {
             endpoints: indexes.iter().map(|&index| self.all_endpoints[index].clone()).collect(),
+            tip_polls: Arc::default(),
             ..self.clone()
         }
     }

@@ -23,6 +23,9 @@ pub struct ClientConfig {
     pub max_refusal_count: usize,
     /// Nodes that one read is sent to, not counting those that cannot be connected to.
     pub max_read_attempt_count: usize,
+    /// An answer whose block is older than this, plus the block interval, is compared with the latest block of every
+    /// endpoint. It is replaced if one of those is newer by as much.
+    pub max_block_age: Duration,
     /// Time after the end of a validity window in which the client tries to verify the expiry.
     pub expiry_timeout: Duration,
     /// Time in which no endpoint serves a stream, after which `receive_update` fails.
@@ -43,6 +46,7 @@ impl Default for ClientConfig {
             max_send_count: 8,
             max_refusal_count: 3,
             max_read_attempt_count: 4,
+            max_block_age: Duration::from_secs(5),
             expiry_timeout: Duration::from_secs(30),
             stream_timeout: Duration::from_secs(30),
             change_timeout: Duration::from_secs(30),

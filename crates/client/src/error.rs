@@ -43,6 +43,11 @@ impl ClientError {
         }
     }
 
+    /// Whether two blocks are certified at one height, which failover must not hide.
+    pub(crate) fn is_fork(&self) -> bool {
+        matches!(self, Self::Verification { error: VerificationError::ConflictingCertificates(_), .. })
+    }
+
     /// Returns `self` or `earlier`, whichever says more about the request; `earlier` on a tie.
     pub(crate) fn select_informative(self, earlier: Option<Self>) -> Self {
         let get_rank = |error: &Self| match error {

@@ -13,6 +13,7 @@ mod error;
 mod expiry;
 mod history;
 mod reads;
+mod recency;
 mod resend_timer;
 mod retry_budget;
 mod send_window;

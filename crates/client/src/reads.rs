@@ -9,7 +9,7 @@ use jonquil_exchange::{
     Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query,
     TradeKeys, TradeKeysQuery,
 };
-use jonquil_types::{Address, BlockTimeline, Evidence, Height, TransactionId};
+use jonquil_types::{Address, BlockTimeline, Evidence, Height, Timestamp, TransactionId};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -46,15 +46,7 @@ impl Client {
             match result {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => {}
-                // Failover must not hide a fork.
-                Err(
-                    error @ ClientError::Verification {
-                        error: VerificationError::ConflictingCertificates(_),
-                        ..
-                    },
-                ) => {
-                    return Err(error);
-                }
+                Err(error) if error.is_fork() => return Err(error),
                 Err(error) => failure = Some(error.select_informative(failure)),
             }
         }
@@ -66,14 +58,18 @@ impl Client {
         &self,
         method: &str,
         query: Q,
-        build_parameters: impl FnOnce(Height, Vec<Height>) -> P,
+        build_parameters: impl Fn(Height, Vec<Height>) -> P,
     ) -> Result<Verified<Q::Answer>, ClientError> {
-        let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
-        let verify =
-            |result: StateResult<IgnoredAny>| verifier.verify_state(&query, min_height, &result).map(Some);
-        let verified = self
-            .try_endpoints(method, build_parameters(min_height, verifier.get_known_heights()), verify)
-            .await?;
+        let (verifier, query) = (self.get_verifier(), &query);
+        let read = |client: Self| {
+            let min_height = client.get_min_height();
+            let parameters = build_parameters(min_height, verifier.get_known_heights());
+            let verify = move |result: StateResult<IgnoredAny>| {
+                verifier.verify_state(query, min_height, &result).map(Some)
+            };
+            async move { client.try_endpoints(method, parameters, verify).await }
+        };
+        let verified = self.read_recent(read, |verified| &verified.header).await?;
         self.raise_highest_height(verified.get_height());
         Ok(verified)
     }
@@ -142,11 +138,16 @@ impl Client {
         .await
     }
 
-    /// Asks further nodes while none proves a confirmation, since nothing else can be proven.
+    /// Asks further nodes while none proves a confirmation, since nothing else can be proven. Fails with
+    /// `HistoryPruned` if each of them lacks blocks that may include the transaction.
     pub async fn get_transaction(&self, id: TransactionId) -> Result<TransactionLookup, ClientError> {
         let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
-        let parameters =
-            GetTransactionParameters { id, min_height, known_heights: verifier.get_known_heights() };
+        let parameters = GetTransactionParameters {
+            id,
+            valid_from: Timestamp(0),
+            min_height,
+            known_heights: verifier.get_known_heights(),
+        };
         let mut claim = None;
         let verify = |result: TransactionResult| match verifier.verify_transaction(id, &result)? {
             TransactionLookup::Confirmed(confirmation) => Ok(Some(confirmation)),
@@ -173,13 +174,25 @@ impl Client {
         height: Option<Height>,
         detail: BlockDetail,
     ) -> Result<VerifiedBlock, ClientError> {
+        let fetch = |client: Self| async move { client.fetch_block(height, detail).await };
+        let block = match height {
+            Some(_) => self.fetch_block(height, detail).await?,
+            None => self.read_recent(fetch, |block| &block.header).await?,
+        };
+        self.raise_highest_height(block.header.get_height());
+        Ok(block)
+    }
+
+    pub(crate) async fn fetch_block(
+        &self,
+        height: Option<Height>,
+        detail: BlockDetail,
+    ) -> Result<VerifiedBlock, ClientError> {
         // A block never changes, so a node that is behind may serve any that it has.
         let min_height = height.unwrap_or_else(|| self.get_min_height());
         let parameters = GetBlockParameters { height, detail, min_height, known_heights: Vec::new() };
         let verify = |result| self.get_verifier().verify_block(height, min_height, detail, result).map(Some);
-        let block = self.try_endpoints(methods::GET_BLOCK, parameters, verify).await?;
-        self.raise_highest_height(block.header.get_height());
-        Ok(block)
+        self.try_endpoints(methods::GET_BLOCK, parameters, verify).await
     }
 
     /// Not verified: the answer as the node gave it, for a caller that audits the node's own certificate.

@@ -21,6 +21,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 /// A node whose updates fall this many timeouts behind the block times is suspended. By default that is 8 s,
 /// which exceeds what the clock tolerance of the proposers can cause.
 const MAX_DELAY_TIMEOUT_COUNT: u32 = 4;
+/// While a much newer block is known, a node must send updates this many times faster than the block times advance.
+const MIN_CATCH_UP_SPEED: u32 = 2;
 
 /// Verified updates in ascending order of height, at most one per height. Dropping it unsubscribes.
 pub struct Stream<T> {
@@ -58,10 +60,16 @@ struct Outage {
 
 impl Source {
     /// Returns the new `delay`. It needs no synchronized clock, and a slow caller does not raise it.
-    fn record_update(&mut self, wait_duration: Duration, block_time: Timestamp) -> Duration {
+    fn record_update(
+        &mut self,
+        wait_duration: Duration,
+        block_time: Timestamp,
+        is_lagging: bool,
+    ) -> Duration {
         let advance =
             self.block_time.replace(block_time).map_or(wait_duration, |previous| block_time - previous);
-        self.delay = (self.delay + wait_duration).saturating_sub(advance);
+        let allowed_wait = if is_lagging { advance / MIN_CATCH_UP_SPEED } else { advance };
+        self.delay = (self.delay + wait_duration).saturating_sub(allowed_wait);
         self.delay
     }
 
@@ -107,9 +115,7 @@ impl<T> Stream<T> {
 
     fn record_failure(&mut self, index: usize, error: ClientError) -> Result<(), ClientError> {
         self.source = None;
-        // Failover must not hide a fork.
-        if let ClientError::Verification { error: VerificationError::ConflictingCertificates(_), .. } = error
-        {
+        if error.is_fork() {
             return Err(error);
         }
         tracing::debug!(%error, next_height = %self.next_height, "a stream changes its endpoint");
@@ -206,8 +212,10 @@ impl<T> Stream<T> {
         match self.verify_notification(&notification) {
             Ok(update) => {
                 let (block_time, max_delay) = (update.header.header.time, timeout * MAX_DELAY_TIMEOUT_COUNT);
-                if self.source.take_if(|it| it.record_update(wait_duration, block_time) > max_delay).is_some()
-                {
+                let is_lagging = self.client.is_lagging(&update.header);
+                let is_slow =
+                    |it: &mut Source| it.record_update(wait_duration, block_time, is_lagging) > max_delay;
+                if self.source.take_if(is_slow).is_some() {
                     endpoint.record_overdue(Instant::now());
                 }
                 Ok(Some(update))

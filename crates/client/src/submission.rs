@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
-use jonquil_api::ErrorKind;
-use jonquil_types::{Timestamp, Transaction, TransactionId};
+use jonquil_api::{ErrorKind, RetryHint};
+use jonquil_types::{Timestamp, Transaction, TransactionId, verify_transactions};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -235,6 +235,25 @@ impl Submission {
         budget.allows_retry()
     }
 
+    /// Boxed, because this rare path would otherwise set the size of every submission.
+    async fn resolve_outcome(&self) -> Outcome {
+        Box::pin(self.client.resolve_transaction(&self.transaction)).await
+    }
+
+    /// After the window, a final refusal reads as "it never executed", so that is verified instead.
+    async fn report_refusal(&self, error: ClientError) -> Outcome {
+        let is_final = error.get_rpc_error().is_some_and(|it| it.kind.get_retry_hint() != RetryHint::Later);
+        let has_ended = self.transaction.get_window().expires_at <= Timestamp::read_system_clock();
+        // A transaction of another chain may have executed there.
+        let is_authentic =
+            || verify_transactions(self.client.get_chain_id(), vec![self.transaction.clone()])[0].is_ok();
+        if is_final && has_ended && is_authentic() {
+            self.resolve_outcome().await
+        } else {
+            Outcome::Refused(error)
+        }
+    }
+
     async fn drive_attempts(&mut self, mut attempt: Attempt) -> Outcome {
         let context = self.client.context.clone();
         let config = &context.config;
@@ -268,7 +287,7 @@ impl Submission {
                     }
                     let error = error.select_informative(refusal.take());
                     if !may_be_pending && (is_pass_complete || refusal_count >= config.max_refusal_count) {
-                        return Outcome::Refused(error);
+                        return self.report_refusal(error).await;
                     }
                     refusal = Some(error);
                 }
@@ -282,9 +301,8 @@ impl Submission {
                 self.transaction.get_window().expires_at - Timestamp::read_system_clock();
             if send_count >= config.max_send_count || (may_be_pending && remaining_validity.is_zero()) {
                 return match refusal.filter(|_| !may_be_pending) {
-                    Some(error) => Outcome::Refused(error),
-                    // Boxed, because this rare path would otherwise set the size of every submission.
-                    None => Box::pin(self.client.resolve_transaction(&self.transaction)).await,
+                    Some(error) => self.report_refusal(error).await,
+                    None => self.resolve_outcome().await,
                 };
             }
             attempt = self.send_to_next_endpoint();

@@ -38,6 +38,7 @@ fn build_config(options: &Bound<'_, PyDict>) -> PyResult<ClientConfig> {
             "request_timeout" => config.request_timeout = get_duration()?,
             "coalescing_interval" => config.coalescing_interval = get_duration()?,
             "resend_timeout" => config.resend_timeout = get_duration()?,
+            "max_block_age" => config.max_block_age = get_duration()?,
             "expiry_timeout" => config.expiry_timeout = get_duration()?,
             "stream_timeout" => config.stream_timeout = get_duration()?,
             "max_send_count" => config.max_send_count = get_count()?,

@@ -91,8 +91,9 @@ fn refusals_of_the_validator_reach_the_client() {
     let (chain_id, now) = (cluster.localnet.get_genesis().compute_chain_id(), Timestamp::read_system_clock());
     for (chain_id, nonce, time, expected_message) in [
         (Default::default(), 1, now, "signature"),
+        (Default::default(), 1, now - 5 * TIMEOUT, "signature"),
         (chain_id, original.get_nonce(), now, "nonce"),
-        (chain_id, 2, now - 5 * TIMEOUT, "expires_at"),
+        (chain_id, 2, now - 5 * TIMEOUT, "no block of its validity window"),
     ] {
         let transaction = sign_transaction(chain_id, 500, nonce, time, original.get_payload());
         let arguments = format!("tx submit {}", BASE64_STANDARD.encode(transaction.as_bytes()));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jonquil_api::Base64;
 use jonquil_client::{BlockDetail, Client, ClientConfig, ErrorKind, TransactionLookup};
-use jonquil_types::{Height, Timestamp, Transaction};
+use jonquil_types::{Height, Transaction};
 use serde_json::json;
 
 use crate::mock_chain::*;
@@ -88,11 +88,14 @@ async fn a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor
     assert_eq!(error.unwrap_err().get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
     // The first commit ends the gap in the feed, the second starts an expiry sweep, and the third follows it.
     let expires_at = transaction.get_window().expires_at;
-    for min_block_time in [Timestamp(0), expires_at, expires_at] {
-        chain.set_min_block_time(min_block_time);
+    for block_time in [None, Some(expires_at), Some(expires_at)] {
+        chain.set_block_time(block_time);
         let client = client.with_min_height(chain.commit_block(Vec::new()));
-        wait_until(async || client.get_transaction(transaction.get_id()).await.is_ok()).await;
-        assert_eq!(client.get_transaction(transaction.get_id()).await, Ok(TransactionLookup::Unknown));
+        wait_until(async || {
+            let error = client.get_transaction(transaction.get_id()).await.unwrap_err();
+            error.get_rpc_error().unwrap().kind == ErrorKind::HistoryPruned
+        })
+        .await;
     }
 }
 

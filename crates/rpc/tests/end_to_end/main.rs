@@ -6,6 +6,7 @@ mod history;
 mod lying_nodes;
 mod mock_chain;
 mod openrpc;
+mod outdated_nodes;
 mod protocol;
 mod proxy;
 mod rate_limits;

@@ -44,7 +44,8 @@ struct Ledger {
     used_nonces: HashSet<NonceKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
     damaged_height: Option<Height>,
-    min_block_time: Timestamp,
+    block_time: Option<Timestamp>,
+    first_stored_height: Height,
     pending_change: Option<Arc<SignedChange>>,
 }
 
@@ -193,7 +194,7 @@ impl Chain {
             height: Height(ledger.blocks.len() as u64 + 1),
             parent_id: parent
                 .map_or(self.genesis.compute_chain_id().to_genesis_block_id(), |parent| parent.get_id()),
-            time: Timestamp::read_system_clock().max(ledger.min_block_time),
+            time: ledger.block_time.unwrap_or_else(Timestamp::read_system_clock),
             ..BlockPosition::default()
         };
         ledger.pending_nonces.clone_from(&ledger.withheld_nonces);
@@ -234,9 +235,14 @@ impl Chain {
         });
     }
 
-    /// Lets later blocks run ahead of the system clock.
-    pub fn set_min_block_time(&self, time: Timestamp) {
-        self.ledger.lock().min_block_time = time;
+    /// Sets the time of later blocks. `None` is the system clock.
+    pub fn set_block_time(&self, time: Option<Timestamp>) {
+        self.ledger.lock().block_time = time;
+    }
+
+    /// The nodes that start later have no block below `height`.
+    pub fn set_first_stored_height(&self, height: Height) {
+        self.ledger.lock().first_stored_height = height;
     }
 
     /// No node can read the block at `height` from its disk.
@@ -278,6 +284,8 @@ impl Chain {
             .iter()
             .take(last_height.0 as usize)
             .for_each(|block| backend.store_block(block));
+        let first_height = self.ledger.lock().first_stored_height;
+        backend.block_log.lock().retain(|height, _| *height >= first_height);
         let config = RpcConfig {
             listen_address: ([127, 0, 0, 1], port).into(),
             index_directory: directory.path().join("index"),
