@@ -110,7 +110,7 @@ fn bad_input_is_refused_and_changes_nothing() {
     assert_refused(sign_payload(chain_id, original.get_nonce(), now, payload).as_bytes(), "nonce");
     assert_refused(
         sign_payload(chain_id, 2, now - 5 * TIMEOUT, payload).as_bytes(),
-        "expires_at is not after",
+        "no block of its validity window",
     );
     assert_refused(sign_payload(chain_id, 3, now, b"\xff").as_bytes(), "malformed");
     assert_refused(&[1; 9000], "exceeds the limit");

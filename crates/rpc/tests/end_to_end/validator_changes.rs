@@ -69,7 +69,8 @@ async fn retired_set_cannot_certify_for_a_client_that_knows_the_change() {
     let client = Client::new(&chain.genesis, &[node.get_endpoint()], config.clone()).unwrap();
     assert!(client.get_verifier().verify_header(forged).is_err());
     commit_rotation(&chain, &node, 5);
-    chain.commit_block(Vec::new());
+    // The node learns of a commit on another thread.
+    let client = client.with_min_height(chain.commit_block(Vec::new()));
     assert_eq!(client.get_block(None, BlockDetail::Header).await.unwrap().header.get_height(), Height(3));
     let Err(ClientError::Verification { error, .. }) =
         client.get_block(Some(Height(1)), BlockDetail::Header).await
