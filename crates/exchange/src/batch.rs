@@ -47,14 +47,14 @@ impl TransactionContext<'_, '_, '_> {
     }
 
     fn execute_all_or_nothing(&mut self, items: &[Operation]) -> Receipt {
-        let (start_budget, trade_count) = (self.ledger.budget, self.ledger.trades.len());
+        let trade_count = self.ledger.trades.len();
         self.ledger.overlay.begin_savepoint();
         let execute_item = |(item_index, item)| match self.execute_operation(item) {
             Ok(receipt) if receipt.is_incomplete() => Err((item_index, FailureReason::WorkLimit)),
             result => result.map_err(|reason| (item_index, reason)),
         };
         let outcome: Result<Vec<Receipt>, _> = (0..).zip(items).map(execute_item).collect();
-        self.ledger.budget.end_reversible_batch(start_budget, outcome.is_err());
+        self.ledger.budget.end_reversible_batch(outcome.is_err());
         match outcome {
             Ok(results) => {
                 self.ledger.overlay.release_savepoint();

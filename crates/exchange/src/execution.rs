@@ -76,7 +76,7 @@ fn execute_request(
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
     require_condition(is_fee_paid, FailureReason::InsufficientFee)?;
     let payload = payload.as_ref().map_err(|reason| *reason)?;
-    ledger.budget.begin_transaction();
+    ledger.budget.begin_transaction(owner);
     TransactionContext { ledger, parameters, owner }.execute_operation(&payload.operation)
 }
 

@@ -7,15 +7,22 @@ use jonquil_types::{Priority, PublicKey};
 use support::{Chain, build_order, get_address};
 
 const ALLOWANCE: u32 = TRANSACTION_STEP_ALLOWANCE;
+const MATCH_SHARE: u32 = compute_reserve_share(MAX_BLOCK_MATCHES);
+const CANCEL_SHARE: u32 = compute_reserve_share(MAX_BLOCK_CANCELS);
 const CANCEL: Operation = Operation::Cancel { market: 0, order_id: u64::MAX };
 
 /// Account 1 has `order_count` asks of quantity 1 at price 10 in market 0.
 fn build_book(order_count: u32) -> Chain {
     let mut chain = Chain::new(0, [(1, 1, u64::MAX), (1, 0, 1000), (2, 0, u64::MAX)]);
-    let orders: Vec<_> = (0..order_count).map(|id| build_order(id.into(), Side::Sell, 10, 1)).collect();
-    let batches = orders.chunks(MAX_BATCH_ITEMS).map(|items| (1, build_batch(BatchMode::PerItem, items)));
-    chain.commit_operations(batches);
+    place_orders(&mut chain, 1, Side::Sell, 10, order_count);
     chain
+}
+
+fn place_orders(chain: &mut Chain, account: u64, side: Side, price: u64, order_count: u32) {
+    let orders: Vec<_> = (0..order_count).map(|id| build_order(id.into(), side, price, 1)).collect();
+    let batches =
+        orders.chunks(MAX_BATCH_ITEMS).map(|items| (account, build_batch(BatchMode::PerItem, items)));
+    chain.commit_operations(batches);
 }
 
 fn build_batch(mode: BatchMode, items: &[Operation]) -> Operation {
@@ -28,11 +35,11 @@ fn build_bid(quantity: u32) -> Operation {
 
 #[test]
 fn takers_beyond_the_match_limit_are_truncated_and_leave_the_book_uncrossed() {
-    let mut chain = build_book(MAX_BLOCK_MATCHES + 200);
+    let mut chain = build_book(MAX_BLOCK_MATCHES + MATCH_SHARE + 200);
     let quantities = [50_000, 50_000, ALLOWANCE, ALLOWANCE + 1];
     let receipts = chain.commit_operations(quantities.map(|quantity| (2, build_bid(quantity))));
     let outcomes = receipts.iter().map(|receipt| (receipt.get_fills().len() as u32, receipt.is_incomplete()));
-    let remainder = MAX_BLOCK_MATCHES + 2 * ALLOWANCE - 50_000;
+    let remainder = MAX_BLOCK_MATCHES + MATCH_SHARE + 2 * ALLOWANCE - 50_000;
     assert_eq!(
         Vec::from_iter(outcomes),
         [(50_000, false), (remainder, true), (ALLOWANCE, false), (ALLOWANCE, true)]
@@ -66,7 +73,7 @@ fn aborted_batches_change_no_root_and_do_not_limit_other_takers() {
 
 #[test]
 fn cancel_all_stops_at_the_limits_and_continues_from_its_receipt() {
-    let mut chain = build_book(MAX_BLOCK_CANCELS + 100);
+    let mut chain = build_book(MAX_BLOCK_CANCELS + CANCEL_SHARE + 100);
     let cancel_all = |market, from_order_id| (1, Operation::CancelAll { market, from_order_id });
     let scan_count = MAX_BLOCK_SKIPS / MAX_BLOCK_CANCELS;
     let mut operations = vec![cancel_all(Some(1), 0); scan_count as usize];
@@ -75,13 +82,41 @@ fn cancel_all_stops_at_the_limits_and_continues_from_its_receipt() {
     let [first_scan, .., last_scan, cancellation] = &receipts[..] else { unreachable!() };
     assert_eq!(*first_scan, Receipt::CancelledAll { order_count: 0, next_order_id: None });
     assert!(last_scan.is_incomplete());
-    let order_count = MAX_BLOCK_CANCELS + ALLOWANCE;
+    let order_count = MAX_BLOCK_CANCELS + CANCEL_SHARE + ALLOWANCE;
     assert_eq!(*cancellation, Receipt::CancelledAll { order_count, next_order_id: Some(order_count.into()) });
     assert_eq!(
         chain.commit_operations([cancel_all(Some(0), order_count.into())]),
         [Receipt::CancelledAll { order_count: 100 - ALLOWANCE, next_order_id: None }]
     );
     assert_eq!(chain.run_query(AccountQuery { address: get_address(1) }).get_balance(1).held, 0);
+}
+
+#[test]
+fn an_account_that_uses_up_every_limit_leaves_a_share_to_each_other_account() {
+    const ORDER_COUNT: u32 = 60;
+    const FIRST_ACCOUNT: u64 = 3;
+    let accounts = FIRST_ACCOUNT..FIRST_ACCOUNT + u64::from(RESERVE_SHARE_COUNT) + 1;
+    let funds = accounts.clone().map(|account| (account, 0, u64::MAX));
+    let mut chain = Chain::new(0, funds.chain([(1, 1, u64::MAX), (1, 0, u64::MAX)]));
+    place_orders(&mut chain, 1, Side::Sell, 10, 90_000);
+    place_orders(&mut chain, FIRST_ACCOUNT, Side::Buy, 1, ORDER_COUNT);
+    let cancel_all = |market| Operation::CancelAll { market: Some(market), from_order_id: 0 };
+    let buy = |quantity: u32| build_order(u64::MAX, Side::Buy, 10, quantity.into());
+    let buy_or_abort = |quantity| build_batch(BatchMode::AllOrNothing, &[buy(quantity)]);
+    let flood = [cancel_all(1), cancel_all(1), buy_or_abort(90_000), buy(90_000), cancel_all(0)];
+    let ordinary = [cancel_all(1), cancel_all(0), buy_or_abort(ORDER_COUNT)];
+    let takers = accounts.skip(1).map(|account| (account, buy(ALLOWANCE + MATCH_SHARE)));
+    let receipts = chain.commit_operations(
+        (flood.map(|item| (1, item)).into_iter())
+            .chain(ordinary.map(|item| (FIRST_ACCOUNT, item)))
+            .chain(takers),
+    );
+
+    let is_limited = |receipt: &Receipt| receipt.is_incomplete() || receipt.get_failure_reason().is_some();
+    let limited: Vec<_> = receipts.iter().map(is_limited).collect();
+    assert_eq!(limited[..8], [false, true, true, true, true, false, false, false]);
+    // The first two accounts have drawn on the reserve of matches too.
+    assert_eq!(limited[8..], [vec![false; RESERVE_SHARE_COUNT as usize - 2], vec![true; 2]].concat());
 }
 
 #[test]
