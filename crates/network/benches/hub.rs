@@ -51,7 +51,7 @@ fn build_address(index: usize) -> SocketAddr {
 
 /// Validator 0 is the hub, and the only one that knows addresses and delays its frames.
 fn start_node(index: usize, hub_peers: &[Peer], echo: &Echo) -> (Network, Receiver<PeerEvent>) {
-    let strip_peer = |peer: &Peer| Peer { address: None, emulated_delay: Duration::ZERO, ..*peer };
+    let strip_peer = |peer: &Peer| Peer { addresses: Vec::new(), emulated_delay: Duration::ZERO, ..*peer };
     let config = NetworkConfig {
         chain_id: ChainId::default(),
         key: derive_validator_key(0, ValidatorIndex(index as u16)),
@@ -80,7 +80,7 @@ fn measure_hub(validator_count: usize, is_delayed: bool) {
     let build_peer = |index: usize| Peer {
         index: ValidatorIndex(index as u16),
         public_key: derive_validator_key(0, ValidatorIndex(index as u16)).get_public_key(),
-        address: Some(build_address(index).to_string()),
+        addresses: vec![build_address(index).to_string()],
         emulated_delay: Duration::from_millis(if is_delayed { DELAYS_MS[index % 4] } else { 0 }),
     };
     let peers: Vec<_> = (0..validator_count).map(build_peer).collect();

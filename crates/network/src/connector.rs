@@ -166,9 +166,11 @@ impl Supervisor {
             let (sender, receiver) = mpsc::channel(MAX_ACCEPTED_CONNECTIONS);
             self.router.accepted_senders.lock().insert(index, sender);
             tokio::spawn(sessions.clone().accept_sessions(receiver))
-        } else if let Some(address) = peer.address.clone() {
-            let dialer = Dialer::new(&self.identity, self.chain_id, (public_key, index), address)?;
-            tokio::spawn(sessions.clone().dial_sessions(dialer))
+        } else if !peer.addresses.is_empty() {
+            let build_dialer =
+                |address| Dialer::new(&self.identity, self.chain_id, (public_key, index), address);
+            let dialers = peer.addresses.iter().cloned().map(build_dialer).collect::<io::Result<_>>()?;
+            tokio::spawn(sessions.clone().dial_sessions(dialers))
         } else {
             tracing::warn!(peer = %index, "cannot dial {public_key}: no address is configured");
             return Ok(());
@@ -231,10 +233,12 @@ impl InboundRouter {
 }
 
 impl PeerSessions {
-    async fn dial_sessions(self: Arc<Self>, dialer: Dialer) {
+    /// Keeps to one of `dialers` until it fails.
+    async fn dial_sessions(self: Arc<Self>, dialers: Vec<Dialer>) {
         let mut redial_delay = MIN_REDIAL_DELAY;
-        let mut reported_error_kind = None;
+        let mut candidates: VecDeque<_> = dialers.into_iter().map(|dialer| (dialer, None)).collect();
         loop {
+            let (dialer, reported_error_kind) = &mut candidates[0];
             match dialer.dial_session().await {
                 Ok(streams) => {
                     let started_at = Instant::now();
@@ -242,16 +246,19 @@ impl PeerSessions {
                     if started_at.elapsed() >= STABLE_SESSION_DURATION {
                         redial_delay = MIN_REDIAL_DELAY;
                     }
-                    reported_error_kind = None;
+                    *reported_error_kind = None;
                 }
-                Err(error) if reported_error_kind != Some(error.kind()) => {
-                    reported_error_kind = Some(error.kind());
+                Err(error) if *reported_error_kind != Some(error.kind()) => {
+                    *reported_error_kind = Some(error.kind());
                     tracing::info!(peer = %self.peer, "cannot connect to {:?}: {error}", dialer.get_address());
                 }
                 Err(_) => {}
             }
+            if reported_error_kind.is_some() {
+                candidates.rotate_left(1);
+            }
             sleep(redial_delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            let is_rejected = reported_error_kind == Some(io::ErrorKind::InvalidData);
+            let is_rejected = candidates.iter().all(|(_, kind)| *kind == Some(io::ErrorKind::InvalidData));
             redial_delay = (redial_delay * 2).min(if is_rejected {
                 MAX_REJECTED_REDIAL_DELAY
             } else {

@@ -89,8 +89,9 @@ pub struct Peer {
     /// Names the peer in frames and events. All nodes agree on it, and no other key ever gets it.
     pub index: ValidatorIndex,
     pub public_key: PublicKey,
-    /// `host:port`, resolved on each dial. Of each pair, the validator with the lower index dials.
-    pub address: Option<String>,
+    /// Each is `host:port`, resolved on each dial. They are dialled in turn until one authenticates as `public_key`.
+    /// Of each pair, the validator with the lower index dials.
+    pub addresses: Vec<String>,
     /// Emulated one-way delay of the frames sent to this peer; zero in production.
     pub emulated_delay: Duration,
 }

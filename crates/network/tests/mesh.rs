@@ -58,7 +58,7 @@ fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkC
     let peers = (0..).zip(addresses).map(|(index, address)| Peer {
         index: ValidatorIndex(index),
         public_key: derive_validator_key(0, ValidatorIndex(index)).get_public_key(),
-        address: Some(format!("localhost:{}", address.port())),
+        addresses: vec![format!("localhost:{}", address.port())],
         emulated_delay: Duration::ZERO,
     });
     NetworkConfig {
@@ -265,7 +265,7 @@ fn start_proxy(target: SocketAddr, generation: Arc<AtomicU64>) -> SocketAddr {
 fn silent_session_times_out_and_a_newer_one_replaces_it() {
     let (addresses, generation) = (allocate_addresses(2), Arc::new(AtomicU64::new(0)));
     let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
-    dialer.peers[1].address = Some(start_proxy(addresses[1], generation.clone()).to_string());
+    dialer.peers[1].addresses = vec![start_proxy(addresses[1], generation.clone()).to_string()];
     listener.transport.peer_timeout = Duration::from_secs(3600);
     let peer_timeout = dialer.transport.peer_timeout;
     let [listener, dialer] = [listener, dialer].map(TestNode::start_validator);
@@ -299,4 +299,14 @@ fn added_peer_joins_and_removed_peer_is_refused() {
     wait_until("the removed peer is refused", || node.get_counter("network_rejected_handshakes") > 0);
     assert!(node.events.is_empty());
     drop(removed);
+}
+
+#[test]
+fn a_peer_is_reached_at_whichever_of_its_addresses_is_right() {
+    for wrong_position in [0, 1] {
+        // The own listener accepts the connection, and has another key.
+        start_mesh(2, |config| {
+            config.peers[1].addresses.insert(wrong_position, config.listen_address.to_string())
+        });
+    }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use jonquil_engine::{MeshPeer, PeerTable, Verifier};
 use jonquil_network::{Membership, NetworkConfig, Peer};
-use jonquil_types::PublicKey;
 use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
 
 use crate::{Home, NetworkSection};
@@ -19,17 +18,15 @@ pub(crate) struct Mesh {
 }
 
 fn list_peers(section: &NetworkSection, table: &PeerTable) -> Vec<Peer> {
-    let (own_peer, genesis_set) = (table.get_own_peer(), &table.get_history().get_committees()[0].validators);
-    // The configured address of a genesis validator is older than any in a change.
-    let get_override =
-        |key: &PublicKey| section.peers.get(key).filter(|_| genesis_set.find_index(*key).is_none());
+    let own_peer = table.get_own_peer();
+    // Either address may be the outdated one.
+    let list_addresses = |announced: Option<&String>, configured: Option<&String>| {
+        announced.into_iter().chain(configured.filter(|_| configured != announced)).cloned().collect()
+    };
     let build_peer = |MeshPeer { mesh_index, public_key, region, peer_address }: &MeshPeer| Peer {
         index: *mesh_index,
         public_key: *public_key,
-        address: get_override(public_key)
-            .or(peer_address.as_ref())
-            .or(section.peers.get(public_key))
-            .cloned(),
+        addresses: list_addresses(peer_address.as_ref(), section.peers.get(public_key)),
         emulated_delay: get_reference_delay(&own_peer.region, region)
             .filter(|_| section.emulate_latency)
             .unwrap_or(Duration::ZERO),

@@ -96,18 +96,18 @@ fn unknown_peer_cannot_join_the_mesh() {
     let genesis = jonquil_types::Genesis::read_file(&workspace.get_path("net/genesis.json")).unwrap();
     let key = jonquil_node::read_key_file(&workspace.get_path("unknown/validator.key")).unwrap();
     let target_key = get_text(&workspace.run_json("keys show v1/validator.key")["address"]).parse().unwrap();
-    let build_peer = |index, public_key, address| jonquil_network::Peer {
+    let build_peer = |index, public_key, addresses| jonquil_network::Peer {
         index: jonquil_types::ValidatorIndex(index),
         public_key,
-        address,
+        addresses,
         emulated_delay: Default::default(),
     };
     let config = jonquil_network::NetworkConfig {
         chain_id: genesis.compute_chain_id(),
         listen_address: ([127, 0, 0, 1], unknown.peer_port).into(),
         peers: vec![
-            build_peer(0, key.get_public_key(), None),
-            build_peer(1, target_key, Some(format!("127.0.0.1:{}", target.peer_port))),
+            build_peer(0, key.get_public_key(), Vec::new()),
+            build_peer(1, target_key, vec![format!("127.0.0.1:{}", target.peer_port)]),
         ],
         key,
         transport: Default::default(),
