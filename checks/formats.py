@@ -264,4 +264,6 @@ def verify_balance(state_root: bytes, public_key: bytes, proof: str, asset: int 
         key, value, next_slot = get_record(next_slot)
     if key != balance_key:
         return 0, 0
-    return int.from_bytes(value[1 : 1 + value[0]], "little"), int.from_bytes(value[1 + value[0] :], "little")
+    amounts = Reader(value)
+    free, held = (int.from_bytes(amounts.read(amounts.read(1)[0]), "little") for _ in range(2))
+    return free, held

@@ -200,8 +200,8 @@ class HistoryPage:
     entries: tuple[AccountEntry, ...]
     next_cursor: str | None
     """`None` on the last page. An earlier page may have fewer entries than the limit."""
-    earliest_height: int
-    """The node claims to have no history below this height."""
+    height: int | None
+    """The height at which the first entry is the newest. `None` for a request with a cursor."""
 
 
 @dataclass(frozen=True, slots=True)

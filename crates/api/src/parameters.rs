@@ -1,11 +1,11 @@
 //! Parameters. Each method takes one JSON object, in which an unknown member is an error.
 
-use jonquil_exchange::{MarketId, OrderId};
+use jonquil_exchange::{MarketId, OrderId, Position};
 use jonquil_types::{Address, Height, Timestamp, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
 
-use crate::{Base64, HistoryCursor};
+use crate::Base64;
 
 const DEFAULT_BOOK_DEPTH: u32 = 10;
 const DEFAULT_PAGE_LIMIT: u32 = 100;
@@ -69,8 +69,8 @@ define_read_parameters!(GetAccountParameters {
 
 define_read_parameters!(GetAccountHistoryParameters {
     pub address: Address,
-    /// Exclusive: `next_cursor` of the previous page.
-    pub cursor: Option<HistoryCursor>,
+    /// The newest entry of the page: `next_cursor` of the previous page.
+    pub cursor: Option<Position>,
     #[serde(default = "get_default_limit")]
     pub limit: u32,
     #[serde(default)]

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use jonquil_exchange::{MarketEvents, MarketId, OrderBook};
+use jonquil_exchange::{ListHeads, MarketEvents, MarketId, OrderBook};
 use jonquil_types::{Address, EventProof, Height};
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,9 @@ pub struct SubscribeBookParameters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Notification {
-    /// On a stream of one account: it had no data up to and including this block.
     Block(BlockResult),
+    /// On a stream of one account: its newest entry at this height precedes the next height of the stream.
+    Idle(StateResult<ListHeads>),
     Account(AccountBatch),
     Events(EventBatch),
     Snapshot(StateResult<OrderBook>),

@@ -154,7 +154,7 @@ impl Localnet {
             layout.update_config(&mut config, &genesis, index);
             // Under load the validators keep their default, so that the report measures that.
             if !options.load.is_load_requested() {
-                config.rpc.account_history.get_or_insert(true);
+                config.rpc.account_index.get_or_insert(true);
             }
             write_config(&home, &config)?;
         }

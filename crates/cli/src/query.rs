@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Subcommand;
-use jonquil_client::{BlockDetail, ClientError, ErrorKind, HistoryCursor, TransactionLookup, Verified};
-use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, PriceLevel};
+use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified};
+use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, Position, PriceLevel};
 use jonquil_types::{Height, TransactionId};
 use serde::Serialize;
 use serde_json::json;
@@ -31,13 +31,13 @@ pub enum QueryCommand {
         session: SessionOptions,
     },
     /// Show the transactions that an account sent and the payments that it received, newest first
-    #[command(after_help = "Example:\n  jonquil query history 1 --limit 20 --cursor 1200:0")]
+    #[command(after_help = "Example:\n  jonquil query history 1 --limit 20")]
     History {
         /// Address, or index of a test account
         account: AccountName,
-        /// Show the entries before this position, as printed by the previous page
+        /// Continue at this entry, as printed by the previous page
         #[arg(long, value_name = "HEIGHT:INDEX")]
-        cursor: Option<HistoryCursor>,
+        cursor: Option<Position>,
         /// Most entries per page
         #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
         limit: u32,
@@ -170,7 +170,7 @@ async fn show_keys(session: &Session, name: AccountName) -> Result<()> {
 }
 
 /// Retries while the nodes answer `NodeBehind`, for at most `LOOKUP_RETRY_TIMEOUT`.
-pub async fn wait_for_index<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) -> Result<T> {
+async fn wait_for_index<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) -> Result<T> {
     let deadline = Instant::now() + LOOKUP_RETRY_TIMEOUT;
     loop {
         let result = look_up().await;

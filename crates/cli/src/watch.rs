@@ -2,14 +2,11 @@
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use jonquil_client::{
-    AccountEntry, AccountFill, BookUpdate, ClientError, HistoryCursor, Stream, Verified, VerifiedHeader,
-};
-use jonquil_exchange::{LevelChange, MarketId, Operation, PriceLevel, Side, Trade};
+use jonquil_client::{AccountEntry, AccountFill, BookUpdate, ClientError, Stream, Verified, VerifiedHeader};
+use jonquil_exchange::{LevelChange, MarketId, Operation, Position, PriceLevel, Side, Trade};
 use jonquil_types::Height;
 use serde_json::{Value, json};
 
-use crate::query::wait_for_index;
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil watch account 1 --from-height 1200 --json";
@@ -190,7 +187,7 @@ fn format_book(update: BookUpdate) -> Output {
     (json!(update), lines)
 }
 
-fn format_entry(AccountEntry { confirmation, transaction, payload, receipt }: &AccountEntry) -> String {
+fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry) -> String {
     let signer = transaction.get_signer();
     let operation = match payload.as_ref().map(|payload| &payload.operation) {
         Some(Operation::Transfer { to, asset, amount }) => {
@@ -206,7 +203,7 @@ fn format_entry(AccountEntry { confirmation, transaction, payload, receipt }: &A
 }
 
 fn format_entries(entries: &[AccountEntry]) -> Output {
-    let build_value = |AccountEntry { confirmation, transaction, payload, receipt }: &AccountEntry| {
+    let build_value = |AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry| {
         json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
             "time": confirmation.header.header.time, "signer": transaction.get_signer(), "payload": payload,
             "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt})
@@ -220,19 +217,18 @@ fn format_entries(entries: &[AccountEntry]) -> Output {
 pub async fn show_history(
     session: &Session,
     name: AccountName,
-    cursor: Option<HistoryCursor>,
+    cursor: Option<Position>,
     limit: u32,
 ) -> Result<()> {
     let address = session.resolve_address(name)?;
-    let page =
-        wait_for_index(async || session.client.get_account_history(address, cursor, limit).await).await?;
+    let page = session.client.get_account_history(address, cursor, limit).await?;
     let (mut value, lines) = format_entries(&page.entries);
-    (value["nextCursor"], value["earliestHeight"]) = (json!(page.next_cursor), json!(page.earliest_height));
+    value["nextCursor"] = json!(page.next_cursor);
     let heights = page.entries.iter().map(|entry| entry.confirmation.get_height());
     let mut text: String = heights.zip(lines).map(|(height, line)| format!("{height}  {line}\n")).collect();
     text += &match page.next_cursor {
         Some(cursor) => format!("next page: --cursor {cursor}"),
-        None => format!("end of the history, which this node has from height {}", page.earliest_height),
+        None => "end of the history".to_owned(),
     };
     session.print_result(&value, text)
 }

@@ -1,12 +1,10 @@
-//! The transactions of one account. Each entry is verified; that none is missing is not.
+//! The transactions of one account. Each entry is verified, and its link shows that none is missing.
 
-use jonquil_api::{
-    AccountBatch, GetAccountHistoryParameters, HistoryCursor, HistoryResult, involves_account, methods,
-};
-use jonquil_exchange::{Payload, QueryError, Receipt};
+use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, methods};
+use jonquil_exchange::{Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt};
 use jonquil_types::{Address, Height, Transaction};
 
-use crate::verification::check_min_height;
+use crate::links::check_consecutive;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verifier};
 
 /// A committed transaction that the account sent, or a successful transfer to it.
@@ -17,6 +15,7 @@ pub struct AccountEntry {
     /// The operation and the memo. `None` if the payload is malformed, as the receipt then says.
     pub payload: Option<Payload>,
     pub receipt: Receipt,
+    pub link: Link,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,14 +23,18 @@ pub struct HistoryPage {
     /// Newest first.
     pub entries: Vec<AccountEntry>,
     /// `None` on the last page. An earlier page may have fewer entries than the limit.
-    pub next_cursor: Option<HistoryCursor>,
-    /// The claim of the node: it has no history below this height.
-    pub earliest_height: Height,
+    pub next_cursor: Option<Position>,
+    /// The height at which the first entry is the newest. `None` for a request with a cursor.
+    pub height: Option<Height>,
 }
 
 impl AccountEntry {
-    pub fn get_cursor(&self) -> HistoryCursor {
-        HistoryCursor { height: self.confirmation.get_height(), index: self.confirmation.index }
+    pub fn get_position(&self) -> Position {
+        Position { height: self.confirmation.get_height(), index: self.confirmation.index }
+    }
+
+    pub(crate) fn get_linked_position(&self) -> (Position, Link) {
+        (self.get_position(), self.link)
     }
 }
 
@@ -51,48 +54,57 @@ impl Verifier {
             let transaction = Transaction::from_bytes(&encoded.decode_bytes()?).ok();
             let transaction = transaction.filter(|item| item.get_id() == confirmation.transaction_id);
             let transaction = transaction.ok_or(VerificationError::WrongTransaction)?;
-            if !involves_account(&transaction, &confirmation.receipt_bytes, address) {
-                return Err(VerificationError::WrongSubject("a transaction of another account"));
-            }
-            let receipt = confirmation.decode_receipt().map_err(QueryError::from)?;
+            let linked = LinkedReceipt::from_bytes(&confirmation.receipt_bytes).map_err(QueryError::from)?;
+            let link = linked.find_link(&transaction, address);
+            let link = link.ok_or(VerificationError::WrongSubject("a transaction of another account"))?;
             let payload = Payload::from_bytes(transaction.get_payload()).ok();
-            entries.push(AccountEntry { confirmation, transaction, payload, receipt });
+            entries.push(AccountEntry { confirmation, transaction, payload, receipt: linked.receipt, link });
         }
         Ok(entries)
     }
 
-    /// Checks the answer to `request`. Pages cannot overlap, and each cursor is below the one before.
+    /// Checks that the answer to `request` has consecutive entries from its cursor, or else from the newest.
     pub fn verify_history(
         &self,
         request: &GetAccountHistoryParameters,
         result: &HistoryResult,
     ) -> Result<HistoryPage, VerificationError> {
-        check_min_height(result.height, request.min_height)?;
+        let (address, mut height) = (request.address, None);
+        let start = match request.cursor {
+            Some(cursor) => cursor,
+            None => {
+                let heads = result.heads.as_ref().ok_or(VerificationError::MissingMember("heads"))?;
+                let heads = self.verify_state(&ListHeadsQuery { address }, request.min_height, heads)?;
+                height = Some(heads.get_height());
+                heads.value.history
+            }
+        };
+        let Some(start) = start.to_entry() else {
+            return Ok(HistoryPage { entries: Vec::new(), next_cursor: None, height });
+        };
         let mut entries = Vec::new();
         for batch in &result.batches {
-            entries.extend(self.verify_account_batch(request.address, batch)?.into_iter().rev());
+            entries.extend(self.verify_account_batch(address, batch)?.into_iter().rev());
         }
-        let HistoryResult { next_cursor, earliest_height, .. } = *result;
-        let positions: Vec<_> =
-            request.cursor.into_iter().chain(entries.iter().map(AccountEntry::get_cursor)).collect();
-        let is_valid_cursor =
-            |next| Some(next) != request.cursor && positions.last().is_none_or(|last| next <= *last);
-        if !positions.is_sorted_by(|left, right| left > right)
-            || !next_cursor.is_none_or(is_valid_cursor)
-            || entries.len() > request.limit as usize
-        {
-            return Err(VerificationError::WrongSubject("entries or a cursor outside the requested page"));
+        if entries.len() > request.limit as usize {
+            return Err(VerificationError::WrongSubject("more entries than the limit"));
         }
-        Ok(HistoryPage { entries, next_cursor, earliest_height })
+        let (oldest_link, (newest, _)) =
+            check_consecutive(entries.iter().rev().map(AccountEntry::get_linked_position))?;
+        if newest != start {
+            return Err(VerificationError::OmittedEntry(start));
+        }
+        Ok(HistoryPage { entries, next_cursor: oldest_link.previous.to_entry(), height })
     }
 }
 
 impl Client {
-    /// Returns up to `limit` entries before `cursor`, or else the newest. A faulty node can omit entries.
+    /// Returns up to `limit` entries from `cursor`, which is the `next_cursor` of a page, or else from the newest.
+    /// It fails with `HistoryPruned` if no endpoint stores the first of them.
     pub async fn get_account_history(
         &self,
         address: Address,
-        cursor: Option<HistoryCursor>,
+        cursor: Option<Position>,
         limit: u32,
     ) -> Result<HistoryPage, ClientError> {
         let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
@@ -107,7 +119,9 @@ impl Client {
         };
         let verify = |result: HistoryResult| verifier.verify_history(&request, &result).map(Some);
         let page = self.try_endpoints(methods::GET_ACCOUNT_HISTORY, &request, verify).await?;
-        page.entries.first().inspect(|newest| self.raise_highest_height(newest.confirmation.get_height()));
+        let shown_height =
+            page.height.or(page.entries.first().map(|newest| newest.confirmation.get_height()));
+        self.raise_highest_height(shown_height.unwrap_or_default());
         Ok(page)
     }
 }

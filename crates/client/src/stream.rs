@@ -229,7 +229,8 @@ impl<T> Stream<T> {
     }
 
     fn verify_notification(&self, notification: &Notification) -> Result<Verified<T>, VerificationError> {
-        let update = (self.topic.verify_notification)(self.client.get_verifier(), notification)?;
+        let update =
+            (self.topic.verify_notification)(self.client.get_verifier(), notification, self.next_height)?;
         let (expected, found) = (self.next_height, update.get_height());
         if found == expected || self.topic.is_sparse && found > expected {
             Ok(update)

@@ -2,11 +2,14 @@
 
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{BlockDetail, EventBatch, Notification};
-use jonquil_exchange::{LevelChange, MarketEvents, MarketId, Trade, verify_market_events};
+use jonquil_exchange::{
+    AccountList, LevelChange, ListHeadsQuery, MarketEvents, MarketId, Position, Trade, verify_market_events,
+};
 use jonquil_types::{Address, Height};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::links::{check_block_entries, check_idle};
 use crate::{AccountEntry, Client, ClientError, Stream, VerificationError, Verified, Verifier};
 
 const UNEXPECTED_NOTIFICATION: VerificationError =
@@ -20,14 +23,15 @@ pub struct AccountFill {
     pub trade: Trade,
 }
 
+/// Takes the next height of the stream.
 type VerifyNotification<T> =
-    Box<dyn Fn(&Verifier, &Notification) -> Result<Verified<T>, VerificationError> + Send + Sync>;
+    Box<dyn Fn(&Verifier, &Notification, Height) -> Result<Verified<T>, VerificationError> + Send + Sync>;
 
 pub(crate) struct Topic<T> {
     pub methods: SubscriptionMethods,
     /// All but `fromHeight`.
     pub parameters: Value,
-    /// Whether the node leaves out the heights without data, for which no proof exists.
+    /// Whether the node leaves out the heights without data, as the links of the account then prove.
     pub is_sparse: bool,
     pub verify_notification: VerifyNotification<T>,
 }
@@ -54,16 +58,66 @@ impl Verifier {
     }
 }
 
-/// Accepts a block as an update without data.
-fn verify_progress<T: Default>(
+fn verify_block(
     verifier: &Verifier,
     notification: &Notification,
-) -> Result<Verified<T>, VerificationError> {
+    _: Height,
+) -> Result<Verified<()>, VerificationError> {
     let Notification::Block(block) = notification else { return Err(UNEXPECTED_NOTIFICATION) };
-    Ok(Verified {
-        header: verifier.resolve_header(block.height, &block.certified_header)?,
-        value: T::default(),
-    })
+    Ok(Verified { header: verifier.resolve_header(block.height, &block.certified_header)?, value: () })
+}
+
+impl Verifier {
+    /// Checks a notification of `subscribeAccount`, and that it omits no entry from `next_height` on.
+    pub fn verify_account_notification(
+        &self,
+        address: Address,
+        next_height: Height,
+        notification: &Notification,
+    ) -> Result<Verified<Vec<AccountEntry>>, VerificationError> {
+        let Notification::Account(batch) = notification else {
+            return self.verify_idle(address, AccountList::History, next_height, notification);
+        };
+        let value = self.verify_account_batch(address, batch)?;
+        check_block_entries(next_height, value.iter().map(AccountEntry::get_linked_position))?;
+        Ok(Verified { header: value[0].confirmation.header.clone(), value })
+    }
+
+    /// As [`Self::verify_account_notification`], for `subscribeFills` with an address.
+    pub fn verify_fills_notification(
+        &self,
+        address: Address,
+        next_height: Height,
+        notification: &Notification,
+    ) -> Result<Verified<Vec<AccountFill>>, VerificationError> {
+        let Notification::Events(batch) = notification else {
+            return self.verify_idle(address, AccountList::Fills, next_height, notification);
+        };
+        let Verified { header, value } = self.verify_events(batch)?;
+        let find_entry = |(market, events): &(MarketId, MarketEvents)| {
+            Some((Position { height: batch.height, index: (*market).into() }, events.find_link(address)?))
+        };
+        check_block_entries(next_height, value.iter().filter_map(find_entry))?;
+        let fills = value.into_iter().flat_map(|(market, events)| {
+            events.trades.into_iter().map(move |trade| AccountFill { market, trade })
+        });
+        let value = fills.filter(|fill| [fill.trade.taker, fill.trade.maker].contains(&address)).collect();
+        Ok(Verified { header, value })
+    }
+
+    fn verify_idle<T>(
+        &self,
+        address: Address,
+        list: AccountList,
+        next_height: Height,
+        notification: &Notification,
+    ) -> Result<Verified<Vec<T>>, VerificationError> {
+        let Notification::Idle(result) = notification else { return Err(UNEXPECTED_NOTIFICATION) };
+        let Verified { header, value } =
+            self.verify_state(&ListHeadsQuery { address }, next_height, result)?;
+        check_idle(next_height, value.get_head(list))?;
+        Ok(Verified { header, value: Vec::new() })
+    }
 }
 
 fn build_market_topic<T: 'static>(
@@ -71,7 +125,7 @@ fn build_market_topic<T: 'static>(
     market: MarketId,
     select_events: fn(MarketEvents) -> T,
 ) -> Topic<T> {
-    let verify_notification: VerifyNotification<T> = Box::new(move |verifier, notification| {
+    let verify_notification: VerifyNotification<T> = Box::new(move |verifier, notification, _| {
         let Notification::Events(batch) = notification else { return Err(UNEXPECTED_NOTIFICATION) };
         let Verified { header, value } = verifier.verify_events(batch)?;
         let (_, events) = value.into_iter().find(|item| item.0 == market).ok_or(UNEXPECTED_NOTIFICATION)?;
@@ -85,16 +139,18 @@ fn build_market_topic<T: 'static>(
     }
 }
 
-fn build_account_topic<T>(
+fn build_account_topic<T: 'static>(
     methods: SubscriptionMethods,
     address: Address,
-    verify_notification: VerifyNotification<T>,
+    verify: fn(&Verifier, Address, Height, &Notification) -> Result<Verified<T>, VerificationError>,
 ) -> Topic<T> {
     Topic {
         methods,
         parameters: json!({"address": address, "proofOnly": true}),
         is_sparse: true,
-        verify_notification,
+        verify_notification: Box::new(move |verifier, notification, next_height| {
+            verify(verifier, address, next_height, notification)
+        }),
     }
 }
 
@@ -115,48 +171,30 @@ impl Client {
 
     /// Yields the header of every height.
     pub async fn subscribe_blocks(&self, from_height: Option<Height>) -> Result<Stream<()>, ClientError> {
-        let verify_notification = Box::new(verify_progress);
+        let verify_notification = Box::new(verify_block);
         let topic =
             Topic { methods: methods::BLOCKS, parameters: json!({}), is_sparse: false, verify_notification };
         self.open_stream(topic, from_height).await
     }
 
-    /// Yields the new entries of the account's history. A faulty node can omit some.
+    /// Yields the new entries of the account's history, with a proof that none is missing.
     pub async fn subscribe_confirmations(
         &self,
         address: Address,
         from_height: Option<Height>,
     ) -> Result<Stream<Vec<AccountEntry>>, ClientError> {
-        let verify_notification: VerifyNotification<_> = Box::new(move |verifier, notification| {
-            let Notification::Account(batch) = notification else {
-                return verify_progress(verifier, notification);
-            };
-            let value = verifier.verify_account_batch(address, batch)?;
-            Ok(Verified { header: value[0].confirmation.header.clone(), value })
-        });
-        self.open_stream(build_account_topic(methods::ACCOUNT, address, verify_notification), from_height)
-            .await
+        let topic = build_account_topic(methods::ACCOUNT, address, Verifier::verify_account_notification);
+        self.open_stream(topic, from_height).await
     }
 
-    /// Yields the account's trades in all markets. A faulty node can omit all of one market and height.
+    /// Yields the account's trades in all markets, with a proof that none is missing.
     pub async fn subscribe_account_fills(
         &self,
         address: Address,
         from_height: Option<Height>,
     ) -> Result<Stream<Vec<AccountFill>>, ClientError> {
-        let verify_notification: VerifyNotification<_> = Box::new(move |verifier, notification| {
-            let Notification::Events(batch) = notification else {
-                return verify_progress(verifier, notification);
-            };
-            let Verified { header, value } = verifier.verify_events(batch)?;
-            let fills = value.into_iter().flat_map(|(market, events)| {
-                events.trades.into_iter().map(move |trade| AccountFill { market, trade })
-            });
-            let value =
-                fills.filter(|fill| [fill.trade.taker, fill.trade.maker].contains(&address)).collect();
-            Ok(Verified { header, value })
-        });
-        self.open_stream(build_account_topic(methods::FILLS, address, verify_notification), from_height).await
+        let topic = build_account_topic(methods::FILLS, address, Verifier::verify_fills_notification);
+        self.open_stream(topic, from_height).await
     }
 
     /// Yields all trades of the market for every height, with a proof that none is missing.

@@ -8,7 +8,7 @@ use jonquil_api::{
     BlockDetail, BlockResult, ConfirmationBatch, DecodeError, EvidenceResult, OptionalHeader, StateResult,
     TransactionResult, TransactionStatus,
 };
-use jonquil_exchange::{Query, QueryError, Receipt};
+use jonquil_exchange::{Position, Query, QueryError, Receipt};
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
     Block, BlockId, CertificateError, CertifiedHeader, ChainId, ChangeError, ChangeProof, Committee, Epoch,
@@ -102,6 +102,10 @@ pub enum VerificationError {
     InvalidEvents(#[from] jonquil_exchange::EventError),
     #[error("the answer has {0}")]
     WrongSubject(&'static str),
+    #[error("the answer omits the entry at {0}")]
+    OmittedEntry(Position),
+    #[error("the answer omits the entry that follows {0} in the same block")]
+    OmittedSuccessor(Position),
     #[error("the evidence is not a pair of conflicting signed votes")]
     InvalidEvidence,
     #[error("two different blocks are certified at height {0}: a third or more of the validators are faulty")]

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Address, BlockEvents, EventProof, Hash, encode_value};
+use jonquil_types::{Address, BlockEvents, EventProof, Hash, Height, encode_value};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::links::Linker;
 use crate::schema::{LEVEL_TAG, Level, LevelId, convert_price_rank, decode_value};
-use crate::{DecodeError, MarketId, OrderId, Side};
+use crate::{AccountList, DecodeError, Link, MarketId, OrderId, Side};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -18,6 +19,9 @@ pub struct MarketEvents {
     pub trades: Vec<Trade>,
     /// The net changes of the block: bids, then asks, each from the best price.
     pub level_changes: Vec<LevelChange>,
+    /// Each taker and maker of `trades` once, in order of appearance, with the link of its [`AccountList::Fills`].
+    #[serde(skip)]
+    pub traders: Vec<(Address, Link)>,
 }
 
 /// A fill with both of its accounts, at the price of the resting order.
@@ -72,6 +76,11 @@ impl MarketEvents {
         }
         borsh::from_slice(bytes).map_err(|_| DecodeError("market events"))
     }
+
+    /// Returns `None` unless `address` has a trade.
+    pub fn find_link(&self, address: Address) -> Option<Link> {
+        self.traders.iter().find(|(trader, _)| *trader == address).map(|(_, link)| *link)
+    }
 }
 
 /// Returns all events of `market` in the block with `events_root`. `bytes` and `proof` are untrusted.
@@ -94,25 +103,41 @@ fn decode_level_totals(bytes: Option<&[u8]>) -> (u128, u32) {
 
 impl Ledger<'_, '_> {
     /// The level changes come from the net writes of the block, so that matching does not record them.
-    pub fn build_events(&self) -> BlockEvents {
-        let mut markets: BTreeMap<MarketId, (Vec<&Trade>, Vec<LevelChange>)> = BTreeMap::new();
-        for (market, trade) in &self.trades {
-            markets.entry(*market).or_default().0.push(trade);
+    pub fn build_events(mut self, height: Height) -> BlockEvents {
+        let mut markets: BTreeMap<MarketId, MarketEvents> = BTreeMap::new();
+        for (market, trade) in std::mem::take(&mut self.trades) {
+            markets.entry(market).or_default().trades.push(trade);
         }
+        self.link_traders(height, &mut markets);
         for write in self.overlay.iter_writes(LEVEL_TAG) {
             let (quantity, order_count) = decode_level_totals(write.new_value);
             if (quantity, order_count) != decode_level_totals(write.old_value) {
                 let LevelId { market, side, price } = LevelId::decode_key(write.key).expect(SCHEMA_INVARIANT);
-                markets.entry(market).or_default().1.push(LevelChange { side, price, quantity, order_count });
+                let change = LevelChange { side, price, quantity, order_count };
+                markets.entry(market).or_default().level_changes.push(change);
             }
         }
-        let mut events = BlockEvents::default();
-        for (market, (trades, mut changes)) in markets {
-            changes.sort_unstable_by_key(|change| {
+        let mut block_events = BlockEvents::default();
+        for (market, mut events) in markets {
+            events.level_changes.sort_unstable_by_key(|change| {
                 (change.side as u8, convert_price_rank(change.side, change.price))
             });
-            events.push_topic(market.into(), encode_value(&(trades, changes)));
+            block_events.push_topic(market.into(), encode_value(&events));
         }
-        events
+        block_events
+    }
+
+    fn link_traders(&mut self, height: Height, markets: &mut BTreeMap<MarketId, MarketEvents>) {
+        let (mut linker, mut entries) = (Linker::new(height, 0), Vec::new());
+        for (&market, events) in &*markets {
+            for address in events.trades.iter().flat_map(|trade| [trade.taker, trade.maker]) {
+                entries.extend(linker.push_entry(address, market.into(), true).map(|_| (market, address)));
+            }
+        }
+        for ((market, address), link) in
+            entries.into_iter().zip(linker.write_heads(AccountList::Fills, self.overlay))
+        {
+            markets.entry(market).or_default().traders.extend(link.map(|link| (address, link)));
+        }
     }
 }

@@ -4,6 +4,7 @@ use jonquil_state::{Application, OverlayBuilder};
 use jonquil_types::{Address, Block, Priority, Receipts, Transaction};
 
 use crate::book::NewOrder;
+use crate::history::UnlinkedReceipts;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, PARAMETERS_KEY, build_order_key};
@@ -24,7 +25,7 @@ impl Application for Exchange {
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
         let mut ledger = Ledger::new(overlay);
         let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
-        let mut receipts = Receipts::default();
+        let mut receipts = UnlinkedReceipts::new(block);
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
@@ -32,13 +33,13 @@ impl Application for Exchange {
             let requests: Vec<Request> = batch.iter().map(Request::new).collect();
             ledger.prefetch_requests(&requests);
             for request in &requests {
-                receipts.push_receipt(
-                    &execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from),
-                );
+                let receipt = execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from);
+                receipts.push_receipt(request, receipt, parameters.fee > 0);
                 ledger.transaction_index += 1;
             }
         }
-        receipts.events = ledger.build_events();
+        let mut receipts = receipts.link_receipts(ledger.overlay);
+        receipts.events = ledger.build_events(block.get_height());
         receipts
     }
 }
@@ -50,7 +51,7 @@ pub(crate) struct Request<'a> {
 }
 
 impl<'a> Request<'a> {
-    fn new(transaction: &'a Transaction) -> Self {
+    pub fn new(transaction: &'a Transaction) -> Self {
         Self {
             signer: transaction.get_signer(),
             payload: decode_payload(transaction.get_payload()).map_err(Into::into),

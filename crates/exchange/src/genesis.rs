@@ -73,7 +73,7 @@ pub fn build_genesis_entries(
         }
     }
     let balances = allocations.into_iter().map(|Allocation { address, asset, amount }| {
-        (build_balance_key(address, asset), Balance { free: amount.into(), held: 0 }.encode_value())
+        (build_balance_key(address, asset), Balance { free: amount.into(), held: 0 }.encode_value(&[]))
     });
     let parameters_entry = (PARAMETERS_KEY.iter().copied().collect(), encode_inline(&parameters));
     Ok(std::iter::once(parameters_entry).chain(balances))
@@ -92,7 +92,7 @@ pub fn compute_asset_totals(state: &State) -> Result<Vec<u128>, DecodeError> {
     let mut totals = vec![0; ParametersQuery.read_state(state)?.asset_count.into()];
     for (key, value) in state.iter_from(&[BALANCE_TAG]).take_while(|(key, _)| key[0] == BALANCE_TAG) {
         let asset = AssetId::from_be_bytes(get_key_suffix(key)?);
-        let Balance { free, held } = Balance::decode_value(value)?;
+        let (Balance { free, held }, _) = Balance::decode_value(value)?;
         *totals.get_mut(usize::from(asset)).ok_or(DecodeError("state key"))? += free + held;
     }
     Ok(totals)

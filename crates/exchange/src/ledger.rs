@@ -22,10 +22,6 @@ pub struct Ledger<'a, 'state> {
     pub budget: WorkBudget,
 }
 
-fn decode_balance(bytes: Option<&[u8]>) -> Balance {
-    bytes.map(|bytes| Balance::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
-}
-
 impl<'a, 'state> Ledger<'a, 'state> {
     pub fn new(overlay: &'a mut OverlayBuilder<'state>) -> Self {
         Self {
@@ -53,11 +49,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
     }
 
     pub fn get_balance(&self, address: Address, asset: AssetId) -> Balance {
-        decode_balance(self.overlay.get_value(&build_balance_key(address, asset)))
-    }
-
-    pub fn put_balance(&mut self, address: Address, asset: AssetId, balance: Balance) {
-        self.overlay.put_value(&build_balance_key(address, asset), &balance.encode_value());
+        Balance::decode_stored(self.overlay.get_value(&build_balance_key(address, asset))).0
     }
 
     /// Adds `credit` to a balance and subtracts `debit`, which the caller has checked that it covers.
@@ -70,10 +62,10 @@ impl<'a, 'state> Ledger<'a, 'state> {
             changed.expect("debits are covered and the total of an asset is far below 2^128")
         };
         self.overlay.update_value(&build_balance_key(address, asset), |bytes| {
-            let Balance { free, held } = decode_balance(bytes);
+            let (Balance { free, held }, suffix) = Balance::decode_stored(bytes);
             let free = change_amount(free, credit.free, debit.free);
             let held = change_amount(held, credit.held, debit.held);
-            Some(Balance { free, held }.encode_value())
+            Some(Balance { free, held }.encode_value(suffix))
         });
     }
 
@@ -89,9 +81,10 @@ impl<'a, 'state> Ledger<'a, 'state> {
         asset: AssetId,
         amount: u64,
     ) -> Result<(), FailureReason> {
-        let balance = self.get_balance(from, asset);
+        let key = build_balance_key(from, asset);
+        let (balance, suffix) = Balance::decode_stored(self.overlay.get_value(&key));
         let free = balance.free.checked_sub(amount.into()).ok_or(FailureReason::InsufficientBalance)?;
-        self.put_balance(from, asset, Balance { free, ..balance });
+        self.overlay.put_value(&key, &Balance { free, ..balance }.encode_value(suffix));
         self.credit_free(to, asset, amount.into());
         Ok(())
     }

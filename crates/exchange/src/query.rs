@@ -99,7 +99,7 @@ pub struct OpenOrdersQuery {
     pub limit: u32,
 }
 
-/// An account that never held an asset has no balances.
+/// Lists each asset that the account has ever held, and asset 0 once it has any history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub address: Address,
@@ -200,7 +200,7 @@ impl Query for AccountQuery {
 
     fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<Account, DecodeError> {
         let balances = decode_entries(&ranges[0], |key, value| {
-            let Balance { free, held } = Balance::decode_value(value)?;
+            let (Balance { free, held }, _) = Balance::decode_value(value)?;
             Ok(AssetBalance { asset: AssetId::from_be_bytes(get_key_suffix(key)?), free, held })
         })?;
         Ok(Account { address: self.address, balances })

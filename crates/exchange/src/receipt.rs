@@ -1,4 +1,4 @@
-//! The result of one transaction. Its Borsh encoding is what the receipts root certifies.
+//! The result of one transaction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::Address;
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::batch::read_batch_list;
-use crate::{DecodeError, GrantId, OrderId, PayloadError, Side};
+use crate::{DecodeError, GrantId, LinkedReceipt, OrderId, PayloadError, Side};
 
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub enum Receipt {
         #[serde_as(as = "DisplayFromStr")]
         resting_quantity: u64,
     },
-    /// The transaction changed nothing but the fee.
+    /// The transaction had no effect but the fee.
     Failure { reason: FailureReason },
     /// The order reached the block's limit on matches. Its fills stand, and its remainder was dropped.
     Truncated {
@@ -122,8 +122,9 @@ impl Receipt {
     pub const EMPTY_SUCCESS: Self =
         Self::Success { fills: Vec::new(), self_trade_order_ids: Vec::new(), resting_quantity: 0 };
 
+    /// Decodes the certified bytes, which are those of a [`LinkedReceipt`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        borsh::from_slice(bytes).map_err(|_| DecodeError("receipt"))
+        Ok(LinkedReceipt::from_bytes(bytes)?.receipt)
     }
 
     /// Returns the results of a batch, or else the receipt itself.

@@ -3,7 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | `0` | [`Parameters`](crate::Parameters) |
-//! | `1 ‖ address ‖ asset` | [`Balance`] |
+//! | `1 ‖ address ‖ asset` | [`Balance`], and for asset 0 the [`ListHeads`](crate::ListHeads) |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
 //! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`] |
@@ -17,6 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::MAX_KEY_BYTES;
 use jonquil_types::{Address, PublicKey};
 
+use crate::ledger::SCHEMA_INVARIANT;
 use crate::{AssetId, DecodeError, GrantId, MarketId, OrderId, Side, TimeInForce};
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
@@ -172,26 +173,28 @@ impl LevelId {
 }
 
 impl Balance {
-    /// Returns `length of free ‖ free ‖ held`, little-endian without trailing zeros. Balances are most of
-    /// the state, and a typical one takes 6 bytes instead of 32.
-    pub fn encode_value(self) -> InlineBytes {
+    /// Returns `length of free ‖ free ‖ length of held ‖ held ‖ suffix`, little-endian without trailing zeros.
+    /// Balances are most of the state, and a typical one takes 7 bytes instead of 32.
+    pub fn encode_value(self, suffix: &[u8]) -> InlineBytes {
         let count_bytes = |amount: u128| (u128::BITS - amount.leading_zeros()).div_ceil(8) as usize;
         let free = &self.free.to_le_bytes()[..count_bytes(self.free)];
         let held = &self.held.to_le_bytes()[..count_bytes(self.held)];
-        concatenate_parts(&[&[free.len() as u8], free, held])
+        concatenate_parts(&[&[free.len() as u8], free, &[held.len() as u8], held, suffix])
     }
 
-    pub fn decode_value(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let decode_amount = |bytes: &[u8]| {
-            let mut padded = [0; 16];
-            padded.get_mut(..bytes.len())?.copy_from_slice(bytes);
+    /// Returns the balance and the suffix.
+    pub fn decode_value(mut bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let mut take_amount = || {
+            let (length, mut padded) = (usize::from(*bytes.split_off_first()?), [0; 16]);
+            padded.get_mut(..length)?.copy_from_slice(bytes.split_off(..length)?);
             Some(u128::from_le_bytes(padded))
         };
-        let decode_amounts = || {
-            let (&free_length, amounts) = bytes.split_first()?;
-            let (free, held) = amounts.split_at_checked(free_length.into())?;
-            Some(Self { free: decode_amount(free)?, held: decode_amount(held)? })
-        };
-        decode_amounts().ok_or(DecodeError("balance"))
+        let (free, held) = take_amount().zip(take_amount()).ok_or(DecodeError("balance"))?;
+        Ok((Self { free, held }, bytes))
+    }
+
+    /// As [`Self::decode_value`], for a value of the node's own state. An absent one is zero.
+    pub fn decode_stored(bytes: Option<&[u8]>) -> (Self, &[u8]) {
+        bytes.map(|bytes| Self::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
     }
 }

@@ -159,8 +159,8 @@ fn encodings_are_pinned() {
         "quantity": "7", "timeInForce": "gtc"});
     assert_eq!(json!(payload), json!({"operation": operation, "memo": "ab"}));
     assert_eq!(serde_json::from_value::<Payload>(json!(payload)).unwrap(), payload);
-    let failure = Receipt::from_bytes(&[1, 10]).unwrap();
+    let failure = Receipt::from_bytes(&[1, 10, 0, 0]).unwrap();
     assert_eq!(json!(failure), json!({"result": "failure", "reason": "post_only_crosses"}));
-    assert_eq!(Receipt::from_bytes(&[0; 17]), Ok(Receipt::EMPTY_SUCCESS));
+    assert_eq!(Receipt::from_bytes(&[0; 19]), Ok(Receipt::EMPTY_SUCCESS));
     assert_eq!("POST_ONLY".parse::<TimeInForce>().unwrap().to_string(), "post_only");
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
-use jonquil_types::Address;
+use jonquil_types::{Address, Block, Height};
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
 use support::{Chain, get_address};
@@ -24,6 +24,10 @@ struct Model {
     transaction_index: u32,
     /// Those of the current block.
     trades: Vec<(MarketId, Trade)>,
+    /// The sender and the recipient of each transaction of the current block.
+    parties: Vec<[Option<Address>; 2]>,
+    /// Every entry of every list, oldest first.
+    entries: Vec<(AccountList, Address, Position)>,
 }
 
 fn get_hold(order: &OpenOrder) -> (AssetId, i128) {
@@ -66,11 +70,61 @@ impl Model {
         if can_pay {
             self.move_amount(payer, get_address(0), 0, fee.into());
         }
-        match owner {
+        let recipient = if let Transfer { to, .. } = payload.operation { Some(to) } else { None };
+        let receipt = match owner {
             None if !is_forbidden => UnauthorizedKey.into(),
             _ if !can_pay => InsufficientFee.into(),
             _ if is_forbidden => UnauthorizedKey.into(),
             _ => self.execute_atomically(payer, payload.operation),
+        };
+        let is_paid = |recipient: &Address| receipt.get_failure_reason().is_none() && *recipient != payer;
+        self.parties.push([Some(payer), recipient.filter(is_paid)]);
+        receipt
+    }
+
+    /// Adds the entries of the current block. With a fee, an address that never held asset 0 and has no entry
+    /// gets none for its own transactions, which have all failed.
+    fn add_entries(&mut self, height: Height, fee: u64) {
+        let recipients: Vec<_> = self.parties.iter().filter_map(|parties| parties[1]).collect();
+        for (index, parties) in (0..).zip(&self.parties) {
+            for &address in parties.iter().flatten() {
+                let has_account = self.totals.contains_key(&(address, 0))
+                    || recipients.contains(&address)
+                    || self.entries.iter().any(|entry| entry.1 == address);
+                if fee == 0 || has_account {
+                    self.entries.push((AccountList::History, address, Position { height, index }));
+                }
+            }
+        }
+        let traders =
+            self.trades.iter().flat_map(|&(market, trade)| [(market, trade.taker), (market, trade.maker)]);
+        for (market, address) in BTreeSet::from_iter(traders) {
+            self.entries.push((AccountList::Fills, address, Position { height, index: market.into() }));
+        }
+    }
+
+    fn list_positions(&self, list: AccountList, address: Address) -> Vec<Position> {
+        let entries = self.entries.iter().filter(|entry| (entry.0, entry.1) == (list, address));
+        std::iter::once(Position::default()).chain(entries.map(|entry| entry.2)).collect()
+    }
+
+    /// `position` is in the current block.
+    fn find_link(&self, list: AccountList, address: Address, position: Position) -> Option<Link> {
+        let positions = self.list_positions(list, address);
+        let index = positions.iter().position(|other| *other == position)?;
+        Some(Link { previous: positions[index - 1], is_last: index + 1 == positions.len() })
+    }
+
+    fn assert_equal_links(&self, chain: &Chain, block: &Block) {
+        for ((index, transaction), receipt) in
+            (0..).zip(block.get_transactions()).zip(chain.list_linked_receipts())
+        {
+            let position = Position { height: block.get_height(), index };
+            for address in (0..=ACCOUNT_COUNT).map(get_address) {
+                let link = receipt.find_link(transaction, address);
+                assert_eq!(link, self.find_link(AccountList::History, address, position));
+                assert!(link.is_none() || iter_named_accounts(transaction).any(|named| named == address));
+            }
         }
     }
 
@@ -255,7 +309,7 @@ impl Model {
         if side == Side::Buy { levels.into_values().rev().collect() } else { levels.into_values().collect() }
     }
 
-    fn list_events(&self, parent: &Self, market: MarketId) -> MarketEvents {
+    fn list_events(&self, parent: &Self, height: Height, market: MarketId) -> MarketEvents {
         let mut level_changes = Vec::new();
         for side in [Side::Buy, Side::Sell] {
             let (old, new) = (parent.list_levels(market, side), self.list_levels(market, side));
@@ -273,8 +327,15 @@ impl Model {
             }
             level_changes.extend(changes);
         }
-        let trades = self.trades.iter().filter(|trade| trade.0 == market).map(|trade| trade.1).collect();
-        MarketEvents { trades, level_changes }
+        let trades: Vec<_> =
+            self.trades.iter().filter(|trade| trade.0 == market).map(|trade| trade.1).collect();
+        let (position, mut seen) = (Position { height, index: market.into() }, BTreeSet::new());
+        let traders = trades
+            .iter()
+            .flat_map(|trade| [trade.taker, trade.maker])
+            .filter(|address| seen.insert(*address));
+        let link_trader = |address| (address, self.find_link(AccountList::Fills, address, position).unwrap());
+        MarketEvents { traders: traders.map(link_trader).collect(), trades, level_changes }
     }
 
     fn assert_equal_state(&self, chain: &Chain) {
@@ -283,6 +344,10 @@ impl Model {
             for asset in 0..3 {
                 let AssetBalance { free, held, .. } = account.get_balance(asset);
                 assert_eq!((free as i128, held as i128), self.get_balance(address, asset));
+            }
+            for list in [AccountList::History, AccountList::Fills] {
+                let head = chain.run_query(ListHeadsQuery { address }).get_head(list);
+                assert_eq!(Some(&head), self.list_positions(list, address).last());
             }
             assert_eq!(chain.run_query(TradeKeysQuery { address }).keys, self.list_keys(address));
             let mut expected: Vec<_> =
@@ -378,18 +443,21 @@ fn receipts_and_state_match_the_reference_model() {
         let mut model = Model { totals: totals.collect(), ..Model::default() };
         let asset_totals = compute_asset_totals(&chain.state).unwrap();
         for operations in blocks {
-            (model.transaction_index, model.trades) = (0, Vec::new());
-            let parent = model.clone();
-            for (receipt, (account, payload)) in
-                chain.commit_operations(operations.clone()).iter().zip(operations)
-            {
+            (model.transaction_index, model.trades, model.parties) = (0, Vec::new(), Vec::new());
+            let (parent, block) = (model.clone(), chain.build_block(operations.clone()));
+            for (receipt, (account, payload)) in chain.commit_block(&block).iter().zip(operations) {
                 covered_cases.borrow_mut().insert(describe_case(receipt, payload.delegation.is_some()));
                 assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
                 model.transaction_index += 1;
             }
+            model.add_entries(block.get_height(), fee);
+            model.assert_equal_links(&chain, &block);
             model.assert_equal_state(&chain);
             (0..3).for_each(|market| {
-                assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
+                assert_eq!(
+                    chain.verify_events(market),
+                    model.list_events(&parent, block.get_height(), market)
+                )
             });
             assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
         }

@@ -1,8 +1,8 @@
 //! Execution of arbitrary payloads, and the decoding of receipts.
 
 use jonquil_exchange::{
-    AccountQuery, BatchMode, Delegation, Exchange, MAX_QUERY_LIMIT, OpenOrdersQuery, Operation, Payload,
-    QUOTE_ASSET, Query, Receipt, Side, compute_asset_totals,
+    AccountQuery, BatchMode, Delegation, Exchange, LinkedReceipt, MAX_QUERY_LIMIT, OpenOrdersQuery,
+    Operation, Payload, QUOTE_ASSET, Query, Receipt, Side, compute_asset_totals,
 };
 use jonquil_state::{State, execute_block};
 use jonquil_types::{
@@ -84,9 +84,9 @@ pub fn build_payload_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn run_receipt(input: &[u8]) -> bool {
-    let receipt = Receipt::from_bytes(input).ok();
+    let receipt = LinkedReceipt::from_bytes(input).ok();
     assert_eq!(receipt, decode_canonical(input));
-    let Some(receipt) = receipt else { return false };
+    let Some(LinkedReceipt { receipt, .. }) = receipt else { return false };
     assert_eq!(serde_json::from_str::<Receipt>(&serde_json::to_string(&receipt).unwrap()).unwrap(), receipt);
     true
 }

@@ -53,9 +53,10 @@ pub struct NetworkSection {
 #[serde(default, deny_unknown_fields)]
 pub struct RpcSection {
     pub listen_address: SocketAddr,
-    /// Indexes accounts for `getAccountHistory`. `None` is on for a follower, and off for a validator, whose
-    /// CPU and disk serve consensus. Turn it on where users connect to a validator. See `journal/streams.md`.
-    pub account_history: Option<bool>,
+    /// Lets the replay of an account's stream skip any idle range at once. `None` is on for a follower, and off
+    /// for a validator, whose CPU and disk serve consensus. Turn it on where users connect to a validator.
+    /// See `journal/streams.md`.
+    pub account_index: Option<bool>,
     pub limits: RpcLimits,
 }
 
@@ -110,7 +111,7 @@ impl Default for RpcSection {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_RPC_PORT).into(),
-            account_history: None,
+            account_index: None,
             limits: RpcLimits::default(),
         }
     }

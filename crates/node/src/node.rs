@@ -241,7 +241,7 @@ pub(crate) fn start_rpc_server<Key>(
         chain_id: home.genesis.compute_chain_id(),
         validator_index,
         region: region.to_owned(),
-        account_history: home.config.rpc.account_history,
+        account_index: home.config.rpc.account_index,
         limits: home.config.rpc.limits.clone(),
     };
     let server = runtime.block_on(RpcServer::start_serving(config, backend))?;

@@ -201,7 +201,7 @@ impl NativeClient {
 
     /// Return up to `limit` transactions from or to the account before `cursor`, newest first.
     ///
-    /// Each entry is verified, but a faulty node can omit entries.
+    /// Each entry is verified, and so is that none is missing.
     #[pyo3(signature = (address, *, cursor=None, limit=100))]
     fn get_account_history(
         &self,
@@ -255,7 +255,7 @@ impl NativeClient {
         })
     }
 
-    /// Stream the account's trades in all markets. A faulty node can omit some.
+    /// Stream the account's trades in all markets, with a proof that none is missing.
     #[pyo3(signature = (address, *, from_height=None))]
     fn subscribe_account_fills(
         &self,
@@ -269,7 +269,7 @@ impl NativeClient {
         })
     }
 
-    /// Stream the new entries of the account's history. A faulty node can omit some.
+    /// Stream the new entries of the account's history, with a proof that none is missing.
     #[pyo3(signature = (address, *, from_height=None))]
     fn subscribe_confirmations(
         &self,

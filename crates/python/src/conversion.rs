@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::{HistoryCursor, RetryHint};
-use jonquil_exchange::{BatchMode, FailureReason, Side, TimeInForce};
+use jonquil_client::RetryHint;
+use jonquil_exchange::{BatchMode, FailureReason, Position, Side, TimeInForce};
 use jonquil_types::{Address, BlockId, ChainId, Hash, Height, NodePhase, Timestamp, TransactionId};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
@@ -116,7 +116,7 @@ macro_rules! convert_through {
 convert_integers!(u16, u32, u64, usize);
 convert_as_text!(Address, BlockId, ChainId, Hash, TransactionId);
 convert_as_text!(BatchMode, FailureReason, NodePhase, Side, TimeInForce);
-convert_as_text!(HistoryCursor, RetryHint);
+convert_as_text!(Position, RetryHint);
 convert_through!(
     bool: |value| value,
     u128: |value| value,

@@ -135,7 +135,7 @@ convert_structs! {
     AccountFill { market, trade }
     Delegation { account, grant_id }
     TradeKey { key, grant_id }
-    HistoryPage { entries, next_cursor, earliest_height }
+    HistoryPage { entries, next_cursor, height }
     LevelChange { side, price, quantity, order_count }
     Trade { transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity }
     OpenOrder { order_id, market, side, price, quantity, time_in_force }

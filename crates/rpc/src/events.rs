@@ -4,9 +4,11 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use jonquil_api::{Base64, BlockResult, Encoded, EventBatch, OptionalHeader, ProvenEvents};
-use jonquil_exchange::{MarketEvents, MarketId};
+use jonquil_exchange::{Link, MarketEvents, MarketId};
 use jonquil_types::{Address, EventTree, ExecutionOutput, Height};
 use smallvec::SmallVec;
+
+type FillTable = HashMap<Address, SmallVec<[(MarketId, Link); 1]>>;
 
 /// The tree and the table are built on first use.
 pub struct EventProver {
@@ -14,31 +16,33 @@ pub struct EventProver {
     certified_header: OptionalHeader,
     output: Arc<ExecutionOutput>,
     tree: OnceLock<EventTree>,
-    traded_markets: OnceLock<HashMap<Address, SmallVec<[MarketId; 4]>>>,
+    fills: OnceLock<FillTable>,
+}
+
+/// Returns the accounts that traded in each market, by ascending market.
+pub fn iter_traders(output: &ExecutionOutput) -> impl Iterator<Item = (MarketId, Address, Link)> {
+    output.receipts.events.iter_topics().flat_map(|(topic, bytes)| {
+        let traders = MarketEvents::from_bytes(bytes).unwrap_or_default().traders;
+        traders.into_iter().map(move |(address, link)| (topic as MarketId, address, link))
+    })
 }
 
 impl EventProver {
     pub fn new(summary: &BlockResult, output: Arc<ExecutionOutput>) -> Self {
         let (height, certified_header) = (summary.height, summary.certified_header.clone());
-        Self { height, certified_header, output, tree: OnceLock::new(), traded_markets: OnceLock::new() }
+        Self { height, certified_header, output, tree: OnceLock::new(), fills: OnceLock::new() }
     }
 
     /// Returns the markets in which `address` is the taker or the maker of a trade, in ascending order.
-    pub fn get_traded_markets(&self, address: Address) -> Option<&[MarketId]> {
+    pub fn list_fill_entries(&self, address: Address) -> &[(MarketId, Link)] {
         let build_table = || {
-            let mut table: HashMap<_, SmallVec<_>> = HashMap::default();
-            for (topic, bytes) in self.output.receipts.events.iter_topics() {
-                let trades = MarketEvents::from_bytes(bytes).unwrap_or_default().trades;
-                for trader in trades.iter().flat_map(|trade| [trade.taker, trade.maker]) {
-                    let markets = table.entry(trader).or_default();
-                    if markets.last() != Some(&(topic as MarketId)) {
-                        markets.push(topic as MarketId);
-                    }
-                }
+            let mut table = FillTable::default();
+            for (market, trader, link) in iter_traders(&self.output) {
+                table.entry(trader).or_default().push((market, link));
             }
             table
         };
-        self.traded_markets.get_or_init(build_table).get(&address).map(SmallVec::as_slice)
+        self.fills.get_or_init(build_table).get(&address).map_or(&[], SmallVec::as_slice)
     }
 
     pub fn build_event_batch(&self, markets: &[MarketId], proof_only: bool) -> EventBatch {

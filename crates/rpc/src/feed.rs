@@ -78,7 +78,11 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
     // Freed after the notifications are sent.
     let _evicted =
         service.recent_blocks.insert_block(block.summary.height, block.estimate_size(), block.clone());
-    let accounts = if service.index.has_accounts() { block.get_accounts().list_keys() } else { Vec::new() };
+    let accounts = if service.index.has_accounts() {
+        block.get_accounts().list_keys(Some(&block.output))
+    } else {
+        Vec::new()
+    };
     service.index.insert_block(block.summary.height, &block.ids, accounts);
     for (connection, indexes) in service.tracker.remove_committed(&block.ids) {
         if let Some(connection) = connection.upgrade() {

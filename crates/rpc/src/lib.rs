@@ -3,6 +3,7 @@
 //! The node implements [`Backend`] and reports each commit to the [`Feed`]. Nothing in this crate
 //! blocks the thread that reports, and every answer comes from committed state.
 
+mod activity;
 mod backend;
 mod cache;
 mod connection;

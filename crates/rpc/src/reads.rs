@@ -49,7 +49,7 @@ impl Service {
     }
 
     /// Holds the state lock only to copy the proofs; they are encoded outside it.
-    async fn answer_query<Q: Query>(
+    pub async fn answer_query<Q: Query>(
         &self,
         query: Q,
         min_height: Height,

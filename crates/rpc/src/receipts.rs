@@ -4,9 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{
     AccountBatch, Base64, BlockResult, ConfirmationBatch, ConfirmedTransaction, DecodedTransaction, Encoded,
-    involves_account,
 };
-use jonquil_exchange::Receipt;
+use jonquil_exchange::{Link, LinkedReceipt, Receipt};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{Address, Block, CertifiedHeader, ExecutionOutput, TransactionId};
 
@@ -81,11 +80,12 @@ impl BlockReceipts {
     }
 
     /// Returns the indexes of the transactions in the history of `address`, in ascending order.
-    pub fn list_account_indexes(&self, address: Address) -> Vec<usize> {
-        let is_involved = |&index: &usize| {
-            involves_account(&self.block.get_transactions()[index], self.get_receipt(index), address)
+    pub fn list_history_entries(&self, address: Address) -> Vec<(usize, Link)> {
+        let find_entry = |index: usize| {
+            let receipt = LinkedReceipt::from_bytes(self.get_receipt(index)).ok()?;
+            Some((index, receipt.find_link(&self.block.get_transactions()[index], address)?))
         };
-        self.get_accounts().iter_indexes(address).filter(is_involved).collect()
+        self.get_accounts().iter_indexes(address).filter_map(find_entry).collect()
     }
 
     /// As [`Self::build_confirmations`], with the transactions.

@@ -47,7 +47,7 @@ pub struct RpcConfig {
     pub validator_index: Option<ValidatorIndex>,
     pub region: String,
     /// Whether to index accounts. `None` means: unless the node is a validator.
-    pub account_history: Option<bool>,
+    pub account_index: Option<bool>,
     pub limits: RpcLimits,
 }
 
@@ -78,7 +78,7 @@ impl RpcServer {
         let listener = bind_listener(config.listen_address).map_err(build_listen_error)?;
         let local_address = listener.local_addr().map_err(build_listen_error)?;
         let height = read_state_height(&*backend);
-        let has_accounts = config.account_history.unwrap_or(config.validator_index.is_none());
+        let has_accounts = config.account_index.unwrap_or(config.validator_index.is_none());
         let (index, index_writer) = TransactionIndex::start_writer(
             &config.index_directory,
             config.chain_id,

@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
+use crate::activity::ActivitySearch;
 use crate::connection::{Connection, encode_notification};
 use crate::limits::{MAX_STREAM_BACKLOG_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
 use crate::reads::wait_for_block_log;
@@ -31,6 +32,7 @@ pub struct Stream {
     topic: Topic,
     next_height: Height,
     snapshot: Option<Box<RawValue>>,
+    search: Option<Box<ActivitySearch>>,
     /// The least number of blocks by which the stream has been behind the node.
     min_lag: u64,
     _permit: OwnedSemaphorePermit,
@@ -54,7 +56,16 @@ impl Stream {
             snapshot = Some(encode_notification(&Notification::Snapshot(book)));
         }
         let connection = Arc::downgrade(&connection);
-        Ok(Self { service, connection, topic, next_height, snapshot, min_lag: u64::MAX, _permit: permit })
+        Ok(Self {
+            service,
+            connection,
+            topic,
+            next_height,
+            snapshot,
+            search: None,
+            min_lag: u64::MAX,
+            _permit: permit,
+        })
     }
 
     pub async fn run_until_closed(mut self, sink: SubscriptionSink) {
@@ -80,32 +91,45 @@ impl Stream {
         let mut last_sent_at = Instant::now();
         loop {
             let _ = dispatched_height.wait_for(|height| *height >= self.next_height).await;
-            self.skip_idle_heights().await?;
-            let mut message = self.service.get_notification(self.topic, self.next_height).await?;
-            if message.is_none() && last_sent_at.elapsed() >= PROGRESS_INTERVAL {
-                message = self.service.get_notification(Topic::Blocks, self.next_height).await?;
-            }
+            let (message, next_height) =
+                match self.service.get_notification(self.topic, self.next_height).await? {
+                    Some(message) => (Some(message), self.next_height + 1),
+                    None => self.pass_idle_height(last_sent_at.elapsed() >= PROGRESS_INTERVAL).await?,
+                };
             if let Some(message) = message {
                 if !self.send_message(sink, &message).await {
                     return Ok(());
                 }
                 last_sent_at = Instant::now();
             }
-            self.next_height = self.next_height + 1;
+            self.next_height = next_height;
         }
     }
 
-    /// With the account index, the replay of an account loads only the blocks that name it.
-    async fn skip_idle_heights(&mut self) -> Result<(), RpcError> {
-        let height = self.next_height;
-        if let Topic::Account { address, .. } = self.topic
-            && self.service.index.has_accounts()
-            && self.service.recent_blocks.get_block(height).is_none()
-        {
-            self.next_height =
-                self.service.read_replay(move |service| service.find_next_activity(address, height)).await?;
+    /// The account has no entry at `next_height`. Returns the proof, if one is due, that it has no later one
+    /// either, and the height at which to continue.
+    async fn pass_idle_height(
+        &mut self,
+        is_progress_due: bool,
+    ) -> Result<(Option<Arc<RawValue>>, Height), RpcError> {
+        let (service, height) = (&self.service, self.next_height);
+        let is_replay = service.recent_blocks.get_block(height).is_none();
+        let Some((address, list)) = self.topic.get_account_list().filter(|_| is_replay || is_progress_due)
+        else {
+            return Ok((None, height + 1));
+        };
+        let (heads, result) = service.prove_heads(address, height, &[], self.topic.is_proof_only()).await?;
+        let head = heads.get_head(list);
+        if head.height < height {
+            let next_height = result.height + 1;
+            return Ok((Some(encode_notification(&Notification::Idle(result)).into()), next_height));
         }
-        Ok(())
+        if !is_replay {
+            return Ok((None, height + 1));
+        }
+        let search = self.search.get_or_insert_with(|| Box::new(ActivitySearch::new(address, list)));
+        // Boxed, so that its state does not enlarge the task of every subscriber.
+        Ok((None, Box::pin(search.skip_idle_heights(service, height + 1, head)).await?))
     }
 
     /// Waits for room in the queue of the connection. Returns false if the connection is closing.

@@ -8,7 +8,7 @@ use jonquil_api::{
     ErrorKind, Notification, RpcError, SubscribeAccountParameters, SubscribeBlocksParameters,
     SubscribeBookParameters, SubscribeFillsParameters,
 };
-use jonquil_exchange::MarketId;
+use jonquil_exchange::{AccountList, MarketId};
 use jonquil_types::{Address, Height};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
@@ -89,12 +89,26 @@ impl StreamRequest {
 }
 
 impl Topic {
+    /// Returns `None` for a topic that has a notification at every height.
+    pub fn get_account_list(self) -> Option<(Address, AccountList)> {
+        match self {
+            Self::Account { address, .. } => Some((address, AccountList::History)),
+            Self::Events { filter: EventFilter::Trader(address), .. } => Some((address, AccountList::Fills)),
+            Self::Blocks | Self::Events { .. } => None,
+        }
+    }
+
+    pub fn is_proof_only(self) -> bool {
+        matches!(self, Self::Account { proof_only: true, .. } | Self::Events { proof_only: true, .. })
+    }
+
     /// Returns `None` if `block` has nothing for the account of the topic.
     pub fn build_notification(self, block: &BlockReceipts) -> Option<Notification> {
         match self {
             Self::Blocks => Some(Notification::Block(block.summary.clone())),
             Self::Account { address, proof_only } => {
-                let indexes = block.list_account_indexes(address);
+                let indexes: Vec<_> =
+                    block.list_history_entries(address).iter().map(|entry| entry.0).collect();
                 (!indexes.is_empty())
                     .then(|| Notification::Account(block.build_account_batch(&indexes, proof_only)))
             }
@@ -120,11 +134,11 @@ impl Topic {
 
 impl EventFilter {
     fn build_notification(self, events: &EventProver, proof_only: bool) -> Option<Notification> {
-        let markets = match &self {
-            Self::Market(market) => std::slice::from_ref(market),
-            Self::Trader(address) => events.get_traded_markets(*address)?,
+        let markets = match self {
+            Self::Market(market) => vec![market],
+            Self::Trader(address) => events.list_fill_entries(address).iter().map(|entry| entry.0).collect(),
         };
-        Some(Notification::Events(events.build_event_batch(markets, proof_only)))
+        (!markets.is_empty()).then(|| Notification::Events(events.build_event_batch(&markets, proof_only)))
     }
 }
 

@@ -74,6 +74,11 @@ impl Chain {
         self.commit_block(&self.build_block(operations))
     }
 
+    pub fn list_linked_receipts(&self) -> Vec<LinkedReceipt> {
+        let receipts = &self.last_output.as_deref().unwrap().receipts;
+        receipts.iter_receipts().map(|bytes| LinkedReceipt::from_bytes(bytes).unwrap()).collect()
+    }
+
     /// Returns the events of `market` in the last block, through a proof.
     pub fn verify_events(&self, market: MarketId) -> MarketEvents {
         let ExecutionOutput { result, receipts } = self.last_output.as_deref().unwrap();

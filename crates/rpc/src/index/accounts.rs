@@ -1,24 +1,19 @@
-//! The account index: from an address to the heights whose transactions name it.
+//! The account index: from an address to the heights whose transactions or trades name it.
 
 use std::ops::RangeInclusive;
 
-use jonquil_api::iter_named_accounts;
-use jonquil_types::{Address, Block, Height};
+use jonquil_exchange::iter_named_accounts;
+use jonquil_types::{Address, Block, ExecutionOutput, Height};
 
 use super::{Run, TransactionIndex};
 use crate::BackendError;
+use crate::events::iter_traders;
 
 /// The first 64 bits of an address. A collision only makes a reader load a block in vain.
 pub type AccountKey = u64;
 
 /// The accounts that one block names, each with the index of the transaction, in ascending order.
 pub struct AccountTable(Vec<(AccountKey, u32)>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SearchOrder {
-    Ascending,
-    Descending,
-}
 
 fn get_account_key(address: Address) -> AccountKey {
     AccountKey::from_be_bytes(address.0.as_chunks().0[0])
@@ -35,9 +30,15 @@ impl AccountTable {
         Self(entries)
     }
 
-    /// Returns the distinct keys in ascending order.
-    pub fn list_keys(&self) -> Vec<AccountKey> {
-        self.0.chunk_by(|left, right| left.0 == right.0).map(|entries| entries[0].0).collect()
+    /// Returns the distinct keys of these accounts and of those that traded in `output`, in ascending order.
+    pub fn list_keys(&self, output: Option<&ExecutionOutput>) -> Vec<AccountKey> {
+        let traders =
+            output.into_iter().flat_map(iter_traders).map(|(_, address, _)| get_account_key(address));
+        let mut keys: Vec<_> = self.0.iter().map(|entry| entry.0).chain(traders).collect();
+        // The stable sort uses the sorted prefix.
+        keys.sort();
+        keys.dedup();
+        keys
     }
 
     /// Returns the indexes of the transactions that may name `address`, in ascending order.
@@ -45,15 +46,6 @@ impl AccountTable {
         let key = get_account_key(address);
         let entries = &self.0[self.0.partition_point(|entry| entry.0 < key)..];
         entries.iter().take_while(move |entry| entry.0 == key).map(|entry| entry.1 as usize)
-    }
-}
-
-impl SearchOrder {
-    fn select_first(self, heights: impl Iterator<Item = Height>) -> Option<Height> {
-        match self {
-            Self::Ascending => heights.min(),
-            Self::Descending => heights.max(),
-        }
     }
 }
 
@@ -69,12 +61,11 @@ impl Run {
 }
 
 impl TransactionIndex {
-    /// Returns the first of `heights`, in `order`, that may name `address`. May block.
+    /// Returns the first of `heights` that may name `address`. May block.
     pub fn find_account_height(
         &self,
         address: Address,
         heights: RangeInclusive<Height>,
-        order: SearchOrder,
     ) -> Result<Option<Height>, BackendError> {
         if heights.is_empty() {
             return Ok(None);
@@ -84,10 +75,10 @@ impl TransactionIndex {
         let in_memory = {
             let memory = self.memory.read();
             let runs = std::iter::once(&memory.active).chain(memory.frozen.as_deref());
-            order.select_first(runs.flat_map(|run| run.iter_account_heights(key, &heights)))
+            runs.flat_map(|run| run.iter_account_heights(key, &heights)).min()
         };
         let store = self.store.read().clone();
-        let on_disk = store.map(|store| store.read_account_height(key, heights, order)).transpose()?;
-        Ok(order.select_first(in_memory.into_iter().chain(on_disk.flatten())))
+        let on_disk = store.map(|store| store.read_account_height(key, heights)).transpose()?;
+        Ok(in_memory.into_iter().chain(on_disk.flatten()).min())
     }
 }

@@ -19,7 +19,7 @@ use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{ChainId, Height, TransactionId};
 use parking_lot::RwLock;
 
-pub use self::accounts::{AccountKey, AccountTable, SearchOrder};
+pub use self::accounts::{AccountKey, AccountTable};
 use self::store::Store;
 use crate::{Backend, BackendError};
 
@@ -326,8 +326,11 @@ impl Writer {
     fn index_block(&self, height: Height) -> Result<bool, BackendError> {
         let Some(stored) = self.backend.read_block(height)? else { return Ok(false) };
         let ids = stored.block.get_transactions().iter().map(|item| item.get_id());
-        let accounts =
-            if self.index.has_accounts { AccountTable::new(&stored.block).list_keys() } else { Vec::new() };
+        let accounts = if self.index.has_accounts {
+            AccountTable::new(&stored.block).list_keys(stored.output.as_deref())
+        } else {
+            Vec::new()
+        };
         self.index.memory.write().insert_ids(height, ids, accounts);
         Ok(true)
     }

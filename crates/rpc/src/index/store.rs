@@ -16,7 +16,7 @@ use fjall::config::{BlockSizePolicy, FilterPolicy, PartitioningPolicy, PinningPo
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use jonquil_types::Height;
 
-use super::accounts::{AccountKey, SearchOrder};
+use super::accounts::AccountKey;
 use super::{Key, Location, Run};
 
 /// Part of the keyspace name. An index of another version is deleted and rebuilt.
@@ -148,12 +148,10 @@ impl Store {
         &self,
         key: AccountKey,
         heights: RangeInclusive<Height>,
-        order: SearchOrder,
     ) -> fjall::Result<Option<Height>> {
         let encode_bound = |height: &Height| encode_key(ACCOUNT_TAG, combine_account_key(key, *height));
         let mut entries = self.keyspace.range(encode_bound(heights.start())..=encode_bound(heights.end()));
-        let entry = if order == SearchOrder::Ascending { entries.next() } else { entries.next_back() };
-        entry.map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
+        entries.next().map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
     }
 
     /// Stores `run` together with `progress`.

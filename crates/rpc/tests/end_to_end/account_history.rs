@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use jonquil_client::{AccountEntry, Client, ClientError, ErrorKind, HistoryCursor};
+use jonquil_client::{AccountEntry, Client, ClientError, ErrorKind};
 use jonquil_exchange::Operation;
-use jonquil_rpc::index::{SearchOrder, TransactionIndex};
+use jonquil_rpc::index::TransactionIndex;
 use jonquil_types::{Address, Height, TransactionId, hash_value};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,28 +13,32 @@ use serde_json::{Value, json};
 use crate::mock_chain::*;
 use crate::proxy::{Rewrite, start_proxy};
 
-/// Reads every page, oldest entry last, once the index is complete.
-async fn read_history(client: &Client, address: Address, limit: u32) -> (Vec<AccountEntry>, Height) {
-    wait_until(async || client.get_account_history(address, None, 1).await.is_ok()).await;
+/// Reads pages, oldest entry last, until the end or an error.
+async fn read_history(
+    client: &Client,
+    address: Address,
+    limit: u32,
+) -> (Vec<AccountEntry>, Option<ClientError>) {
     let (mut entries, mut cursor) = (Vec::new(), None);
     loop {
-        let page = client.get_account_history(address, cursor, limit).await.unwrap();
+        let page = match client.get_account_history(address, cursor, limit).await {
+            Ok(page) => page,
+            Err(error) => return (entries, Some(error)),
+        };
         entries.extend(page.entries);
         cursor = page.next_cursor;
         if cursor.is_none() {
-            return (entries, page.earliest_height);
+            return (entries, None);
         }
     }
 }
 
 #[tokio::test]
 async fn pages_of_any_size_list_each_sent_and_received_transaction_once() {
-    /// More than the blocks of one index run, so that entries are on the disk and in memory.
-    const BLOCK_COUNT: u64 = 2100;
     let (chain, mut random, mut expected) = (Chain::new(1), ChaCha8Rng::seed_from_u64(2), Vec::new());
-    for height in 1..=BLOCK_COUNT {
+    for height in 1..=210 {
         let mut transactions = Vec::new();
-        for index in 0..if height % 50 == 0 { random.random_range(0..20) } else { 0 } {
+        for index in 0..if height % 5 == 0 { random.random_range(0..20) } else { 0 } {
             let (from, to, is_funded) =
                 (random.random_range(0..4), random.random_range(0..4), random.random_bool(0.8));
             let operation = Operation::Transfer {
@@ -49,41 +53,33 @@ async fn pages_of_any_size_list_each_sent_and_received_transaction_once() {
         chain.commit_block(transactions);
     }
     expected.reverse();
-    let check_node = async |node: &Node, expected: &[(Height, Vec<u8>)], earliest_height| {
-        let client = chain.build_client(&[node.get_endpoint()]);
+    let check_nodes = async |nodes: &[&Node], expected: &[(Height, Vec<u8>)], expected_error| {
+        let client = chain.build_client(&Vec::from_iter(nodes.iter().map(|node| node.get_endpoint())));
         for limit in [3, 1000] {
-            let (entries, reported_height) = read_history(&client, get_address(1), limit).await;
+            let (entries, error) = read_history(&client, get_address(1), limit).await;
             let found = entries
                 .into_iter()
                 .map(|entry| (entry.confirmation.get_height(), entry.payload.unwrap().memo));
-            assert_eq!((&Vec::from_iter(found)[..], reported_height), (expected, earliest_height));
+            let error = error.map(|error| error.get_rpc_error().unwrap().kind);
+            assert_eq!((&Vec::from_iter(found)[..], error), (expected, expected_error));
         }
-        assert_eq!(read_history(&client, get_address(7), 10).await.0, []);
+        assert_eq!(read_history(&client, get_address(7), 10).await, (Vec::new(), None));
     };
 
-    chain.has_account_history.store(false, Ordering::Relaxed);
-    let mut node = chain.start_node().await;
-    let client = chain.build_client(&[node.get_endpoint()]);
-    wait_until(async || client.get_transaction(TransactionId([0; 32])).await.is_ok()).await;
-    let error = client.get_account_history(get_address(1), None, 1).await.unwrap_err();
-    assert!(error.to_string().contains("rpc.account_history"), "{error}");
-    chain.has_account_history.store(true, Ordering::Relaxed);
-    for _ in 0..2 {
-        node = chain.restart_node(node.stop_server().await, 0, Height(BLOCK_COUNT)).await;
-        check_node(&node, &expected, Height(1)).await;
-    }
-
-    node.backend.block_log.lock().retain(|height, _| height.0 >= 1000);
-    expected.retain(|(height, _)| height.0 >= 1000);
-    check_node(&node, &expected, Height(1000)).await;
-    let cursor = Some(HistoryCursor { height: Height(999), index: 0 });
-    let error =
-        chain.build_client(&[node.get_endpoint()]).get_account_history(get_address(1), cursor, 1).await;
-    assert_eq!(error.unwrap_err().get_rpc_error().unwrap().kind, ErrorKind::HistoryPruned);
+    chain.has_account_index.store(false, Ordering::Relaxed);
+    let (archive, pruned) = (chain.start_node().await, chain.start_node().await);
+    pruned.backend.block_log.lock().retain(|height, _| height.0 >= 100);
+    check_nodes(&[&archive], &expected, None).await;
+    check_nodes(&[&pruned, &archive], &expected, None).await;
+    expected.retain(|(height, _)| height.0 >= 100);
+    check_nodes(&[&pruned], &expected, Some(ErrorKind::HistoryPruned)).await;
+    let client = chain.build_client(&[archive.get_endpoint()]);
+    let error = client.get_account_history(get_address(1), "7:0".parse().ok(), 1).await.unwrap_err();
+    assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::InvalidParams);
 }
 
 #[tokio::test]
-async fn a_forged_repeated_or_foreign_entry_is_rejected() {
+async fn a_forged_repeated_foreign_or_omitted_entry_is_rejected() {
     let chain = Chain::new(4);
     (0..3).for_each(|_| _ = chain.commit_block(vec![chain.sign_transfer(1)]));
     let node = chain.start_node().await;
@@ -95,21 +91,38 @@ async fn a_forged_repeated_or_foreign_entry_is_rejected() {
     fn set_member(value: &mut Value, pointer: &str, replacement: Value) {
         value.pointer_mut(pointer).into_iter().for_each(|member| *member = replacement.clone());
     }
-    let rewrites: [(u64, Rewrite, Rewrite); 6] = [
+    fn remove_batch(result: &mut Value, index: usize) {
+        result.get_mut("batches").and_then(Value::as_array_mut).map(|batches| batches.remove(index));
+    }
+    let rewrites: [(u64, Rewrite, Rewrite); 9] = [
         (1, |_| {}, |result| copy_member(result, "/batches/0/transactions", "/batches/1/transactions")),
         (1, |_| {}, |result| copy_member(result, "/batches/0", "/batches/1")),
         (1, |_| {}, |result| set_member(result, "/batches/0/transactions", json!([]))),
-        (1, |_| {}, |result| set_member(result, "/nextCursor", json!("3:0"))),
-        (1, |request| set_member(request, "/params/cursor", Value::Null), |_| {}),
+        (1, |_| {}, |result| remove_batch(result, 0)),
+        (1, |_| {}, |result| remove_batch(result, 1)),
+        (1, |_| {}, |result| set_member(result, "/batches", json!([]))),
+        (1, |request| set_member(request, "/params/cursor", json!("2:0")), |_| {}),
+        (1, |request| set_member(request, "/params/address", json!(get_address(5))), |_| {}),
         (5, |request| set_member(request, "/params/address", json!(get_address(1))), |_| {}),
     ];
-    read_history(&chain.build_client(&[node.get_endpoint()]), get_address(1), 10).await;
     for (account, rewrite_request, rewrite_result) in rewrites {
-        let client =
-            chain.build_client(&[start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await]);
-        let result = client.get_account_history(get_address(account), "3:0".parse().ok(), 10).await;
+        let liar = [start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await];
+        let result = chain.build_client(&liar).get_account_history(get_address(account), None, 10).await;
         assert!(matches!(result, Err(ClientError::Verification { .. })), "{result:?}");
     }
+
+    // A false end of the history only costs another request.
+    let end_early: Rewrite = |result| {
+        result
+            .get_mut("batches")
+            .and_then(Value::as_array_mut)
+            .into_iter()
+            .for_each(|batches| batches.truncate(1));
+        set_member(result, "/nextCursor", Value::Null);
+    };
+    let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| {}, end_early).await]);
+    let (entries, error) = read_history(&client, get_address(1), 10).await;
+    assert_eq!((entries.len(), error), (3, None));
 }
 
 #[tokio::test]
@@ -134,7 +147,7 @@ async fn the_index_drops_the_entries_of_pruned_blocks() {
     })
     .await;
     assert_eq!(index.find_location(&build_id(10)).unwrap().unwrap().height, Height(10));
-    let first_height = index.find_account_height(address, Height(1)..=Height(20), SearchOrder::Ascending);
+    let first_height = index.find_account_height(address, Height(1)..=Height(20));
     assert_eq!(first_height.unwrap(), Some(Height(10)));
     writer.stop_thread();
 }

@@ -1,6 +1,7 @@
 //! Real servers and real clients over a mock chain with real state and certificates.
 
 mod account_history;
+mod account_streams;
 mod failover;
 mod history;
 mod lying_nodes;

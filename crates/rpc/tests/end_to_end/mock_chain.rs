@@ -26,7 +26,7 @@ pub const ACCOUNT_COUNT: u64 = 8;
 pub struct Chain {
     pub genesis: Genesis,
     /// Both apply to the nodes that start later.
-    pub has_account_history: AtomicBool,
+    pub has_account_index: AtomicBool,
     pub limits: Mutex<RpcLimits>,
     pub seed: u64,
     genesis_state: State,
@@ -128,9 +128,13 @@ impl Chain {
     pub fn new(validator_count: usize) -> Arc<Self> {
         static NEXT_SEED: AtomicU64 = AtomicU64::new(0);
         let seed = NEXT_SEED.fetch_add(1, Ordering::Relaxed);
-        let parameters = Parameters { asset_count: 2, market_count: 1, fee: 0, fee_account: get_address(0) };
+        let parameters = Parameters { asset_count: 3, market_count: 2, fee: 0, fee_account: get_address(0) };
         let allocate = |account| {
-            [0, 1].map(|asset| Allocation { address: get_address(account), asset, amount: INITIAL_BALANCE })
+            [0, 1, 2].map(|asset| Allocation {
+                address: get_address(account),
+                asset,
+                amount: INITIAL_BALANCE,
+            })
         };
         let genesis_state =
             build_genesis_state(parameters, (0..ACCOUNT_COUNT).flat_map(allocate).collect()).unwrap();
@@ -139,7 +143,7 @@ impl Chain {
         Arc::new(Self {
             history: Mutex::new(ValidatorHistory::from_genesis(&genesis)),
             genesis,
-            has_account_history: true.into(),
+            has_account_index: true.into(),
             limits: Mutex::default(),
             seed,
             genesis_state,
@@ -250,8 +254,8 @@ impl Chain {
         self.ledger.lock().damaged_height = height;
     }
 
-    pub fn get_output(&self, height: Height) -> Arc<ExecutionOutput> {
-        self.ledger.lock().blocks[height.0 as usize - 1].output.clone()
+    pub fn get_block(&self, height: Height) -> CommittedBlock {
+        self.ledger.lock().blocks[height.0 as usize - 1].clone()
     }
 
     pub fn count_inclusions(&self, transaction: &Transaction) -> usize {
@@ -292,7 +296,7 @@ impl Chain {
             chain_id: self.genesis.compute_chain_id(),
             validator_index: Some(ValidatorIndex(2)),
             region: "europe".into(),
-            account_history: Some(self.has_account_history.load(Ordering::Relaxed)),
+            account_index: Some(self.has_account_index.load(Ordering::Relaxed)),
             limits: self.limits.lock().clone(),
         };
         let server = RpcServer::start_serving(config, backend.clone()).await.unwrap();

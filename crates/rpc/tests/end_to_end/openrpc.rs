@@ -95,7 +95,7 @@ impl Fixture {
             "height" | "minHeight" | "fromHeight" | "limit" | "depth" => vec![json!(1)],
             "knownHeights" => vec![json!([1])],
             "proofOnly" => vec![json!(true)],
-            "cursor" => vec![json!("1:5")],
+            "cursor" => vec![json!("1:2")],
             "afterOrderId" => vec![json!("1")],
             name => panic!("the schema of the parameter {name} needs `examples`"),
         }
@@ -193,8 +193,6 @@ async fn the_document_has_the_methods_parameters_and_errors_of_the_server() {
 #[tokio::test]
 async fn every_answer_and_notification_matches_its_schema() {
     let fixture = &Fixture::new().await;
-    let client = fixture.chain.build_client(&[fixture.node.get_endpoint()]);
-    wait_until(async || client.get_account_history(get_address(0), None, 1).await.is_ok()).await;
     let checks = fixture.iter_named_methods().flat_map(|method| {
         fixture.list_requests(method).into_iter().map(move |request| fixture.check_request(method, request))
     });

@@ -25,7 +25,7 @@ pub fn sign_order(chain: &Chain, account: u64, order_id: u64, side: Side, price:
 }
 
 /// Returns the non-default values of `stream` up to `last_height`, which must have an update.
-async fn collect_updates<T: Default + PartialEq>(
+pub async fn collect_updates<T: Default + PartialEq>(
     stream: &mut Stream<T>,
     last_height: Height,
 ) -> Vec<(Height, T)> {
@@ -75,7 +75,7 @@ async fn every_stream_matches_the_chain_across_failovers() {
             let own = transactions.iter().filter(|item| item.get_signer() == address);
             expected_ids.extend(own.map(|item| (tip, item.get_id())));
             let events =
-                MarketEvents::from_bytes(chain.get_output(tip).receipts.events.get_events(0)).unwrap();
+                MarketEvents::from_bytes(chain.get_block(tip).output.receipts.events.get_events(0)).unwrap();
             expected_trades.extend(events.trades.into_iter().map(|trade| (tip, trade)));
             match (phase, remaining_count) {
                 (1, 15) => drop(nodes.remove(0).stop_server().await),
@@ -120,7 +120,7 @@ async fn a_replay_that_overflows_the_queue_of_the_client_has_no_gap() {
         expected.extend((index % 2 == 1).then_some(height));
     }
     for has_index in [true, false] {
-        chain.has_account_history.store(has_index, Ordering::Relaxed);
+        chain.has_account_index.store(has_index, Ordering::Relaxed);
         let node = chain.start_node().await;
         let client = chain.build_client(&[node.get_endpoint()]);
         let mut stream = client.subscribe_confirmations(get_address(1), Some(Height(1))).await.unwrap();
@@ -238,17 +238,6 @@ async fn a_pruned_height_is_an_error_unless_another_node_has_it() {
     let error = receive_first(client.with_endpoint_order(&[0])).await.unwrap_err();
     assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::HistoryPruned);
     assert_eq!(receive_first(client).await.unwrap().get_height(), Height(1));
-}
-
-#[tokio::test]
-async fn an_idle_account_stream_reports_its_progress() {
-    let chain = Chain::new(4);
-    let node = chain.start_node().await;
-    chain.start_producing(Duration::from_millis(100));
-    let client = chain.build_client(&[node.get_endpoint()]);
-    let mut stream = client.subscribe_account_fills(get_address(5), Some(Height(1))).await.unwrap();
-    assert_eq!(stream.receive_update().await.unwrap().value, []);
-    assert!(stream.get_next_height() > Height(1));
 }
 
 #[tokio::test]

@@ -1,0 +1,96 @@
+//! Finds the next height at which an account has an entry, for a stream that replays old blocks.
+//!
+//! No proof exists for the idle heights between two entries, so the stream is silent until it has passed them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use jonquil_api::RpcError;
+use jonquil_exchange::{AccountList, Position};
+use jonquil_types::{Address, Height};
+
+use crate::reads::wait_for_block_log;
+use crate::service::{Service, report_disk_error};
+
+/// Past this, the highest are dropped and later found again.
+const MAX_FOUND_HEIGHTS: usize = 4096;
+
+/// Without the account index, it follows one link backward from the head for each idle block that the stream
+/// loads. So a gap costs at most twice the lesser of its length and the number of active blocks after it.
+pub struct ActivitySearch {
+    address: Address,
+    list: AccountList,
+    /// Consecutive heights with entries, in ascending order.
+    found_heights: VecDeque<Height>,
+    /// The newest entry below them.
+    previous: Position,
+}
+
+impl ActivitySearch {
+    pub fn new(address: Address, list: AccountList) -> Self {
+        Self { address, list, found_heights: VecDeque::new(), previous: Position::default() }
+    }
+
+    /// Returns the first height from `height` on that may have an entry. `head` is at `height` or above.
+    pub async fn skip_idle_heights(
+        &mut self,
+        service: &Arc<Service>,
+        height: Height,
+        head: Position,
+    ) -> Result<Height, RpcError> {
+        let Self { address, list, .. } = *self;
+        if service.index.has_accounts()
+            && let Some(found) =
+                service.read_replay(move |service| service.search_index(address, height)).await?
+        {
+            return Ok(found.min(head.height));
+        }
+        self.found_heights.drain(..self.found_heights.partition_point(|found| *found < height));
+        if self.found_heights.is_empty() {
+            self.previous = head;
+        }
+        if self.previous.height >= height {
+            let found = self.previous.height;
+            let read = move |service: &Service| service.read_predecessor(address, list, found);
+            self.previous = wait_for_block_log(|| service.read_replay(read)).await?;
+            self.found_heights.truncate(MAX_FOUND_HEIGHTS - 1);
+            self.found_heights.push_front(found);
+        }
+        Ok(if self.previous.height < height { self.found_heights[0] } else { height })
+    }
+}
+
+impl Service {
+    /// Returns `None` if the index does not cover `height`. Blocks the thread.
+    fn search_index(&self, address: Address, height: Height) -> Result<Option<Height>, RpcError> {
+        if self.index.check_complete(height).is_err() {
+            return Ok(None);
+        }
+        let last_height = self.index.get_indexed_height();
+        let found =
+            self.index.find_account_height(address, height..=last_height).map_err(report_disk_error)?;
+        // Checked after the search, during which retention may have removed entries.
+        let is_covered = height >= self.index.get_first_height().max(self.backend.get_earliest_height());
+        Ok(is_covered.then(|| found.unwrap_or(last_height + 1)))
+    }
+
+    /// Returns the newest entry below `height`, at which the list has an entry. Blocks the thread.
+    fn read_predecessor(
+        &self,
+        address: Address,
+        list: AccountList,
+        height: Height,
+    ) -> Result<Position, RpcError> {
+        let first_link = match list {
+            AccountList::History => {
+                self.load_block(height)?.list_history_entries(address).first().map(|entry| entry.1)
+            }
+            AccountList::Fills => {
+                self.load_events(height)?.list_fill_entries(address).first().map(|entry| entry.1)
+            }
+        };
+        let build_error =
+            || report_disk_error(format!("height {height} lacks a linked entry of {address}").into());
+        Ok(first_link.ok_or_else(build_error)?.previous)
+    }
+}

@@ -1,0 +1,170 @@
+//! The streams of one account: idle heights, and nodes that omit entries.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use jonquil_api::{AccountBatch, Base64, ConfirmationBatch, ConfirmedTransaction, Encoded, Notification};
+use jonquil_client::{Client, ClientConfig, ClientError, VerificationError};
+use jonquil_exchange::{Operation, Position, Side, TimeInForce};
+use jonquil_types::{Height, Transaction};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::mock_chain::*;
+use crate::proxy::{RawConnection, start_proxy};
+use crate::streams::collect_updates;
+
+/// Returns an order of account 0 and one of account 1 that fills it, in each of `markets`.
+fn sign_trades(chain: &Chain, markets: &[u16]) -> Vec<Transaction> {
+    let sign_order = |market, account, side| {
+        let order = Operation::Place {
+            market,
+            order_id: 1,
+            side,
+            price: 1,
+            quantity: 1,
+            time_in_force: TimeInForce::Gtc,
+        };
+        chain.build_signer(account).sign_operation(order, &[]).unwrap()
+    };
+    markets
+        .iter()
+        .flat_map(|&market| [sign_order(market, 0, Side::Buy), sign_order(market, 1, Side::Sell)])
+        .collect()
+}
+
+/// Three blocks, each with two entries in both lists of account 0.
+fn build_chain() -> Arc<Chain> {
+    let chain = Chain::new(4);
+    (0..3).for_each(|_| _ = chain.commit_block(sign_trades(&chain, &[0, 1])));
+    chain
+}
+
+/// Returns the height and the item count of each update of one list of account 0, from `from_height` to 3.
+async fn count_items(
+    client: &Client,
+    is_fills: bool,
+    from_height: u64,
+) -> Result<Vec<(u64, usize)>, ClientError> {
+    let (address, from_height, mut counts) = (get_address(0), Some(Height(from_height)), Vec::new());
+    let mut fills = client.subscribe_account_fills(address, from_height).await?;
+    let mut entries = client.subscribe_confirmations(address, from_height).await?;
+    while counts.last().is_none_or(|(height, _)| *height < 3) {
+        counts.push(if is_fills {
+            fills.receive_update().await.map(|update| (update.get_height().0, update.value.len()))?
+        } else {
+            entries.receive_update().await.map(|update| (update.get_height().0, update.value.len()))?
+        });
+    }
+    Ok(counts)
+}
+
+/// Returns a valid proof of only the transaction at `index` of height 2.
+fn prove_entry(chain: &Chain, index: usize) -> Value {
+    let committed = chain.get_block(Height(2));
+    let transaction = &committed.block.get_transactions()[index];
+    let receipt = Base64::from_bytes(committed.output.receipts.get_receipt(index).unwrap());
+    let confirmations = ConfirmationBatch {
+        height: Height(2),
+        certified_header: None,
+        transactions: vec![ConfirmedTransaction { index: index as u32, id: transaction.get_id(), receipt }],
+        proof: Encoded::from_value(&committed.receipt_tree.build_proof(&[index]).unwrap()),
+    };
+    let transactions = vec![Base64::from_bytes(transaction.as_bytes())];
+    json!(Notification::Account(AccountBatch { confirmations, transactions, value: None }))
+}
+
+#[tokio::test]
+async fn each_kind_of_omission_is_detected_and_another_node_fills_it() {
+    use VerificationError::{OmittedEntry, OmittedSuccessor};
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let heads = connection.call_method("getAccountHistory", json!({"address": get_address(0)})).await["result"]["heads"].take();
+    let replace_with = |replacement: Value| -> Box<dyn Fn(&mut Value) + Send + Sync> {
+        Box::new(move |result| {
+            let header = result.pointer("/account/confirmations/certifiedHeader").cloned();
+            *result = replacement.clone();
+            if let Some(confirmations) = result.pointer_mut("/account/confirmations") {
+                confirmations["certifiedHeader"] = header.unwrap();
+            }
+        })
+    };
+    let remove_market = |index| -> Box<dyn Fn(&mut Value) + Send + Sync> {
+        Box::new(move |result| _ = result["events"]["markets"].as_array_mut().unwrap().remove(index))
+    };
+    let parse_position = |text: &str| text.parse::<Position>().unwrap();
+    let cases = [
+        (false, replace_with(Value::Null), OmittedEntry(parse_position("2:2"))),
+        (false, replace_with(prove_entry(&chain, 0)), OmittedSuccessor(parse_position("2:0"))),
+        (false, replace_with(prove_entry(&chain, 2)), OmittedEntry(parse_position("2:0"))),
+        (false, replace_with(json!({"idle": heads})), OmittedEntry(parse_position("3:2"))),
+        (true, replace_with(Value::Null), OmittedEntry(parse_position("2:1"))),
+        (true, remove_market(1), OmittedSuccessor(parse_position("2:0"))),
+        (true, remove_market(0), OmittedEntry(parse_position("2:0"))),
+        (true, replace_with(json!({"idle": heads})), OmittedEntry(parse_position("3:1"))),
+    ];
+    let build_client = |endpoints: &[String]| {
+        let config = ClientConfig { stream_timeout: Duration::ZERO, ..ClientConfig::default() };
+        Client::new(&chain.genesis, endpoints, config).unwrap()
+    };
+    for (is_fills, rewrite, expected) in cases {
+        let rewrite_second = move |result: &mut Value| {
+            if result["events"]["height"] == 2 || result["account"]["confirmations"]["height"] == 2 {
+                rewrite(result);
+            }
+        };
+        let endpoints = [start_proxy(node.get_endpoint(), |_| {}, rewrite_second).await, node.get_endpoint()];
+        for from_height in [1, 2] {
+            let result = count_items(&build_client(&endpoints[..1]), is_fills, from_height).await;
+            assert!(
+                matches!(&result, Err(ClientError::Verification { error, .. }) if *error == expected),
+                "{result:?}"
+            );
+            let result = count_items(&build_client(&endpoints), is_fills, from_height).await;
+            assert_eq!(result, Ok((from_height..=3).map(|height| (height, 2)).collect()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_replay_from_any_height_skips_exactly_the_idle_heights() {
+    /// More than the blocks of one index run, so that entries are on the disk and in memory.
+    const BLOCK_COUNT: u64 = 2100;
+    let (chain, mut random, mut active_heights) = (Chain::new(1), ChaCha8Rng::seed_from_u64(3), Vec::new());
+    for height in 1..=BLOCK_COUNT {
+        let is_active = height % 500 > 450 && random.random_bool(0.5);
+        let height = chain.commit_block(if is_active { sign_trades(&chain, &[1]) } else { Vec::new() });
+        active_heights.extend(is_active.then_some(height));
+    }
+    for has_index in [true, false] {
+        chain.has_account_index.store(has_index, Ordering::Relaxed);
+        let node = chain.start_node().await;
+        let client = chain.build_client(&[node.get_endpoint()]);
+        wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
+        for from_height in [Height(1), active_heights[30], active_heights[30] + 1, Height(2050)] {
+            let expected =
+                Vec::from_iter(active_heights.iter().copied().filter(|height| *height >= from_height));
+            let mut entries =
+                client.subscribe_confirmations(get_address(0), Some(from_height)).await.unwrap();
+            let mut fills = client.subscribe_account_fills(get_address(0), Some(from_height)).await.unwrap();
+            let entries = collect_updates(&mut entries, Height(BLOCK_COUNT)).await;
+            let fills = collect_updates(&mut fills, Height(BLOCK_COUNT)).await;
+            assert_eq!(Vec::from_iter(entries.iter().map(|(height, _)| *height)), expected);
+            assert_eq!(Vec::from_iter(fills.iter().map(|(height, _)| *height)), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_idle_account_stream_reports_its_progress() {
+    let chain = build_chain();
+    let node = chain.start_node().await;
+    chain.start_producing(Duration::from_millis(100));
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let mut stream = client.subscribe_account_fills(get_address(0), Some(Height(4))).await.unwrap();
+    assert_eq!(stream.receive_update().await.unwrap().value, []);
+    assert!(stream.get_next_height() > Height(4));
+}
