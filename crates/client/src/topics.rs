@@ -27,6 +27,9 @@ pub struct AccountFill {
 type VerifyNotification<T> =
     Box<dyn Fn(&Verifier, &Notification, Height) -> Result<Verified<T>, VerificationError> + Send + Sync>;
 
+type VerifyAccountNotification<T> =
+    fn(&Verifier, Address, Height, &Notification) -> Result<Verified<T>, VerificationError>;
+
 pub(crate) struct Topic<T> {
     pub methods: SubscriptionMethods,
     /// All but `fromHeight`.
@@ -142,7 +145,7 @@ fn build_market_topic<T: 'static>(
 fn build_account_topic<T: 'static>(
     methods: SubscriptionMethods,
     address: Address,
-    verify: fn(&Verifier, Address, Height, &Notification) -> Result<Verified<T>, VerificationError>,
+    verify: VerifyAccountNotification<T>,
 ) -> Topic<T> {
     Topic {
         methods,

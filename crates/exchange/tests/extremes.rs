@@ -39,7 +39,7 @@ fn balances_exceed_64_bits_and_an_overflowing_order_changes_nothing() {
     assert_eq!(receipts[1].get_fills()[0].price, u64::MAX);
     let account = chain.run_query(AccountQuery { address: get_address(2) });
     assert_eq!(json!(account.balances[0]), json!({"asset": 0, "free": "36893488147419103230", "held": "0"}));
-    let root = chain.state.get_root();
+    let root = chain.compute_unchanged_root(&[2]);
     let receipts = chain.commit_operations([(2, build_order(1, Side::Buy, u64::MAX, 2))]);
     assert_eq!(
         (receipts[0].get_failure_reason(), chain.state.get_root()),
@@ -163,4 +163,14 @@ fn encodings_are_pinned() {
     assert_eq!(json!(failure), json!({"result": "failure", "reason": "post_only_crosses"}));
     assert_eq!(Receipt::from_bytes(&[0; 19]), Ok(Receipt::EMPTY_SUCCESS));
     assert_eq!("POST_ONLY".parse::<TimeInForce>().unwrap().to_string(), "post_only");
+}
+
+#[test]
+fn a_signer_that_cannot_pay_the_fee_adds_nothing_to_the_state() {
+    let mut chain = Chain::new(1, [(1, 0, 0)]);
+    let (root, cancel) = (chain.state.get_root(), Operation::Cancel { market: 0, order_id: 1 });
+    chain.commit_operations([(2, cancel.clone())]);
+    assert_eq!((chain.state.get_root(), chain.list_linked_receipts()[0].sender_link), (root, None));
+    assert_eq!(chain.commit_operations([(1, cancel)]), [FailureReason::InsufficientFee.into()]);
+    assert!(chain.list_linked_receipts()[0].sender_link.is_some());
 }

@@ -53,7 +53,7 @@ fn takers_beyond_the_match_limit_are_truncated_and_leave_the_book_uncrossed() {
 #[test]
 fn aborted_batches_change_no_root_and_do_not_limit_other_takers() {
     let mut chain = build_book(2 * MAX_BLOCK_REVERSIBLE_STEPS);
-    let root = chain.state.get_root();
+    let root = chain.compute_unchanged_root(&[2, 2]);
     let aborted = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000), CANCEL]));
     let expected = [(1, FailureReason::OrderNotFound), (0, FailureReason::WorkLimit)]
         .map(|(item_index, reason)| Receipt::BatchAborted { item_index, reason });

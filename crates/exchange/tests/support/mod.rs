@@ -74,6 +74,13 @@ impl Chain {
         self.commit_block(&self.build_block(operations))
     }
 
+    /// Returns the state root after a block that changes only the history: a malformed payload of each of `accounts`.
+    pub fn compute_unchanged_root(&self, accounts: &[u64]) -> Hash {
+        let block =
+            self.build_raw_block(accounts.iter().map(|account| build_transaction(*account, &[])).collect());
+        execute_block::<Exchange>(&self.state, &block).unwrap().1.result.state_root
+    }
+
     pub fn list_linked_receipts(&self) -> Vec<LinkedReceipt> {
         let receipts = &self.last_output.as_deref().unwrap().receipts;
         receipts.iter_receipts().map(|bytes| LinkedReceipt::from_bytes(bytes).unwrap()).collect()
