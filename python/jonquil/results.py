@@ -196,12 +196,12 @@ class AccountEntry:
 
 
 @dataclass(frozen=True, slots=True)
-class HistoryPage:
+class HistoryPage(Verified):
+    """Consecutive entries, newest first. Without a cursor, the first is the newest at `height`."""
+
     entries: tuple[AccountEntry, ...]
     next_cursor: str | None
     """`None` on the last page. An earlier page may have fewer entries than the limit."""
-    height: int | None
-    """The height at which the first entry is the newest. `None` for a request with a cursor."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -221,9 +221,9 @@ pub async fn show_history(
     limit: u32,
 ) -> Result<()> {
     let address = session.resolve_address(name)?;
-    let page = session.client.get_account_history(address, cursor, limit).await?;
+    let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
     let (mut value, lines) = format_entries(&page.entries);
-    value["nextCursor"] = json!(page.next_cursor);
+    (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(page.next_cursor));
     let heights = page.entries.iter().map(|entry| entry.confirmation.get_height());
     let mut text: String = heights.zip(lines).map(|(height, line)| format!("{height}  {line}\n")).collect();
     text += &match page.next_cursor {

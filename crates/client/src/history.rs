@@ -2,10 +2,10 @@
 
 use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, methods};
 use jonquil_exchange::{Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt};
-use jonquil_types::{Address, Height, Transaction};
+use jonquil_types::{Address, Transaction};
 
 use crate::links::check_consecutive;
-use crate::{Client, ClientError, Confirmation, VerificationError, Verifier};
+use crate::{Client, ClientError, Confirmation, VerificationError, Verified, Verifier};
 
 /// A committed transaction that the account sent, or a successful transfer to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +24,6 @@ pub struct HistoryPage {
     pub entries: Vec<AccountEntry>,
     /// `None` on the last page. An earlier page may have fewer entries than the limit.
     pub next_cursor: Option<Position>,
-    /// The height at which the first entry is the newest. `None` for a request with a cursor.
-    pub height: Option<Height>,
 }
 
 impl AccountEntry {
@@ -68,19 +66,22 @@ impl Verifier {
         &self,
         request: &GetAccountHistoryParameters,
         result: &HistoryResult,
-    ) -> Result<HistoryPage, VerificationError> {
-        let (address, mut height) = (request.address, None);
-        let start = match request.cursor {
-            Some(cursor) => cursor,
+    ) -> Result<Verified<HistoryPage>, VerificationError> {
+        let address = request.address;
+        let (state_header, start) = match request.cursor {
+            Some(cursor) => (None, cursor),
             None => {
                 let heads = result.heads.as_ref().ok_or(VerificationError::MissingMember("heads"))?;
-                let heads = self.verify_state(&ListHeadsQuery { address }, request.min_height, heads)?;
-                height = Some(heads.get_height());
-                heads.value.history
+                let Verified { header, value } =
+                    self.verify_state(&ListHeadsQuery { address }, request.min_height, heads)?;
+                if value.history.to_entry().is_none() {
+                    return Ok(Verified {
+                        header,
+                        value: HistoryPage { entries: Vec::new(), next_cursor: None },
+                    });
+                }
+                (Some(header), value.history)
             }
-        };
-        let Some(start) = start.to_entry() else {
-            return Ok(HistoryPage { entries: Vec::new(), next_cursor: None, height });
         };
         let mut entries = Vec::new();
         for batch in &result.batches {
@@ -94,34 +95,39 @@ impl Verifier {
         if newest != start {
             return Err(VerificationError::OmittedEntry(start));
         }
-        Ok(HistoryPage { entries, next_cursor: oldest_link.previous.to_entry(), height })
+        let header = state_header.unwrap_or_else(|| entries[0].confirmation.header.clone());
+        Ok(Verified { header, value: HistoryPage { entries, next_cursor: oldest_link.previous.to_entry() } })
     }
 }
 
 impl Client {
-    /// Returns up to `limit` entries from `cursor`, which is the `next_cursor` of a page, or else from the newest.
-    /// It fails with `HistoryPruned` if no endpoint stores the first of them.
+    /// Returns up to `limit` entries from `cursor`, which is the `next_cursor` of a page. Without one it starts at the
+    /// newest entry as of the returned header. Fails with `HistoryPruned` if no endpoint stores the first entry.
     pub async fn get_account_history(
         &self,
         address: Address,
         cursor: Option<Position>,
         limit: u32,
-    ) -> Result<HistoryPage, ClientError> {
-        let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
-        let known_heights = verifier.get_known_heights();
-        let request = GetAccountHistoryParameters {
-            address,
-            cursor,
-            limit,
-            proof_only: true,
-            min_height,
-            known_heights,
+    ) -> Result<Verified<HistoryPage>, ClientError> {
+        let read = |client: Self| async move {
+            let (verifier, min_height) = (client.get_verifier(), client.get_min_height());
+            let known_heights = verifier.get_known_heights();
+            let request = GetAccountHistoryParameters {
+                address,
+                cursor,
+                limit,
+                proof_only: true,
+                min_height,
+                known_heights,
+            };
+            let verify = |result: HistoryResult| verifier.verify_history(&request, &result).map(Some);
+            client.try_endpoints(methods::GET_ACCOUNT_HISTORY, &request, verify).await
         };
-        let verify = |result: HistoryResult| verifier.verify_history(&request, &result).map(Some);
-        let page = self.try_endpoints(methods::GET_ACCOUNT_HISTORY, &request, verify).await?;
-        let shown_height =
-            page.height.or(page.entries.first().map(|newest| newest.confirmation.get_height()));
-        self.raise_highest_height(shown_height.unwrap_or_default());
+        let page = match cursor {
+            Some(_) => read(self.clone()).await?,
+            None => self.read_recent(read, |page| &page.header).await?,
+        };
+        self.raise_highest_height(page.get_height());
         Ok(page)
     }
 }

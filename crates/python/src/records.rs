@@ -135,7 +135,6 @@ convert_structs! {
     AccountFill { market, trade }
     Delegation { account, grant_id }
     TradeKey { key, grant_id }
-    HistoryPage { entries, next_cursor, height }
     LevelChange { side, price, quantity, order_count }
     Trade { transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity }
     OpenOrder { order_id, market, side, price, quantity, time_in_force }
@@ -163,6 +162,12 @@ convert_records! {
         time_us: header.header.time,
         orders: value.orders,
         has_more: value.has_more,
+    }
+    Verified<HistoryPage>: Verified { header, value } => HistoryPage {
+        height: header.header.height,
+        time_us: header.header.time,
+        entries: value.entries,
+        next_cursor: value.next_cursor,
     }
     Verified<TradeKeys>: Verified { header, value } => TradeKeys {
         height: header.header.height,

@@ -168,7 +168,7 @@ impl Bench {
             let read_entries = async |client: &Client| {
                 let (mut cursor, mut count) = (None, 0);
                 while count < limit {
-                    let page = client.get_account_history(address, cursor, limit - count).await?;
+                    let page = client.get_account_history(address, cursor, limit - count).await?.value;
                     (cursor, count) = (page.next_cursor, count + page.entries.len() as u32);
                 }
                 Ok::<_, jonquil_client::ClientError>(())

@@ -22,7 +22,7 @@ async fn read_history(
     let (mut entries, mut cursor) = (Vec::new(), None);
     loop {
         let page = match client.get_account_history(address, cursor, limit).await {
-            Ok(page) => page,
+            Ok(page) => page.value,
             Err(error) => return (entries, Some(error)),
         };
         entries.extend(page.entries);
