@@ -24,6 +24,7 @@ fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
         no_quarantine: true,
         outage: None,
         links: Default::default(),
+        restarts: Default::default(),
     };
     measure_latency(&arguments).unwrap()
 }

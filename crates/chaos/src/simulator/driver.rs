@@ -296,7 +296,13 @@ impl Simulation<'_> {
         if std::mem::replace(&mut self.get_process_mut(node).busy_workers[worker as usize], true) {
             return;
         }
+        let execution_time =
+            self.measurement.as_ref().and_then(|it| it.restart_model.get_execution_time(node));
         let delay = match worker {
+            Worker::Execution if let Some(time) = execution_time => {
+                let job = self.get_process_mut(node).execution_queue.front();
+                if matches!(job, Some(ExecutionJob::Execute(_))) { time } else { Duration::ZERO }
+            }
             Worker::Execution => self.draw_step_delay(self.nodes[node].slow_execution, Fault::SlowExecution),
             _ => self.draw_step_delay(self.nodes[node].slow_disk, Fault::SlowDisk),
         };

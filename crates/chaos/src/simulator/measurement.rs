@@ -4,14 +4,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use jonquil_consensus::Rotation;
 use jonquil_engine::EngineConfig;
 use jonquil_exchange::{Operation, Payload};
-use jonquil_types::testing::{build_genesis, sign_transaction};
+use jonquil_types::testing::{REGION_NAMES, build_genesis, sign_transaction};
 use jonquil_types::{
-    Block, Counters, Hash, Height, MonotonicTime, Round, Timestamp, Transaction, TransactionId,
+    Block, Counters, Genesis, Hash, Height, MonotonicTime, Round, Timestamp, Transaction, TransactionId,
 };
 use jonquil_workers::StorageConfig;
 use rand::RngExt;
@@ -21,6 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use super::RunOptions;
 use super::link_model::{LinkConditions, LinkModel};
 use super::plan::{Plan, Role, get_value_name};
+use super::restart::{RestartConditions, RestartModel};
 use super::scheduler::{NodeIndex, Task, choose_item};
 use super::simulation::{Simulation, measure_seed};
 use crate::behavior::Behavior;
@@ -91,6 +92,8 @@ pub struct MeasureArguments {
     pub no_quarantine: bool,
     #[command(flatten)]
     pub links: LinkConditions,
+    #[command(flatten)]
+    pub restarts: RestartConditions,
 }
 
 /// In milliseconds.
@@ -120,6 +123,8 @@ pub struct LatencyReport {
     /// Proposers of the blocks after the warm-up.
     pub honest_proposer_count: usize,
     pub lying_proposer_count: usize,
+    /// By restarted validator: the time from its start to its first vote, unless the run ended before.
+    pub first_vote_delays: Vec<(usize, Option<Duration>)>,
 }
 
 struct Submission {
@@ -139,6 +144,7 @@ pub(super) struct Measurement {
     submitted_count: u64,
     is_frozen: bool,
     pub link_model: LinkModel,
+    pub restart_model: RestartModel,
     /// Frames that the honest validators received.
     pub honest_frame_count: u64,
     propose_to_commit_times: Vec<Duration>,
@@ -207,19 +213,22 @@ impl MeasureArguments {
 }
 
 impl Measurement {
-    pub fn new(arguments: &MeasureArguments, plan: &Plan) -> Self {
-        let observer = plan.roles.iter().position(|role| *role == Role::Honest).expect("only f nodes lie");
+    pub fn new(arguments: &MeasureArguments, plan: &Plan, genesis: &Genesis) -> Self {
+        let restart_model = RestartModel::new(&arguments.restarts, genesis);
+        let running_nodes = (0..plan.roles.len()).filter(|node| !restart_model.has_node(*node));
+        let observer = running_nodes.clone().find(|node| plan.roles[*node] == Role::Honest);
         let is_endpoint = |node: &usize| !arguments.honest_endpoints || plan.roles[*node] == Role::Honest;
-        let endpoints = (0..plan.roles.len()).filter(is_endpoint).collect();
+        let endpoints = running_nodes.filter(is_endpoint).collect();
         Self {
             arguments: arguments.clone(),
             endpoints,
-            observer,
+            observer: observer.expect("`measure_latency` limits the restarted validators"),
             pending: BTreeMap::new(),
             resend_times: VecDeque::new(),
             submitted_count: 0,
             is_frozen: false,
             link_model: LinkModel::new(arguments.links),
+            restart_model,
             honest_frame_count: 0,
             propose_to_commit_times: Vec::new(),
             latencies: Vec::new(),
@@ -253,6 +262,9 @@ impl Simulation<'_> {
         self.scheduler.schedule_at(now + delay, Task::StepClient);
         if !measurement.is_frozen && now - LOAD_START >= arguments.get_warm_up_end() - now {
             self.freeze_validators(measurement);
+        }
+        if now >= LOAD_START && self.step_restarts(&mut measurement.restart_model) {
+            return true;
         }
         if (LOAD_START..load_end).contains(&now) {
             let transaction = self.sign_load_transaction(measurement);
@@ -326,13 +338,18 @@ impl Simulation<'_> {
             failed_round_count: self.get_process_mut(observer).protocol.get_status().counters["failed_rounds"],
             honest_proposer_count: honest.len(),
             lying_proposer_count: lying.len(),
+            first_vote_delays: measurement.restart_model.list_first_vote_delays(),
         }
     }
 }
 
 /// Fails if the run has a violation.
 pub fn measure_latency(arguments: &MeasureArguments) -> Result<LatencyReport> {
-    let count = arguments.validators.into();
+    let (count, regions): (usize, _) = (arguments.validators.into(), &arguments.restarts.regions);
+    if let Some(region) = regions.iter().find(|region| !REGION_NAMES.contains(&region.as_str())) {
+        bail!("--restart {region}: expected one of {REGION_NAMES:?}");
+    }
+    ensure!(3 * regions.len() < count, "--restart stops a third or more of the {count} validators");
     match measure_seed(&RunOptions::new(arguments.seed, count..=count), arguments) {
         Ok(report) => Ok(report),
         Err(violation) => bail!("seed {}: {violation}", arguments.seed),
@@ -372,5 +389,11 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         report.frame_rate,
         counter_names.map(|name| format!("{name} {}", report.counters[name])).join(", "),
     );
+    for (validator, delay) in report.first_vote_delays {
+        match delay {
+            Some(delay) => println!("validator {validator} voted {delay:.1?} after its start"),
+            None => println!("validator {validator} had not voted at the end of the load"),
+        }
+    }
     Ok(())
 }

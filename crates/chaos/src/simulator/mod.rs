@@ -17,6 +17,7 @@ mod membership;
 mod network;
 mod node;
 mod plan;
+mod restart;
 mod scheduler;
 mod simulation;
 mod violation;
@@ -28,5 +29,6 @@ pub use measurement::{
     LatencyReport, MeasureArguments, Percentiles, Placement, measure_latency, run_measure,
 };
 pub use plan::{Fault, RunOptions};
+pub use restart::RestartConditions;
 pub use simulation::{RunReport, simulate_seed};
 pub use violation::{Violation, ViolationKind};

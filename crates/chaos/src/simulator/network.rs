@@ -198,6 +198,7 @@ impl Simulation<'_> {
         let link = self.network.get_link_mut(node, peer);
         if let Some(measurement) = &mut self.measurement {
             let (key, rng) = ((node, peer, channel), &mut self.scheduler.rng);
+            let byte_count = measurement.restart_model.get_frame_size(peer, message, byte_count);
             delay += measurement.link_model.compute_extra_delay(key, byte_count, link.delay, now, rng);
         }
         let arrival = link.last_arrivals[channel as usize].max(now + link.delay + delay);
@@ -218,6 +219,13 @@ impl Simulation<'_> {
         }
         if let Some(measurement) = &mut self.measurement {
             measurement.honest_frame_count += u64::from(self.nodes[node].role == Role::Honest);
+            if let Event::Message { message, .. } = &*event
+                && let Some(time) =
+                    measurement.restart_model.queue_decoding(node, message.as_message(), self.scheduler.now)
+            {
+                self.schedule_input(node, time, Input::Event(Box::new(Rc::unwrap_or_clone(event))));
+                return Ok(());
+            }
         }
         let Process { peer_table, received_votes, .. } = self.get_process_mut(node);
         if let Event::Message { from, message } = &*event

@@ -128,7 +128,7 @@ impl<'a> Simulation<'a> {
             checker: Checker::new(&genesis, genesis_state.clone(), plan.roles.len(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,
-            measurement: arguments.map(|arguments| Measurement::new(arguments, &plan)),
+            measurement: arguments.map(|arguments| Measurement::new(arguments, &plan, &genesis)),
             epoch: START_TIME,
             all_paused_until: MonotonicTime(0),
             fault_counts: vec![0; Fault::list_all().len()],
