@@ -195,7 +195,15 @@ impl FrameReader {
     }
 
     pub fn read_value<T: BorshDeserialize>(&self, offset: u64) -> StorageResult<T> {
-        borsh::from_slice(&self.read_payload(offset)?).map_err(|error| self.build_decode_error(offset, error))
+        self.decode_payload(offset, borsh::from_slice)
+    }
+
+    pub fn decode_payload<T>(
+        &self,
+        offset: u64,
+        decode: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> StorageResult<T> {
+        decode(&self.read_payload(offset)?).map_err(|error| self.build_decode_error(offset, error))
     }
 
     /// Decodes and visits the frames in order, up to the first that is torn or damaged. Returns the end

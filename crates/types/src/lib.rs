@@ -1,6 +1,7 @@
 //! Wire types, hashing, signatures, certificates and limits that every other crate shares.
 
 mod block;
+mod block_nonces;
 mod caching_verifier;
 mod certificate;
 mod crypto;
@@ -29,6 +30,7 @@ mod validators;
 mod vote;
 
 pub use block::*;
+pub use block_nonces::*;
 pub use caching_verifier::*;
 pub use certificate::*;
 pub use crypto::*;

@@ -115,9 +115,9 @@ impl Transaction {
     fn from_buffer(mut buffer: Arc<[u8]>) -> Result<Self, TransactionError> {
         let bytes = get_unique_bytes(&mut buffer);
         let id = hash_parts(&[&bytes[ENCODING_OFFSET..]]);
-        let nonce_digest = hash_parts(&[&bytes[SIGNER_OFFSET..VALID_FROM_OFFSET]]);
+        let nonce_key = compute_nonce_key(&bytes[ENCODING_OFFSET..]);
         bytes[..NONCE_KEY_OFFSET].copy_from_slice(&id.0);
-        bytes[NONCE_KEY_OFFSET..ENCODING_OFFSET].copy_from_slice(&nonce_digest.0[..16]);
+        bytes[NONCE_KEY_OFFSET..ENCODING_OFFSET].copy_from_slice(&nonce_key.0);
         let transaction = Self(buffer);
         let window = transaction.get_window();
         let window_length = window.expires_at - window.valid_from;
@@ -192,14 +192,35 @@ impl Transaction {
     }
 }
 
-fn allocate_buffer(size: usize) -> Result<Arc<[u8]>, TransactionError> {
+fn check_size(size: usize) -> Result<(), TransactionError> {
     match size {
         ..TRANSACTION_ENVELOPE_BYTES => Err(TransactionError::Truncated(size)),
-        TRANSACTION_ENVELOPE_BYTES..=MAX_TRANSACTION_BYTES => {
-            Ok(std::iter::repeat_n(0, ENCODING_OFFSET + size).collect())
-        }
+        TRANSACTION_ENVELOPE_BYTES..=MAX_TRANSACTION_BYTES => Ok(()),
         _ => Err(TransactionError::Oversized(size)),
     }
+}
+
+fn allocate_buffer(size: usize) -> Result<Arc<[u8]>, TransactionError> {
+    check_size(size)?;
+    Ok(std::iter::repeat_n(0, ENCODING_OFFSET + size).collect())
+}
+
+/// `encoding` has passed `check_size`.
+fn compute_nonce_key(encoding: &[u8]) -> NonceKey {
+    let digest =
+        hash_parts(&[&encoding[SIGNER_OFFSET - ENCODING_OFFSET..VALID_FROM_OFFSET - ENCODING_OFFSET]]);
+    NonceKey(digest.0.as_chunks().0[0])
+}
+
+/// Returns the nonce key and the `expires_at` of an encoded transaction, unless it has expired at `time`.
+pub(crate) fn read_open_nonce(
+    encoding: &[u8],
+    time: Timestamp,
+) -> Result<Option<(NonceKey, Timestamp)>, TransactionError> {
+    check_size(encoding.len())?;
+    let expires_at =
+        Timestamp(u64::from_le_bytes(encoding[EXPIRES_AT_OFFSET - ENCODING_OFFSET..].as_chunks().0[0]));
+    Ok((expires_at > time).then(|| (compute_nonce_key(encoding), expires_at)))
 }
 
 fn get_unique_bytes(buffer: &mut Arc<[u8]>) -> &mut [u8] {

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::panic::resume_unwind;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Instant;
 
 use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
@@ -17,7 +18,7 @@ use jonquil_storage::{
     VoteLog, VoteLogContent, bind_chain, discard_damage,
 };
 use jonquil_types::{
-    Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Height, SigningState, ValidatorHistory,
+    Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState, ValidatorHistory,
 };
 
 use crate::state_file::load_state;
@@ -85,16 +86,42 @@ impl ChainCursor {
         }
     }
 
-    fn is_next_block(&self, block: &Block) -> bool {
-        block.get_height() == self.next_height
-            && self.parent_id.is_none_or(|id| id == block.get_header().parent_id)
+    fn is_next_header(&self, header: &Header) -> bool {
+        header.height == self.next_height && self.parent_id.is_none_or(|id| id == header.parent_id)
+    }
+
+    /// Reads up to `last`, or to the first block that is missing, damaged or not a child of the previous one.
+    fn read_history(&mut self, blocks: &BlockReader, last: &Header) -> StorageResult<()> {
+        while self.next_height <= last.height {
+            let is_recent = self.next_height + RECENT_BLOCK_COUNT as u64 > last.height;
+            let has_nonces = !is_recent && self.read_next_nonces(blocks, last)?;
+            if !has_nonces && self.read_next_block(blocks)?.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes only the nonces that are in use at the time of `last`, and returns whether that sufficed.
+    fn read_next_nonces(&mut self, blocks: &BlockReader, last: &Header) -> StorageResult<bool> {
+        let stored = discard_damage(blocks.read_nonces(self.next_height, last.time))?.flatten();
+        let Some((block, _)) = stored.filter(|(block, certificate)| {
+            self.is_next_header(&block.header)
+                && certificate.commits_header(&block.header)
+                && block.metadata.validator_change.is_none()
+        }) else {
+            return Ok(false);
+        };
+        self.mempool.restore_nonces(&block.nonces, last.time);
+        (self.next_height, self.parent_id) = (self.next_height + 1, Some(block.header.compute_id()));
+        Ok(true)
     }
 
     /// Returns `None` if the next block is missing, damaged or not a child of the previous one.
     fn read_next_block(&mut self, blocks: &BlockReader) -> StorageResult<Option<CertifiedBlock>> {
         let stored = discard_damage(blocks.read_block(self.next_height))?.flatten();
         let Some(certified) = stored.filter(|certified| {
-            self.is_next_block(&certified.block)
+            self.is_next_header(certified.block.get_header())
                 && certified.certificate.commits_header(certified.block.get_header())
         }) else {
             return Ok(None);
@@ -116,6 +143,9 @@ pub fn boot_workers<A: Application>(
     load_genesis_state: impl FnOnce() -> Result<State, WorkerError>,
 ) -> Result<(BootState, Workers<A>), WorkerError> {
     let (disk, config) = (&parameters.disk, parameters.storage);
+    // Only for the log.
+    let mut stage_started_at = Instant::now();
+    let mut end_stage = || std::mem::replace(&mut stage_started_at, Instant::now()).elapsed().as_millis();
     // First, because it frees the space of an incomplete checkpoint, which may have filled the disk.
     let checkpoints = CheckpointStore::open_store(disk.clone())?;
     bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
@@ -123,7 +153,7 @@ pub fn boot_workers<A: Application>(
     let evidence = EvidenceStore::open_store(disk.clone())?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), parameters.genesis)?;
     let mut block_log = BlockLog::open_log(disk.clone(), config.segment_bytes)?;
-    let block_reader = block_log.get_reader().clone();
+    let (block_reader, open_ms) = (block_log.get_reader().clone(), end_stage());
 
     let (committed, mut cursor) = match load_newest_checkpoint::<A>(
         &parameters,
@@ -134,12 +164,13 @@ pub fn boot_workers<A: Application>(
         Some(loaded) => loaded,
         None => start_from_genesis::<A>(&parameters, load_genesis_state()?)?,
     };
-    let checkpoint_height = committed.state.get_height();
+    let (checkpoint_height, checkpoint_ms) = (committed.state.get_height(), end_stage());
     let mut execution = ExecutionWorker::new(committed, config.checkpoint_interval);
     replay_blocks(&mut execution, &mut cursor, &block_reader)?;
     change_proofs.insert_proofs(&cursor.change_proofs)?;
     let (height, history) = (cursor.next_height - 1, change_proofs.get_history());
-    tracing::info!(%height, %checkpoint_height, "recovered the chain from the disk");
+    let replay_ms = end_stage();
+    tracing::info!(%height, %checkpoint_height, open_ms, checkpoint_ms, replay_ms, "recovered the chain from the disk");
     discard_unusable_data(&checkpoints, checkpoint_height, &mut block_log, height)?;
 
     let signing_state = match vote_log_content {
@@ -247,11 +278,7 @@ fn load_checkpoint<A: Application>(
     let mut cursor = ChainCursor::new::<A>(parameters, metadata.history_start, None);
     let (state, history_result) = run_concurrently(
         || load_state(checkpoint, certified.result.state_root),
-        || {
-            while cursor.next_height <= certified.header.height && cursor.read_next_block(blocks)?.is_some() {
-            }
-            StorageResult::Ok(())
-        },
+        || cursor.read_history(blocks, &certified.header),
     );
     history_result?;
     if cursor.parent_id != Some(certified.header.compute_id()) {
@@ -290,7 +317,7 @@ fn read_undecided_blocks(
     let mut blocks = Vec::new();
     for (_, block_id) in &stored[stored.len().saturating_sub(MAX_UNDECIDED_BLOCKS)..] {
         let block = discard_damage(block_log.read_undecided_block(*block_id))?.flatten();
-        blocks.extend(block.filter(|block| cursor.is_next_block(block)));
+        blocks.extend(block.filter(|block| cursor.is_next_header(block.get_header())));
     }
     Ok(blocks)
 }

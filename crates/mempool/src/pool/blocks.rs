@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
-use jonquil_types::{Block, Transaction, TransactionId};
+use jonquil_types::{Block, NonceKey, Timestamp, Transaction, TransactionId};
 
 use super::{Mempool, PREFETCH_COUNT};
 
@@ -53,6 +53,16 @@ impl Mempool {
         self.record_nonces(block);
         self.remove_nonces(block.get_transactions());
         self.remove_expired(MAX_MAINTENANCE_COUNT);
+    }
+
+    /// Rebuilds the replay set of an empty pool from nonces, each with its `expires_at`, that were committed
+    /// by `time`.
+    pub fn restore_nonces(&mut self, nonces: &[(NonceKey, Timestamp)], time: Timestamp) {
+        self.replay_set.advance_time(time);
+        for chunk in nonces.chunks(PREFETCH_COUNT) {
+            chunk.iter().for_each(|(key, _)| self.replay_set.prefetch_nonce(*key));
+            chunk.iter().for_each(|(key, expires_at)| self.replay_set.insert_nonce(*key, *expires_at));
+        }
     }
 
     /// Like [`Self::commit_block`], but leaves the removal, which no vote waits for, to

@@ -3,10 +3,13 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use jonquil_types::{CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
+use borsh::BorshDeserialize;
+use jonquil_types::{
+    BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, Timestamp,
+};
 use parking_lot::RwLock;
 
-use super::segment::{SegmentRange, StoredCommit, UnsealedSegment, open_log, read_record};
+use super::segment::{RecordKind, SegmentRange, StoredCommit, UnsealedSegment, open_log, read_record};
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult};
 use crate::frame::FrameReader;
@@ -75,6 +78,21 @@ impl BlockReader {
         self.read_newest_copy(height, |log, commit| {
             let block = read_record(log, commit.body_offset)?;
             Ok(Some(CertifiedBlock { block, certificate: commit.certificate }))
+        })
+    }
+
+    /// Like `read_block`, but keeps of the transactions only the nonces that expire after `time`.
+    pub fn read_nonces(
+        &self,
+        height: Height,
+        time: Timestamp,
+    ) -> StorageResult<Option<(BlockNonces, Certificate)>> {
+        self.read_newest_copy(height, |log, commit| {
+            let nonces = log.decode_payload(commit.body_offset, |mut payload| {
+                RecordKind::deserialize(&mut payload)?;
+                BlockNonces::decode_block(payload, time)
+            })?;
+            Ok(Some((nonces, commit.certificate)))
         })
     }
 
