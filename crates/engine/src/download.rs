@@ -19,7 +19,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A peer that lacks an item is usually about to have it.
 const UNAVAILABLE_BACKOFF: Duration = Duration::from_millis(100);
 const INITIAL_GROUP_LATENCY: Duration = Duration::from_millis(10);
-const INITIAL_REMOTE_LATENCY: Duration = Duration::from_millis(100);
+/// A block takes several round trips on a connection in TCP slow start, and the blocks after it wait. The
+/// latency of a group member includes the time in this node's own queues, which must not make remote peers win.
+const INITIAL_REMOTE_LATENCY: Duration = Duration::from_millis(400);
 const MAX_LATENCY: Duration = Duration::from_secs(60);
 /// Liars can get honest peers penalized, so a penalty ends. The peer then ranks behind the responsive
 /// peers and ahead of those that time out.

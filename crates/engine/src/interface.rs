@@ -151,6 +151,8 @@ pub enum ExecutionJob {
     Discard(BlockId),
     /// Applies the overlay of this block, which exists, and drops all others.
     Commit(CertifiedBlock),
+    /// Set while the node is far behind: checkpoints would then take CPU time and disk bandwidth from sync.
+    DeferCheckpoints(bool),
     /// Starts a restore and abandons any earlier one. The committed state stays in use.
     BeginRestore(Arc<SnapshotManifest>),
     RestoreChunk {

@@ -31,6 +31,8 @@ pub enum Message {
     RelayVote(SignedVote),
     /// An authorized change that a client submitted to the sender.
     ValidatorChange(Arc<SignedChange>),
+    /// The sender is far behind, and counts as unreachable until its next `Status` or new vote.
+    CatchingUp,
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates.

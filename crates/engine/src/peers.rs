@@ -36,6 +36,8 @@ impl RateLimiter {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Peer {
     is_connected: bool,
+    /// Set by `Message::CatchingUp`.
+    is_catching_up: bool,
     last_heard_at: MonotonicTime,
     pub(crate) progress: Progress,
     /// Returned to the peer in its start-up handshake, where they reveal a rollback.
@@ -63,7 +65,7 @@ pub(crate) struct Peers {
     own_index: ValidatorIndex,
     validator_count: usize,
     peers: Vec<Peer>,
-    /// By validator index: connected and recently heard. True for this validator.
+    /// By validator index: connected, recently heard and not catching up. True for this validator.
     reachable: Vec<bool>,
     /// Counts only the current validators.
     reachable_count: usize,
@@ -119,14 +121,24 @@ impl Peers {
         // The peer may have restarted from an older disk.
         peer.progress = Progress::default();
         peer.voted_at = None;
+        self.set_catching_up(index, false, now);
+    }
+
+    pub(crate) fn set_catching_up(
+        &mut self,
+        index: ValidatorIndex,
+        is_catching_up: bool,
+        now: MonotonicTime,
+    ) {
+        self.get_peer_mut(index).is_catching_up = is_catching_up;
         self.record_message(index, now);
     }
 
     pub(crate) fn record_message(&mut self, index: ValidatorIndex, now: MonotonicTime) {
         let peer = self.get_peer_mut(index);
         peer.last_heard_at = now;
-        let is_connected = peer.is_connected;
-        self.set_reachable(index.to_usize(), is_connected);
+        let is_reachable = peer.is_connected && !peer.is_catching_up;
+        self.set_reachable(index.to_usize(), is_reachable);
     }
 
     pub(crate) fn expire_silent_peers(&mut self, heard_since: MonotonicTime) {
@@ -143,7 +155,7 @@ impl Peers {
         if newest_vote.is_none_or(|newest| newest.vote.get_position() < vote.get_position()) {
             *newest_vote = Some(signed);
             self.get_peer_mut(signed.signer).voted_at = Some(now);
-            self.record_message(signed.signer, now);
+            self.set_catching_up(signed.signer, false, now);
         }
         let peer = self.get_peer_mut(signed.signer);
         if vote.height > peer.progress.height {

@@ -292,6 +292,7 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         }
         Message::Status(_)
         | Message::CatchUpRequest(_)
+        | Message::CatchingUp
         | Message::Challenge(_)
         | Message::SyncRequest(_)
         | Message::SyncResponse(_)

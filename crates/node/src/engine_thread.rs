@@ -200,6 +200,21 @@ impl<P: Protocol> EngineThread<P> {
         Ok(())
     }
 
+    /// The time since the boot that no field accounts for is execution, or its wait for a core.
+    fn log_first_vote(&self, status: &EngineStatus) {
+        let seconds = self.ports.monitor.started_at.elapsed().as_secs_f64();
+        tracing::info!(
+            height = %status.last_vote_height,
+            since_boot_ms = self.clock.origin.elapsed().as_millis(),
+            handshake_ms = status.counters.get("handshake_ms"),
+            synced_blocks = status.counters.get("synced_blocks"),
+            download_wait_ms = status.counters.get("sync_download_wait_ms"),
+            disk_wait_ms = status.counters.get("sync_disk_wait_ms"),
+            cpu_ms = self.ports.feed.get_status().map(|node| (node.cpu_seconds * 1e3) as u64),
+            "sent the first vote {seconds:.1} s after the start"
+        );
+    }
+
     fn flush_outputs(&mut self) {
         self.ports.frame_sender.flush_frames();
         if !self.gossip_jobs.is_empty() {
@@ -214,8 +229,7 @@ impl<P: Protocol> EngineThread<P> {
             tracing::info!(height = %status.height, "the phase is now {phase:?}");
         }
         if status.last_vote_height.0 > 0 && !std::mem::replace(&mut self.has_voted, true) {
-            let seconds = self.ports.monitor.started_at.elapsed().as_secs_f64();
-            tracing::info!(height = %status.last_vote_height, "sent the first vote {seconds:.1} s after the start");
+            self.log_first_vote(&status);
         }
         status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
         self.ports.admission.record_status(&status);

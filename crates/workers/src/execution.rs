@@ -8,13 +8,15 @@ use std::sync::Arc;
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
 use jonquil_state::{Application, Overlay, SnapshotChunk, SnapshotRestorer, State, execute_block};
 use jonquil_types::merkle::MerkleTree;
-use jonquil_types::{Block, BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput};
+use jonquil_types::{Block, BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::{CheckpointJob, WorkerError};
 
 /// Beyond it the oldest overlay is dropped, and its block is executed again if it commits.
 const MAX_OVERLAYS: usize = 16;
+/// Checkpoints are deferred for at most this many intervals, which bounds the replay of the next start.
+const MAX_DEFERRED_INTERVALS: u64 = 8;
 
 /// The committed state with the header that proves it. Both change under one lock.
 #[derive(Debug)]
@@ -61,6 +63,9 @@ pub struct ExecutionWorker<A> {
     overlays: VecDeque<(Overlay, Arc<ExecutionOutput>)>,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
+    /// Of the state that was last loaded or given to the checkpoint worker.
+    checkpoint_height: Height,
+    defers_checkpoints: bool,
     application: PhantomData<fn() -> A>,
 }
 
@@ -83,9 +88,10 @@ impl Restore {
 
 impl<A: Application> ExecutionWorker<A> {
     pub(crate) fn new(committed: CommittedState, checkpoint_interval: NonZeroU64) -> Self {
-        let committed = SharedState(Arc::new(RwLock::new(committed)));
         Self {
-            committed,
+            checkpoint_height: committed.state.get_height(),
+            defers_checkpoints: false,
+            committed: SharedState(Arc::new(RwLock::new(committed))),
             overlays: VecDeque::new(),
             restore: None,
             checkpoint_interval,
@@ -113,7 +119,8 @@ impl<A: Application> ExecutionWorker<A> {
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
                 outcomes.push(ExecutionOutcome::Committed(committed));
-                if certified.header.height.0 % self.checkpoint_interval == 0 {
+                if self.is_checkpoint_due(certified.header.height) {
+                    self.checkpoint_height = certified.header.height;
                     let snapshot = self.committed.read_committed().state.begin_snapshot();
                     outcomes.push(ExecutionOutcome::Checkpoint(CheckpointJob {
                         snapshot,
@@ -122,6 +129,7 @@ impl<A: Application> ExecutionWorker<A> {
                     }));
                 }
             }
+            ExecutionJob::DeferCheckpoints(is_deferred) => self.defers_checkpoints = is_deferred,
             ExecutionJob::BeginRestore(manifest) => {
                 let CertifiedHeader { header, result, .. } = &manifest.checkpoint;
                 self.restore = Some(Restore {
@@ -149,6 +157,12 @@ impl<A: Application> ExecutionWorker<A> {
             }
         }
         Ok(outcomes)
+    }
+
+    fn is_checkpoint_due(&self, height: Height) -> bool {
+        let interval_count = height.0.saturating_sub(self.checkpoint_height.0) / self.checkpoint_interval;
+        height.0 % self.checkpoint_interval == 0
+            && (!self.defers_checkpoints || interval_count >= MAX_DEFERRED_INTERVALS)
     }
 
     /// Fails, leaving the state unchanged, if the local result differs from the certified one.
@@ -184,6 +198,7 @@ impl<A: Application> ExecutionWorker<A> {
         let state = restorer.finish_restore()?;
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
         self.overlays.clear();
+        self.checkpoint_height = state.get_height();
         let restored = CommittedState { state, certified: Some(certified.clone()) };
         // The old state is freed after the lock is released.
         let _old_state = std::mem::replace(&mut *self.committed.0.write(), restored);

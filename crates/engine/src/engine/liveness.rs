@@ -45,7 +45,7 @@ impl Progress {
 }
 
 impl Engine {
-    fn get_progress(&self) -> Progress {
+    pub(super) fn get_progress(&self) -> Progress {
         let (epoch, height) = (self.committee.epoch, self.get_certified_height() + 1);
         let machine = &self.current.machine;
         if height == self.chain.get_next_height() {
@@ -109,7 +109,7 @@ impl Engine {
 
     pub(super) fn handle_connection(&mut self, peer: ValidatorIndex) {
         self.peers.set_connected(peer, true, self.now.monotonic);
-        self.send_message(vec![peer], Message::Status(self.get_progress()));
+        self.send_message(vec![peer], self.build_status_message());
         self.resend_own_votes(vec![peer]);
         self.send_challenge(vec![peer]);
     }
@@ -130,7 +130,9 @@ impl Engine {
             self.liveness.last_rebroadcast_at = now;
             self.resend_own_votes(self.peers.list_connected());
         }
-        if is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL {
+        let is_heartbeat_due =
+            is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL;
+        if is_heartbeat_due && !self.catch_up.is_shedding() {
             self.liveness.last_broadcast_at = now;
             self.send_message(self.peers.list_all_connected(), Message::Status(progress));
         }

@@ -1,6 +1,7 @@
 //! The engine's state, and the loop that turns one event into actions. Each submodule adds the
 //! methods of one part of the protocol.
 
+mod catch_up;
 mod epochs;
 mod liveness;
 mod misbehavior;
@@ -26,6 +27,7 @@ use jonquil_types::{
     SignedProposal, SignedVote, SigningKey, SigningState, ValidatorIndex,
 };
 
+use self::catch_up::CatchUp;
 use self::epochs::{EpochComponents, PendingChange};
 use self::liveness::Liveness;
 use self::misbehavior::MisbehaviorState;
@@ -48,15 +50,18 @@ use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message, PeerTab
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-const COUNTER_NAMES: [&str; 11] = [
+const COUNTER_NAMES: [&str; 14] = [
     "discarded_overlays",
     "equivocations",
     "failed_rounds",
+    "handshake_ms",
     "invalid_blocks",
     "invalid_messages",
     "quarantines",
     "restored_snapshots",
     "rollbacks_detected",
+    "sync_disk_wait_ms",
+    "sync_download_wait_ms",
     "synced_blocks",
     "validator_changes",
     "vote_relay_fallbacks",
@@ -133,6 +138,7 @@ pub struct Engine {
     misbehavior: MisbehaviorState,
     vote_relay: VoteRelay,
     recovery: Recovery,
+    catch_up: CatchUp,
     downloader: Downloader,
     block_sync: BlockSync,
     snapshot_sync: SnapshotSync,
@@ -215,6 +221,7 @@ impl Engine {
             misbehavior: MisbehaviorState::new(config.consensus.quarantine_duration),
             vote_relay,
             recovery,
+            catch_up: CatchUp::default(),
             downloader,
             block_sync: BlockSync::default(),
             snapshot_sync: SnapshotSync::default(),
@@ -307,7 +314,9 @@ impl Engine {
                 self.handle_vote(from, vote);
             }
             Message::Certificate(certificate) => self.handle_certificate(certificate),
+            Message::CatchingUp => self.peers.set_catching_up(from, true, self.now.monotonic),
             Message::Status(progress) => {
+                self.peers.set_catching_up(from, false, self.now.monotonic);
                 self.peers.get_peer_mut(from).progress = progress;
                 self.serve_change_proofs(from, progress.epoch);
             }
@@ -335,6 +344,7 @@ impl Engine {
         self.forward_due_votes();
         if self.next_tick_at <= now {
             self.next_tick_at = now + TICK_INTERVAL;
+            self.maintain_catch_up();
             self.maintain_liveness();
             self.advance_recovery();
             self.downloader.expire_requests(self.peers.get_all_reachable(), now);

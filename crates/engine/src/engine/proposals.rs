@@ -171,6 +171,13 @@ impl Engine {
         if candidate.block.is_some() {
             return self.advance_candidate(block_id);
         }
+        if self
+            .tasks
+            .iter()
+            .any(|task| matches!(task, Task::InsertBlock(block) if block.get_id() == block_id))
+        {
+            return;
+        }
         let holders = certificate.iter_signers().filter(|signer| *signer != self.own_index).collect();
         self.call_propagator(|propagator, context| {
             propagator.require_block(height, block_id, holders, context)

@@ -109,6 +109,8 @@ impl Engine {
         let counts_itself =
             !is_rolled_back && (has_all_answers || now - handshake.started_at >= SELF_ANSWER_DELAY);
         if handshake.responders.len() + usize::from(counts_itself) >= validators.get_quorum() {
+            *self.counters.entry("handshake_ms").or_default() +=
+                (now - handshake.started_at).as_millis() as u64;
             if is_rolled_back {
                 self.increment_counter("rollbacks_detected");
                 self.signer.raise_bounds(self.get_certified_height());

@@ -226,6 +226,7 @@ impl Engine {
         let Some(sender) = restore.open_chunks.get_mut(&index).and_then(Option::take) else { return };
         if is_valid {
             restore.open_chunks.remove(&index);
+            self.catch_up.record_advance(self.now.monotonic);
             self.snapshot_sync.deadline = self.now.monotonic + RESTORE_TIMEOUT;
         } else {
             self.downloader.record_invalid_answer(sender, self.now.monotonic);

@@ -323,5 +323,6 @@ impl Engine {
         self.mempool.begin_commit(certified.block.clone());
         self.propagator.commit_block(certified.block.clone());
         self.chain.append_block(certified);
+        self.catch_up.record_advance(self.now.monotonic);
     }
 }

@@ -6,9 +6,6 @@ use jonquil_types::{NodePhase, TransactionId, ValidatorIndex, VerifiedTransactio
 use super::Engine;
 use crate::{Action, Message, SubmissionError, TransactionSource};
 
-/// Further behind than this, gossip is only relayed: its transactions commit before the node catches up.
-const MAX_LAG_FOR_GOSSIP: u64 = 16;
-
 impl Engine {
     pub(super) fn admit_submissions(&mut self, token: u64, transactions: Vec<VerifiedTransaction>) {
         let results = match self.get_phase() {
@@ -50,7 +47,7 @@ impl Engine {
     }
 
     fn perform_gossip_actions(&mut self, actions: Vec<GossipAction>) {
-        let is_far_behind = self.get_certified_height() > self.executed_height + MAX_LAG_FOR_GOSSIP;
+        let is_far_behind = self.is_far_behind();
         for action in actions {
             match action {
                 GossipAction::Send { to, message } => self.send_message(to, Message::Gossip(message)),
