@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use super::RunOptions;
 use super::link_model::{LinkConditions, LinkModel};
 use super::plan::{Plan, Role, get_value_name};
-use super::restart::{RestartConditions, RestartModel};
+use super::restart::{RestartConditions, RestartModel, RestartReport};
 use super::scheduler::{NodeIndex, Task, choose_item};
 use super::simulation::{Simulation, measure_seed};
 use crate::behavior::Behavior;
@@ -123,8 +123,8 @@ pub struct LatencyReport {
     /// Proposers of the blocks after the warm-up.
     pub honest_proposer_count: usize,
     pub lying_proposer_count: usize,
-    /// By restarted validator: the time from its start to its first vote, unless the run ended before.
-    pub first_vote_delays: Vec<(usize, Option<Duration>)>,
+    /// By validator.
+    pub restarts: BTreeMap<usize, RestartReport>,
 }
 
 struct Submission {
@@ -338,7 +338,7 @@ impl Simulation<'_> {
             failed_round_count: self.get_process_mut(observer).protocol.get_status().counters["failed_rounds"],
             honest_proposer_count: honest.len(),
             lying_proposer_count: lying.len(),
-            first_vote_delays: measurement.restart_model.list_first_vote_delays(),
+            restarts: measurement.restart_model.list_reports(),
         }
     }
 }
@@ -389,9 +389,11 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         report.frame_rate,
         counter_names.map(|name| format!("{name} {}", report.counters[name])).join(", "),
     );
-    for (validator, delay) in report.first_vote_delays {
-        match delay {
-            Some(delay) => println!("validator {validator} voted {delay:.1?} after its start"),
+    for (validator, RestartReport { first_vote_delay, frame_count }) in report.restarts {
+        match first_vote_delay {
+            Some(delay) => {
+                println!("validator {validator} voted {delay:.1?} after its start, and {frame_count} frames")
+            }
             None => println!("validator {validator} had not voted at the end of the load"),
         }
     }

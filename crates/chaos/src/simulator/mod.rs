@@ -29,6 +29,6 @@ pub use measurement::{
     LatencyReport, MeasureArguments, Percentiles, Placement, measure_latency, run_measure,
 };
 pub use plan::{Fault, RunOptions};
-pub use restart::RestartConditions;
+pub use restart::{RestartConditions, RestartReport};
 pub use simulation::{RunReport, simulate_seed};
 pub use violation::{Violation, ViolationKind};

@@ -198,7 +198,7 @@ impl Simulation<'_> {
         let link = self.network.get_link_mut(node, peer);
         if let Some(measurement) = &mut self.measurement {
             let (key, rng) = ((node, peer, channel), &mut self.scheduler.rng);
-            let byte_count = measurement.restart_model.get_frame_size(peer, message, byte_count);
+            let byte_count = measurement.restart_model.record_frame(node, peer, message, byte_count);
             delay += measurement.link_model.compute_extra_delay(key, byte_count, link.delay, now, rng);
         }
         let arrival = link.last_arrivals[channel as usize].max(now + link.delay + delay);

@@ -31,10 +31,18 @@ pub struct RestartConditions {
     pub execution_time: Duration,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestartReport {
+    /// From the start of the process. `None` if the run ended before.
+    pub first_vote_delay: Option<Duration>,
+    /// Sent and received until the first vote. Each costs CPU time, which is not modelled.
+    pub frame_count: u64,
+}
+
 #[derive(Default)]
 struct RestartedNode {
     decoder_free_at: MonotonicTime,
-    first_vote_delay: Option<Duration>,
+    report: RestartReport,
 }
 
 #[derive(Default)]
@@ -63,9 +71,20 @@ impl RestartModel {
         self.nodes.contains_key(&node)
     }
 
-    /// Returns the size of a frame to `node` whose encoding has `byte_count` bytes.
-    pub fn get_frame_size(&self, node: NodeIndex, message: &Message, byte_count: usize) -> usize {
-        let is_scaled = self.has_node(node) && is_sync_block(message);
+    /// Counts a frame whose encoding has `byte_count` bytes, and returns its size on the wire.
+    pub fn record_frame(
+        &mut self,
+        from: NodeIndex,
+        to: NodeIndex,
+        message: &Message,
+        byte_count: usize,
+    ) -> usize {
+        for (_, RestartedNode { report, .. }) in
+            self.nodes.iter_mut().filter(|(node, _)| [from, to].contains(node))
+        {
+            report.frame_count += u64::from(self.start_at.is_some() && report.first_vote_delay.is_none());
+        }
+        let is_scaled = self.has_node(to) && is_sync_block(message);
         if is_scaled { byte_count.max(self.conditions.sync_block_bytes) } else { byte_count }
     }
 
@@ -85,9 +104,8 @@ impl RestartModel {
         Some(*free_at)
     }
 
-    /// In the order of the validators. A validator that has not voted has `None`.
-    pub fn list_first_vote_delays(&self) -> Vec<(NodeIndex, Option<Duration>)> {
-        self.nodes.iter().map(|(node, state)| (*node, state.first_vote_delay)).collect()
+    pub fn list_reports(&self) -> BTreeMap<NodeIndex, RestartReport> {
+        self.nodes.iter().map(|(node, state)| (*node, state.report)).collect()
     }
 }
 
@@ -107,11 +125,12 @@ impl Simulation<'_> {
             if std::mem::take(&mut self.nodes[*node].is_excluded) {
                 self.scheduler.schedule_at(now, Task::Restart(*node));
             }
-            let process = self.nodes[*node].process.as_ref().filter(|_| state.first_vote_delay.is_none());
+            let process =
+                self.nodes[*node].process.as_ref().filter(|_| state.report.first_vote_delay.is_none());
             if process.is_some_and(|process| process.protocol.get_status().last_vote_height > Height(0)) {
-                state.first_vote_delay = Some(now - start_at);
+                state.report.first_vote_delay = Some(now - start_at);
             }
         }
-        !model.nodes.is_empty() && model.nodes.values().all(|state| state.first_vote_delay.is_some())
+        !model.nodes.is_empty() && model.nodes.values().all(|state| state.report.first_vote_delay.is_some())
     }
 }
