@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use jonquil_chaos::behavior::Behavior;
-use jonquil_chaos::simulator::{LatencyReport, MeasureArguments, Placement, measure_latency};
+use jonquil_chaos::simulator::{
+    LatencyReport, MeasureArguments, Placement, RestartConditions, measure_latency,
+};
 
 const VALIDATOR_COUNT: u16 = 7;
 
-fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
-    let arguments = MeasureArguments {
+fn build_arguments(behavior: Option<Behavior>) -> MeasureArguments {
+    MeasureArguments {
         validators: VALIDATOR_COUNT,
         behavior,
         placement: Placement::Consecutive,
@@ -25,8 +27,32 @@ fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
         outage: None,
         links: Default::default(),
         restarts: Default::default(),
-    };
-    measure_latency(&arguments).unwrap()
+    }
+}
+
+fn measure_behavior(behavior: Option<Behavior>) -> LatencyReport {
+    measure_latency(&build_arguments(behavior)).unwrap()
+}
+
+#[test]
+fn catch_up_is_bound_by_execution() {
+    let (down_for, execution_time) = (Duration::from_secs(12), Duration::from_millis(50));
+    let restarts =
+        RestartConditions { regions: vec!["asia".into()], down_for, sync_block_bytes: 0, execution_time };
+    let arguments = MeasureArguments { restarts, rate: 20, ..build_arguments(None) };
+    let delays: Vec<_> = measure_latency(&arguments)
+        .unwrap()
+        .restarts
+        .values()
+        .map(|report| report.first_vote_delay)
+        .collect();
+    // The chain advances meanwhile.
+    let min_delay =
+        down_for.mul_f64(execution_time.div_duration_f64(arguments.block_interval - execution_time));
+    assert!(
+        matches!(delays[..], [Some(delay)] if (min_delay * 3 / 4..min_delay * 3 / 2).contains(&delay)),
+        "{delays:?}"
+    );
 }
 
 #[test]

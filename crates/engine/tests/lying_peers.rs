@@ -1,60 +1,18 @@
 //! One engine against peers that misuse valid messages.
 
+mod fixture;
+
 use std::sync::Arc;
-use std::time::Duration;
 
 use jonquil_engine::{
-    Action, BootState, Engine, EngineConfig, Event, ExecutionJob, Message, Progress, SnapshotManifest,
-    SyncRequest, SyncResponse, Verifier,
+    Action, Event, ExecutionJob, Message, Progress, SnapshotManifest, SyncRequest, SyncResponse,
 };
-use jonquil_mempool::{Mempool, MempoolConfig};
-use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
 use jonquil_types::{
-    Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedHeader, Committee, Decision,
-    ExecutionResult, Hash, Height, MonotonicTime, Now, Priority, Round, ValidatorHistory, ValidatorIndex,
-    Vote,
+    Ballot, Block, BlockId, BlockPosition, CertifiedHeader, Decision, ExecutionResult, Hash, Height,
+    MonotonicTime, Now, Round, ValidatorIndex, Vote,
 };
 
-/// Validator 0, connected to all others.
-struct Fixture {
-    engine: Engine,
-    committee: Committee,
-}
-
-impl Fixture {
-    fn new(validator_count: usize) -> Self {
-        let genesis = build_genesis(0, validator_count, Duration::from_millis(200), Hash::default());
-        let boot = BootState {
-            history: Arc::new(ValidatorHistory::from_genesis(&genesis)),
-            signing_state: Some(Default::default()),
-            recent_blocks: Vec::new(),
-            undecided_blocks: Vec::new(),
-            mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
-        };
-        let key = derive_validator_key(0, ValidatorIndex(0));
-        let mut engine = Engine::new(EngineConfig::default(), &genesis, key, boot, 0, Now::default());
-        for peer in genesis.validators.iter_indexes().skip(1) {
-            engine.handle_event(Event::PeerConnected(peer), Now::default());
-        }
-        engine.drain_actions();
-        Self { engine, committee: genesis.to_committee() }
-    }
-
-    fn sign_certificate(&self, vote: Vote) -> Certificate {
-        sign_certificate(0, self.committee.chain_id, vote, self.committee.validators.iter_indexes().skip(1))
-    }
-
-    /// Returns what the engine sends in response.
-    fn deliver_message(&mut self, from: u16, message: Message) -> Vec<(Vec<ValidatorIndex>, Message)> {
-        let verifier = Verifier::new(self.committee.clone());
-        for event in verifier.verify_messages(vec![(ValidatorIndex(from), message)]) {
-            self.engine.handle_event(event, Now::default());
-        }
-        let to_send =
-            |action| if let Action::Send { to, message } = action { Some((to, message)) } else { None };
-        self.engine.drain_actions().into_iter().filter_map(to_send).collect()
-    }
-}
+use self::fixture::Fixture;
 
 #[test]
 fn relayed_nil_precommits_do_not_use_up_the_rate_limit_of_their_signer() {

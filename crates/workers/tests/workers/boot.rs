@@ -125,6 +125,17 @@ fn replay_set_covers_the_blocks_before_and_after_the_checkpoint() {
 }
 
 #[test]
+fn replay_set_covers_the_history_before_the_recent_blocks() {
+    let chain = Chain::new(21, 3);
+    let mempool = chain.boot_node(&chain.build_disk(20)).boot_state.mempool;
+    let transactions = chain.get_block(18).block.get_transactions().to_vec();
+    let mut position = chain.get_block(21).block.get_header().get_position();
+    position.time.0 = transactions[0].get_window().expires_at.0 - 1;
+    let replay = Block::new(position, BlockMetadata::default(), transactions);
+    assert!(matches!(mempool.check_block(&replay), Err(BlockValidityError::ReplayedNonce(_))));
+}
+
+#[test]
 fn signing_state_and_locked_body_survive_many_later_rounds() {
     let chain = Chain::new(3, 3);
     let disk = chain.build_disk(3);

@@ -71,6 +71,22 @@ fn history_starts_at_the_newest_block_that_is_a_whole_window_older() {
 }
 
 #[test]
+fn checkpoints_are_deferred_for_at_most_eight_intervals_also_across_a_restart() {
+    let chain = Chain::new(55, 3);
+    let disk = chain.build_disk(5);
+    let advance_node = |node: &mut Node, is_deferred, height| {
+        node.run_job(ExecutionJob::DeferCheckpoints(is_deferred)).unwrap();
+        node.advance_to(height).unwrap();
+        node.request_manifest().unwrap().checkpoint.header.height.0
+    };
+    assert_eq!(advance_node(&mut chain.boot_node(&disk), true, 30), 5);
+    let mut node = chain.boot_node(&disk);
+    assert_eq!(advance_node(&mut node, true, 44), 5);
+    assert_eq!(advance_node(&mut node, true, 51), 45);
+    assert_eq!(advance_node(&mut node, false, 55), 55);
+}
+
+#[test]
 fn checkpoint_waits_for_the_fsync_of_its_block() {
     let chain = Chain::new(5, 3);
     let mut node = chain.boot_node(&chain.build_disk(4));

@@ -1,0 +1,94 @@
+//! What a node that is far behind sheds, and how its peers treat it.
+
+mod fixture;
+
+use std::sync::Arc;
+
+use jonquil_engine::{Action, Event, ExecutionJob, Message, Progress, SyncRequest, SyncResponse};
+use jonquil_types::{
+    Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedBlock, Decision, ExecutionOutput,
+    ExecutionResult, Height, MonotonicTime, Now, Round, ValidatorIndex, Vote,
+};
+
+use self::fixture::Fixture;
+
+fn sign_commit(fixture: &Fixture, height: u64, block_id: BlockId) -> Certificate {
+    let decision = Decision { block_id, result_hash: ExecutionResult::default().compute_hash() };
+    fixture.sign_certificate(Vote {
+        height: Height(height),
+        round: Round(0),
+        ballot: Ballot::Precommit(Some(decision)),
+    })
+}
+
+/// Returns the heartbeats and the announcements of a catch-up, and the changes to the checkpoints.
+fn run_tick(fixture: &mut Fixture, milliseconds: u64) -> Vec<&'static str> {
+    let now = Now { monotonic: MonotonicTime(milliseconds * 1000), ..Now::default() };
+    fixture.engine.handle_event(Event::Timeout, now);
+    let get_name = |action| match action {
+        Action::Send { message: Message::Status(_), .. } => Some("status"),
+        Action::Send { message: Message::CatchingUp, .. } => Some("catching up"),
+        Action::Execute(ExecutionJob::DeferCheckpoints(true)) => Some("defer"),
+        Action::Execute(ExecutionJob::DeferCheckpoints(false)) => Some("resume"),
+        _ => None,
+    };
+    fixture.engine.drain_actions().into_iter().filter_map(get_name).collect()
+}
+
+#[test]
+fn node_sheds_work_only_while_it_is_far_behind_and_advances() {
+    for (certified_height, is_advancing, is_shedding) in
+        [(18, true, true), (17, true, false), (18, false, false)]
+    {
+        let mut fixture = Fixture::new(4);
+        fixture.deliver_message(
+            1,
+            Message::Certificate(sign_commit(&fixture, certified_height, BlockId([1; 32]))),
+        );
+        let parent_id = fixture.committee.chain_id.to_genesis_block_id();
+        let position = BlockPosition { height: Height(1), parent_id, ..BlockPosition::default() };
+        let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
+        let (block_id, certificate) = (block.get_id(), sign_commit(&fixture, 1, block.get_id()));
+        let response = SyncResponse::Block(CertifiedBlock { block, certificate });
+        let sends = fixture.deliver_message(1, Message::SyncResponse(response));
+        assert!(sends.iter().all(|(_, message)| !matches!(message, Message::Propagation(_))), "{sends:?}");
+        if is_advancing {
+            let output = ExecutionOutput { result: Default::default(), receipts: Default::default() };
+            fixture
+                .engine
+                .handle_event(Event::Executed { block_id, output: Arc::new(output) }, Now::default());
+        }
+        let ticks = [50, 400, 1000].map(|milliseconds| run_tick(&mut fixture, milliseconds));
+        if is_shedding {
+            assert_eq!(ticks[..2], [vec!["defer", "catching up"], vec![]]);
+            assert_eq!(ticks[2][..2], ["resume", "status"]);
+        } else {
+            assert_eq!(ticks, [vec![], vec!["status"], vec!["status"]]);
+        }
+    }
+}
+
+#[test]
+fn peer_that_is_catching_up_is_unreachable_until_a_heartbeat_or_a_new_vote() {
+    let mut fixture = Fixture::new(4);
+    let certificate =
+        fixture.sign_certificate(Vote { height: Height(1), round: Round(0), ballot: Ballot::Prevote(None) });
+    let votes =
+        Message::Votes(certificate.iter_votes().filter(|vote| vote.signer == ValidatorIndex(1)).collect());
+    for (step, (from, message, expected_count)) in [
+        (1, Message::CatchingUp, 3),
+        (1, Message::SyncRequest(SyncRequest::Block(Height(1))), 3),
+        (1, Message::CatchUpRequest(Progress::default()), 3),
+        (1, Message::Status(Progress::default()), 4),
+        (1, Message::CatchingUp, 3),
+        (2, votes.clone(), 4),
+        (1, Message::CatchingUp, 3),
+        (2, votes, 3),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        fixture.deliver_message(from, message);
+        assert_eq!(fixture.engine.get_status().reachable_validator_count, expected_count, "step {step}");
+    }
+}
