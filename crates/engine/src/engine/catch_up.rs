@@ -33,8 +33,10 @@ impl CatchUp {
 }
 
 impl Engine {
+    /// A node that needs a snapshot is far behind with any `snapshot_threshold`.
     pub(super) fn is_far_behind(&self) -> bool {
-        self.get_certified_height() > self.executed_height + MAX_LAG_FOR_GOSSIP
+        let max_lag = MAX_LAG_FOR_GOSSIP.min(self.config.sync.snapshot_threshold);
+        self.get_certified_height() > self.executed_height + max_lag
     }
 
     pub(super) fn maintain_catch_up(&mut self) {
