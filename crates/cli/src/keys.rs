@@ -27,7 +27,8 @@ pub enum KeysCommand {
         jonquil keys record validator.key --name alpha --region europe --peer-address 192.0.2.7:26600")]
     Record {
         /// Key file of the validator
-        file: PathBuf,
+        #[arg(value_name = "FILE")]
+        key_file: PathBuf,
         #[command(flatten)]
         record: RecordArguments,
     },
@@ -48,7 +49,8 @@ pub enum KeysCommand {
 #[derive(Debug, Args)]
 pub struct KeyFileArguments {
     /// Key file; an existing one is never overwritten
-    file: PathBuf,
+    #[arg(value_name = "FILE")]
+    key_file: PathBuf,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -57,23 +59,23 @@ pub struct KeyFileArguments {
 pub fn run_keys(command: KeysCommand) -> Result<()> {
     match command {
         KeysCommand::Generate(arguments) => {
-            write_key_file(&arguments.file, &SigningKey::generate_random())?;
+            write_key_file(&arguments.key_file, &SigningKey::generate_random())?;
             print_address(&arguments)
         }
         KeysCommand::Export { account, seed, arguments } => {
-            write_key_file(&arguments.file, &derive_account_key(seed, account))?;
-            mark_test_key_file(&arguments.file)?;
+            write_key_file(&arguments.key_file, &derive_account_key(seed, account))?;
+            mark_test_key_file(&arguments.key_file)?;
             print_address(&arguments)
         }
         KeysCommand::Show(arguments) => print_address(&arguments),
-        KeysCommand::Record { file, record } => {
-            print_output(true, &record.sign_record(&read_private_key_file(&file)?)?, "")
+        KeysCommand::Record { key_file, record } => {
+            print_output(true, &record.sign_record(&read_private_key_file(&key_file)?)?, "")
         }
     }
 }
 
 fn print_address(arguments: &KeyFileArguments) -> Result<()> {
-    let KeyFile { key, is_test_only } = KeyFile::read_file(&arguments.file)?;
+    let KeyFile { key, is_test_only } = KeyFile::read_file(&arguments.key_file)?;
     if is_test_only {
         warn_about_test_keys();
     }

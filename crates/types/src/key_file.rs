@@ -22,23 +22,30 @@ pub struct KeyFile {
 impl KeyFile {
     pub fn read_file(path: &Path) -> Result<Self> {
         let read_key = || {
-            let (file, mut text) = (File::open(path)?, String::new());
+            let file = File::open(path)?;
             let mode = file.metadata()?.permissions().mode() & 0o777;
             ensure!(
                 mode & GROUP_AND_OTHER_BITS == 0,
                 "its mode {mode:04o} gives other users access; run chmod 600 on it"
             );
-            file.take(MAX_FILE_BYTES).read_to_string(&mut text)?;
-            let lines = strip_byte_order_mark(&text).lines().map(str::trim);
-            let (digits, mut secret) =
-                (lines.filter(|line| !line.starts_with('#')).collect::<String>(), [0; 32]);
-            // The decoder's own error would quote a character of the secret.
-            hex::decode_to_slice(digits, &mut secret)
-                .map_err(|_| anyhow!("expected 64 hexadecimal digits"))?;
-            Ok(Self { key: SigningKey::from_bytes(secret), is_test_only: text.contains(TEST_KEY_MARKER) })
+            Self::decode_file(file)
         };
         read_key().with_context(|| format!("key file {}", path.display()))
     }
+
+    fn decode_file(file: File) -> Result<Self> {
+        let text = std::io::read_to_string(file.take(MAX_FILE_BYTES))?;
+        let lines = strip_byte_order_mark(&text).lines().map(str::trim);
+        let (digits, mut secret) = (lines.filter(|line| !line.starts_with('#')).collect::<String>(), [0; 32]);
+        // The decoder's own error would quote a character of the secret.
+        hex::decode_to_slice(digits, &mut secret).map_err(|_| anyhow!("expected 64 hexadecimal digits"))?;
+        Ok(Self { key: SigningKey::from_bytes(secret), is_test_only: text.contains(TEST_KEY_MARKER) })
+    }
+}
+
+/// Whether `path` is a regular file that holds a key, whatever its mode. A pipe is not read.
+pub fn is_key_file(path: &Path) -> bool {
+    path.is_file() && File::open(path).is_ok_and(|file| KeyFile::decode_file(file).is_ok())
 }
 
 /// Creates `path` with mode 0600. An existing file is an error, because a key cannot be recovered.

@@ -28,6 +28,24 @@ fn only_a_new_private_key_gets_a_vote_log() {
 }
 
 #[test]
+fn a_key_file_in_place_of_another_file_is_neither_overwritten_nor_quoted() {
+    let workspace = Workspace::new();
+    workspace.run_json("keys generate a.key");
+    let secret = fs::read_to_string(workspace.get_path("a.key")).unwrap();
+    for arguments in [
+        "validators sign change.json --key a.key --output a.key",
+        "validators list --save-checkpoint a.key",
+        "localnet --duration 1s --report a.key",
+        "genesis assemble --parameters a.key --allocations balances.csv --records record.json",
+        "genesis assemble --parameters chain.toml --allocations balances.csv --records record.json a.key",
+        "query block --genesis a.key",
+    ] {
+        workspace.assert_failure(arguments, "error: a.key holds a secret key");
+    }
+    assert_eq!(fs::read_to_string(workspace.get_path("a.key")).unwrap(), secret);
+}
+
+#[test]
 fn seed_derived_keys_are_marked_and_kept_out_of_records() {
     let workspace = Workspace::new();
     let output = workspace.run_command("testnet --hosts a.invalid --accounts 100");
