@@ -45,37 +45,32 @@ class PaymentStore:
         return jonquil.Transaction.from_bytes(rows.fetchall()[0][0])
 
 
-def wait_for_confirmation(client: jonquil.Client, transaction: jonquil.Transaction) -> jonquil.Confirmation:
-    """Retry until the outcome is verified: return the confirmation, or raise `TransactionExpiredError`."""
-    while True:
-        try:
-            if time.time_ns() // 1000 < transaction.expires_at_us:
-                return client.submit_transaction(transaction)
-            return client.resolve_transaction(transaction)
-        except (jonquil.TransactionRefusedError, jonquil.OutcomeUnknownError) as error:
-            print(f"retrying: {error}", file=sys.stderr)
-            time.sleep(RETRY_INTERVAL_SECONDS)
-
-
 def pay_invoice(
     client: jonquil.Client,
     signer: jonquil.Signer,
     store: PaymentStore,
     invoice: str,
     transfer: jonquil.Transfer,
+    *,
     lifetime: float,
+    timeout: float,
 ) -> jonquil.Confirmation:
-    expired = None
+    """Retry until the payment is confirmed. Raise the last `SubmissionError` after `timeout` seconds."""
+    deadline, expired = time.monotonic() + timeout, None
     while True:
         candidate = signer.sign_operation(transfer, memo=invoice, lifetime=lifetime)
         transaction = store.store_transaction(invoice, candidate, expired)
         if (transaction.signer, transaction.operation) != (candidate.signer, candidate.operation):
             raise ValueError(f"invoice {invoice!r} is already stored with another payer, payee or amount")
         try:
-            return wait_for_confirmation(client, transaction)
-        except jonquil.TransactionExpiredError as error:
-            print(f"signing again: {error}", file=sys.stderr)
-            expired = transaction
+            return client.submit_transaction(transaction)
+        except jonquil.SubmissionError as error:
+            if time.monotonic() >= deadline:
+                raise
+            print(f"retrying: {error}", file=sys.stderr)
+            if isinstance(error, jonquil.TransactionExpiredError):
+                expired = transaction
+            time.sleep(RETRY_INTERVAL_SECONDS)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -89,6 +84,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--invoice", required=True, help="unique for each payment; it is the memo")
     parser.add_argument("--database", type=Path, default=Path("checkout.sqlite"))
     parser.add_argument("--lifetime", type=float, default=25, help="seconds until a transaction expires")
+    parser.add_argument("--timeout", type=float, default=120, help="seconds after which no retry starts")
     return parser.parse_args()
 
 
@@ -101,7 +97,8 @@ def main() -> None:
     ):
         signer = jonquil.Signer(jonquil.SigningKey.read_file(arguments.key), client.chain_id)
         store = PaymentStore(connection)
-        confirmation = pay_invoice(client, signer, store, arguments.invoice, transfer, arguments.lifetime)
+        limits = {"lifetime": arguments.lifetime, "timeout": arguments.timeout}
+        confirmation = pay_invoice(client, signer, store, arguments.invoice, transfer, **limits)
     if confirmation.failure_reason is not None:
         sys.exit(f"the payment failed: {confirmation.failure_reason}")
     print(f"paid at height {confirmation.height} by transaction {confirmation.transaction_id}")
@@ -112,5 +109,7 @@ if __name__ == "__main__":
         main()
     except (OSError, ValueError) as error:
         sys.exit(f"error: {error}")
+    except jonquil.SubmissionError as error:
+        sys.exit(f"{error}\nthe payment may have executed; run the same command again to find out")
     except KeyboardInterrupt:
         sys.exit("interrupted: the payment may have executed; run the same command again to find out")

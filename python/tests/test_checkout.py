@@ -32,12 +32,13 @@ class Checkout:
         return self.client.get_account(address).get_balance().free
 
     def start_payment(
-        self, *endpoints: str, amount: int = AMOUNT
+        self, *endpoints: str, amount: int = AMOUNT, timeout: float = TIMEOUT_SECONDS
     ) -> AbstractContextManager["subprocess.Popen[str]"]:
         return start_process(
             *(sys.executable, REPOSITORY / "examples/checkout.py", "--genesis", self.localnet.genesis),
             *("--endpoints", ",".join(endpoints), "--key", self.key_path, "--to", self.payee),
             *("--amount", amount, "--invoice", INVOICE, "--database", self.database_path),
+            *("--timeout", timeout),
         )
 
     def store_payment(self, lifetime: float) -> jonquil.Transaction:
@@ -129,6 +130,15 @@ def test_signs_again_only_if_the_stored_transaction_expired(checkout: Checkout, 
         with checkout.start_payment(localnet.endpoints[1]) as second:
             transaction_id = checkout.assert_charged_once(second)
         assert checkout.assert_charged_once(first) == transaction_id != stored.id
+
+
+def test_stops_at_its_timeout_and_resumes_later(checkout: Checkout, localnet: Localnet) -> None:
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        with checkout.start_payment(f"127.0.0.1:{closed_port.getsockname()[1]}", timeout=0.1) as process:
+            assert process.wait(TIMEOUT_SECONDS) == 1
+    with checkout.start_payment(localnet.endpoints[0]) as process:
+        checkout.assert_charged_once(process)
 
 
 def test_finds_a_payment_after_its_validity_window(checkout: Checkout, localnet: Localnet) -> None:

@@ -277,8 +277,8 @@ async fn run_operation(
 
 async fn submit_transaction(session: &Session, transaction: Transaction) -> Result<()> {
     let (id, encoded) = (transaction.get_id(), BASE64_STANDARD.encode(transaction.as_bytes()));
-    // Printed first, so that the user can look the transaction up after an interruption.
-    eprintln!("Submitting {id}");
+    // Printed first, because after an interruption only these bytes give a safe retry or a verified expiry.
+    eprintln!("Submitting {id}; if interrupted, continue with: jonquil tx submit {encoded}");
     let (status, cause) = match session.client.submit_transaction(transaction).await {
         Outcome::Confirmed(confirmation) => {
             let receipt = print_confirmation(session, &confirmation)?;
