@@ -67,6 +67,7 @@ pub fn prepare_process() -> Result<()> {
             std::process::exit(1);
         });
     }
+    // Two sockets per peer and the RPC connections exceed the usual soft limit of 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         eprintln!("warning: cannot raise the open-file limit: {error}");
     }

@@ -8,13 +8,11 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use jonquil_engine::Verifier;
 use jonquil_follower::{
     FollowerConfig, Forwarder, SubmissionQueue, SyncParameters, SyncPorts, Synchronizer, Upstreams,
     check_trusted_checkpoint,
 };
 use jonquil_rpc::Admission;
-use jonquil_storage::FileSystemDisk;
 use jonquil_types::{
     BlockRecord, CachingVerifier, CertifiedBlock, Committee, EngineStatus, Transaction, ValidatorHistory,
     read_json_file,
@@ -23,15 +21,11 @@ use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
-use crate::backend::{CounterSource, NodeBackend, SubmissionSink};
-use crate::feed::FeedService;
-use crate::monitoring::MonitoringServer;
-use crate::node::{recover_chain, start_rpc_server};
-use crate::threads::{ThreadPriority, ThreadSet};
+use crate::backend::SubmissionSink;
+use crate::node::{NodeBase, Observers, Role};
+use crate::threads::ThreadPriority;
 use crate::workers::{ExecutionStage, spawn_storage};
-use crate::{Home, Node};
-
-pub type FollowerHome = Home<()>;
+use crate::{KeylessHome, Node};
 
 impl SubmissionSink for SubmissionQueue {
     /// The validators throttle, and their refusals are passed on.
@@ -46,62 +40,46 @@ impl SubmissionSink for SubmissionQueue {
 
 impl Node {
     /// Recovers the chain from the disk, then follows the upstreams and serves RPC.
-    pub fn start_follower(home: &FollowerHome) -> Result<Self> {
+    pub fn start_follower(home: &KeylessHome) -> Result<Self> {
         let config = home.config.follower.as_ref().context("config.toml has no [follower] table")?;
         let chain_id = home.genesis.compute_chain_id();
-        let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
-        let monitoring = MonitoringServer::start_serving(home)?;
-        let monitor = monitoring.monitor.clone();
-        let (boot_state, workers) = recover_chain(home, monitor.wrap_disk(disk.clone()))?;
-        let tip = boot_state.recent_blocks.last();
-
-        let verifier = Arc::new(Verifier::from_history(boot_state.history.clone()));
+        let (base, boot_state, workers) = NodeBase::open_home(home, ThreadPriority::Normal)?;
         let trusted = load_trusted_checkpoint(home, config, &boot_state.history)?;
-        let follower_feed =
-            FeedService::new(home, tip, verifier.clone(), &workers.serving, ThreadPriority::Normal)?;
-        let (handle, publisher) = (follower_feed.runtime.handle().clone(), follower_feed.publisher.clone());
+        let handle = base.follower_feed.runtime.handle().clone();
         let (upstreams, pushes) =
-            Upstreams::start_sessions(&config.upstreams, trusted, verifier.clone(), &handle);
+            Upstreams::start_sessions(&config.upstreams, trusted, base.verifier.clone(), &handle);
         let transaction_verifier = CachingVerifier::new(chain_id, home.config.transaction_verifier);
-        let forwarder = Forwarder::new(upstreams.clone(), transaction_verifier, publisher.clone());
-        let (sessions, queue, feed_server) =
-            (upstreams.clone(), forwarder.get_queue(), follower_feed.server.clone());
-        let add_counters: CounterSource = Box::new(move |counters| {
-            sessions.add_counters(counters);
-            queue.add_counters(counters);
-            feed_server.add_counters(counters);
-        });
-        let backend = NodeBackend::new(&workers, verifier, forwarder.get_queue(), add_counters, None);
-        let status = backend.status.clone();
-        follower_feed.start_listening(backend.clone())?;
-        let (runtime, rpc_server) = start_rpc_server(home, None, &config.region, backend)?;
-        let (feed, rpc_address) = (rpc_server.get_feed(), rpc_server.get_local_address());
-        monitor.attach_feed(feed.clone());
+        let forwarder =
+            Forwarder::new(upstreams.clone(), transaction_verifier, base.follower_feed.publisher.clone());
+        let (sessions, queue) = (upstreams.clone(), forwarder.get_queue());
         let (stop_sender, stop_signal) = watch::channel(false);
-        // From here an error drops `node`, which stops the threads that have started.
-        let mut node = Self {
+        let role = Role {
+            region: config.region.clone(),
+            admission: forwarder.get_queue(),
+            add_counters: Box::new(move |counters| {
+                sessions.add_counters(counters);
+                queue.add_counters(counters);
+            }),
             close_queues: Box::new(move || _ = stop_sender.send_replace(true)),
-            threads: ThreadSet::new(),
-            rpc_address,
-            rpc_server: Some(rpc_server),
-            runtime,
-            monitoring,
-            _network: None,
-            _follower_feed: follower_feed,
-            _disk: disk,
+            validator: None,
         };
+
+        // From here an error drops `node`, which stops the threads that have started.
+        let (mut node, observers) = base.start_serving(home, &workers, role)?;
+        let Observers { feed, monitor, publisher, status } = observers;
         let (block_log, checkpoints) =
             spawn_storage(&mut node.threads, workers.block_log, workers.checkpoint, drop)?;
         let stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
         let ports = build_sync_ports(stage, block_log, workers.block_reader, status, handle.clone());
-        let synchronizer =
-            Synchronizer::new(build_sync_parameters(home, config, tip), ports, upstreams, pushes);
+        let parameters = build_sync_parameters(home, config, boot_state.recent_blocks.last());
+        let synchronizer = Synchronizer::new(parameters, ports, upstreams, pushes);
         let follow_chain = async {
             crate::workers::start_execution_helpers()?;
             synchronizer.follow_chain().await
         };
         node.spawn_task_thread("execution", &handle, &stop_signal, follow_chain)?;
         node.spawn_task_thread("forwarding", &handle, &stop_signal, forwarder.forward_submissions())?;
+        let rpc_address = node.get_rpc_address();
         tracing::info!(upstreams = ?config.upstreams, %chain_id, %rpc_address, "started as a follower");
         Ok(node)
     }
@@ -128,7 +106,7 @@ impl Node {
 
 /// Returns the validators of `follower.trusted_checkpoint`, or else those of the genesis.
 fn load_trusted_checkpoint(
-    home: &FollowerHome,
+    home: &KeylessHome,
     config: &FollowerConfig,
     stored: &ValidatorHistory,
 ) -> Result<Committee> {
@@ -144,7 +122,7 @@ fn load_trusted_checkpoint(
 }
 
 fn build_sync_parameters(
-    home: &FollowerHome,
+    home: &KeylessHome,
     config: &FollowerConfig,
     tip: Option<&CertifiedBlock>,
 ) -> SyncParameters {

@@ -7,14 +7,14 @@ use anyhow::{Context, Result};
 use jonquil_storage::{FileSystemDisk, VoteLog};
 use jonquil_types::{Genesis, SigningKey};
 
-use crate::{FollowerHome, NodeConfig, read_key_file, write_key_file};
+use crate::{NodeConfig, read_key_file, write_key_file};
 
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const KEY_FILE_NAME: &str = "validator.key";
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
-/// A loaded home directory. That of a follower has no key.
+/// A loaded home directory.
 #[derive(Clone, Debug)]
 pub struct Home<Key = SigningKey> {
     pub directory: PathBuf,
@@ -22,6 +22,9 @@ pub struct Home<Key = SigningKey> {
     pub genesis: Genesis,
     pub key: Key,
 }
+
+/// The home of a follower, or that of a validator whose key is not needed.
+pub type KeylessHome = Home<()>;
 
 impl<Key> Home<Key> {
     pub fn get_data_directory(&self) -> PathBuf {
@@ -87,12 +90,12 @@ pub fn load_config(directory: &Path) -> Result<NodeConfig> {
 }
 
 pub fn load_home(directory: &Path) -> Result<Home> {
-    let Home { directory, config, genesis, key: () } = load_follower_home(directory)?;
+    let Home { directory, config, genesis, key: () } = load_keyless_home(directory)?;
     Ok(Home { key: read_key_file(&directory.join(KEY_FILE_NAME))?, directory, config, genesis })
 }
 
 /// Reads all but the key.
-pub fn load_follower_home(directory: &Path) -> Result<FollowerHome> {
+pub fn load_keyless_home(directory: &Path) -> Result<KeylessHome> {
     Ok(Home {
         directory: directory.to_owned(),
         config: load_config(directory)?,

@@ -10,6 +10,7 @@
 
 mod admission;
 mod backend;
+mod block_verifier;
 mod config;
 mod cpu_quota;
 mod engine_thread;
@@ -25,10 +26,10 @@ mod process;
 mod protocol;
 mod request_queue;
 mod threads;
+mod validator;
 mod workers;
 
 pub use config::*;
-pub use follower::FollowerHome;
 pub use home::*;
 pub use jonquil_follower::{FeedConfig, FollowerConfig};
 pub use jonquil_types::key_file::*;

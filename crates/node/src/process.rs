@@ -1,4 +1,4 @@
-//! What belongs to the whole process: signals, the panic policy, resource limits and logging.
+//! What belongs to the whole process: signals, the panic policy and logging.
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
@@ -8,11 +8,10 @@ use jonquil_engine::{Engine, HaltReason};
 use jonquil_state::ApplyError;
 use jonquil_types::testing::parse_network_seed;
 use jonquil_workers::WorkerError;
-use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::{Home, Node, Protocol, load_follower_home, load_home};
+use crate::{Home, Node, Protocol, load_home, load_keyless_home};
 
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
@@ -24,7 +23,7 @@ const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
 /// Runs the validator or follower in `directory` until SIGTERM or SIGINT (`Ok`) or a fatal error. A panic in
 /// any thread exits the process. Call it outside a Tokio runtime.
 pub fn run_node(directory: &Path) -> Result<()> {
-    let home = load_follower_home(directory)?;
+    let home = load_keyless_home(directory)?;
     match home.config.follower {
         Some(_) => run_process(&home, || Node::start_follower(&home)),
         None => run_wrapped_node(load_home(directory)?, |engine| engine),
@@ -38,7 +37,6 @@ pub fn run_wrapped_node<P: Protocol>(home: Home, wrap_engine: impl FnOnce(Engine
 
 fn run_process<Key>(home: &Home<Key>, start_node: impl FnOnce() -> Result<Node>) -> Result<()> {
     exit_on_panic();
-    raise_file_limit();
     if parse_network_seed(&home.genesis.chain_name).is_some() {
         tracing::warn!("this is a test network: anyone can derive its keys from the public seed");
     }
@@ -85,13 +83,4 @@ fn exit_on_panic() {
         tracing::error!(thread = thread.name(), %backtrace, "{information}");
         std::process::exit(PANIC_EXIT_CODE);
     }));
-}
-
-/// Two sockets per peer and the RPC connections exceed the usual soft limit of 1,024.
-fn raise_file_limit() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
-        tracing::warn!("cannot raise the limit on open files to {:?}: {error}", limit.maximum);
-    }
 }

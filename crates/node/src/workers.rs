@@ -24,6 +24,7 @@ use jonquil_workers::{
 };
 
 use crate::ResponseFilter;
+use crate::block_verifier::BlockVerifier;
 use crate::engine_thread::queue_message;
 use crate::inbox::Inbox;
 use crate::monitoring::Monitor;
@@ -41,8 +42,6 @@ const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 const MAX_EXECUTION_HELPERS: usize = 3;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
-/// Signatures per batch of a repair job. Certificates are verified between batches.
-const REPAIR_BATCH_SIGNATURES: usize = 256;
 /// Limit on the sync responses to all peers together, so that they cannot fill the uplink.
 const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
 
@@ -263,58 +262,6 @@ fn run_serving(
                     started_at + Duration::from_secs_f64(byte_count as f64 / MAX_SERVED_BYTES_PER_SECOND);
                 frame_sender.flush_frames();
             }
-        }
-    }
-}
-
-/// The signature checks for which a prevote waits. They have their own thread at normal priority,
-/// so they never queue behind submissions or gossip.
-struct BlockVerifier {
-    transaction_verifier: Arc<CachingVerifier>,
-    verifier: Arc<Verifier>,
-    inbox: Arc<Inbox>,
-    certificate_jobs: Receiver<(BlockId, Certificate)>,
-    repair_jobs: Receiver<(TransactionSource, Vec<Transaction>)>,
-}
-
-impl BlockVerifier {
-    fn verify_until_closed(&self) {
-        loop {
-            select_biased! {
-                recv(self.certificate_jobs) -> job => {
-                    let Ok(job) = job else { return };
-                    self.verify_certificate(job);
-                }
-                recv(self.repair_jobs) -> job => {
-                    let Ok(job) = job else { return };
-                    self.verify_repairs(job);
-                }
-            }
-        }
-    }
-
-    fn verify_certificate(&self, (block_id, certificate): (BlockId, Certificate)) {
-        let is_valid = self.verifier.is_valid_certificate(&certificate);
-        self.inbox.push_event(Event::CertificateVerified { block_id, is_valid });
-    }
-
-    /// Verifies `first_job` together with small jobs that wait behind it.
-    fn verify_repairs(&self, first_job: (TransactionSource, Vec<Transaction>)) {
-        let (mut transactions, mut sources) = (Vec::new(), Vec::new());
-        for (source, mut job_transactions) in iter::once(first_job).chain(self.repair_jobs.try_iter()) {
-            sources.push((source, job_transactions.len()));
-            transactions.append(&mut job_transactions);
-            if transactions.len() >= REPAIR_BATCH_SIGNATURES {
-                break;
-            }
-        }
-        let mut all_results = transactions.chunks(REPAIR_BATCH_SIGNATURES).flat_map(|batch| {
-            self.certificate_jobs.try_iter().for_each(|job| self.verify_certificate(job));
-            self.transaction_verifier.verify_transactions(batch.to_vec())
-        });
-        for (source, transaction_count) in sources {
-            let results = all_results.by_ref().take(transaction_count).collect();
-            self.inbox.push_event(Event::TransactionsVerified { source, results });
         }
     }
 }

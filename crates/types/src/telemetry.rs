@@ -68,6 +68,21 @@ pub struct BlockTimeline {
     pub committed_at: Timestamp,
 }
 
+pub type StageAccessor = fn(&BlockTimeline) -> Option<Timestamp>;
+
+/// The name of each stage of a [`BlockTimeline`] in metrics and reports, and its end. The commit is last.
+pub const BLOCK_STAGES: [(&str, StageAccessor); 9] = [
+    ("first_shard", |timeline| timeline.first_shard_at),
+    ("decoded", |timeline| timeline.decoded_at),
+    ("reconstructed", |timeline| timeline.reconstructed_at),
+    ("prevoted", |timeline| timeline.prevoted_at),
+    ("executed", |timeline| timeline.executed_at),
+    ("body_synced", |timeline| timeline.body_synced_at),
+    ("prevote_quorum", |timeline| timeline.prevote_quorum_at),
+    ("precommitted", |timeline| timeline.precommitted_at),
+    ("committed", |timeline| Some(timeline.committed_at)),
+];
+
 impl BlockTimeline {
     /// Adds the fields that describe `certified` and its commit to the times of the earlier stages.
     pub fn with_commit(self, certified: &CertifiedBlock, committed_at: Timestamp) -> Self {

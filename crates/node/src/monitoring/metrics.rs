@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use jonquil_types::{Block, BlockTimeline, Height, Timestamp};
+use jonquil_types::{BLOCK_STAGES, Block, BlockTimeline, Height, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -96,18 +96,8 @@ impl Metrics {
         if timeline.first_shard_at.is_none() && timeline.prevoted_at.is_none() {
             return;
         }
-        let stages = [
-            ("first_shard", timeline.first_shard_at),
-            ("decoded", timeline.decoded_at),
-            ("reconstructed", timeline.reconstructed_at),
-            ("prevoted", timeline.prevoted_at),
-            ("executed", timeline.executed_at),
-            ("body_synced", timeline.body_synced_at),
-            ("prevote_quorum", timeline.prevote_quorum_at),
-            ("precommitted", timeline.precommitted_at),
-            ("committed", Some(timeline.committed_at)),
-        ];
-        for (stage, time) in stages.into_iter().filter_map(|(stage, time)| Some((stage, time?))) {
+        for (stage, get_time) in BLOCK_STAGES {
+            let Some(time) = get_time(timeline) else { continue };
             let histogram = self.stage_seconds.get_or_create(&[("stage", stage)]);
             histogram.observe((time - timeline.proposed_at).as_secs_f64());
         }

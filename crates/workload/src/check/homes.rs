@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jonquil_exchange::{Exchange, compute_asset_totals};
-use jonquil_node::{DATA_DIRECTORY_NAME, FollowerHome, load_follower_home, load_home};
+use jonquil_node::{DATA_DIRECTORY_NAME, KeylessHome, load_home, load_keyless_home};
 use jonquil_state::{State, execute_block};
 use jonquil_storage::{
     BlockLog, BlockReader, ChangeProofStore, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk,
@@ -20,7 +20,7 @@ use super::{BlockBody, NodeChain, Records, Replay};
 const ASSET_TOTALS_INTERVAL: u64 = 100;
 
 struct StoredNode {
-    home: FollowerHome,
+    home: KeylessHome,
     blocks: BlockReader,
 }
 
@@ -78,7 +78,7 @@ pub(super) fn read_changes(directories: &[PathBuf], genesis: &Genesis, records: 
 
 /// Fails for a running node, which holds the lock of its data directory.
 fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeChain)> {
-    let home = load_follower_home(directory)?;
+    let home = load_keyless_home(directory)?;
     let validator = match home.config.follower {
         Some(_) => None,
         None => {

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use jonquil_types::{BlockTimeline, Counters, Height, Timestamp, ValidatorIndex};
+use jonquil_types::{
+    BLOCK_STAGES, BlockTimeline, Counters, Height, StageAccessor, Timestamp, ValidatorIndex,
+};
 use serde::{Deserialize, Serialize};
 
 use super::blocks::select_around_longest_gap;
@@ -16,19 +18,6 @@ use super::{BlockFigures, Histogram, Percentiles, compute_ratio};
 /// A clock offset comes from the lowest round trip among this many polls on either side, which follows
 /// drift.
 const OFFSET_SAMPLE_RADIUS: usize = 10;
-
-type StageAccessor = fn(&BlockTimeline) -> Option<Timestamp>;
-const STAGES: [(&str, StageAccessor); 9] = [
-    ("first_shard", |timeline| timeline.first_shard_at),
-    ("decoded", |timeline| timeline.decoded_at),
-    ("reconstructed", |timeline| timeline.reconstructed_at),
-    ("prevoted", |timeline| timeline.prevoted_at),
-    ("executed", |timeline| timeline.executed_at),
-    ("body_synced", |timeline| timeline.body_synced_at),
-    ("prevote_quorum", |timeline| timeline.prevote_quorum_at),
-    ("precommitted", |timeline| timeline.precommitted_at),
-    ("committed", |timeline| Some(timeline.committed_at)),
-];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeFigures {
@@ -225,7 +214,7 @@ impl<'a> ProposerClocks<'a> {
             round: timeline.round,
             proposer: timeline.proposer,
             commit_gap_ms: gap.map(to_millis),
-            since_proposal_ms: STAGES.iter().filter_map(measure_stage).collect(),
+            since_proposal_ms: BLOCK_STAGES.iter().filter_map(measure_stage).collect(),
         }
     }
 }
@@ -335,7 +324,7 @@ impl NodeFigures {
         let clocks = ProposerClocks::new(nodes);
         let second_count = (window.measured.end - window.started_at).as_secs_f64().ceil() as usize;
         let mut seconds = vec![(Histogram::default(), Histogram::default()); second_count];
-        let (mut all_gaps, mut stages) = (Histogram::default(), STAGES.map(|_| Histogram::default()));
+        let (mut all_gaps, mut stages) = (Histogram::default(), BLOCK_STAGES.map(|_| Histogram::default()));
         for node in nodes {
             let (mut gaps, mut latencies) = (Histogram::default(), Histogram::default());
             for (end, gap) in node.iter_gaps() {
@@ -354,7 +343,7 @@ impl NodeFigures {
                 }
                 if window.measured.contains(&committed_at) {
                     latencies.record_duration(committed_at - proposed_at);
-                    for ((_, get_time), histogram) in STAGES.iter().zip(&mut stages) {
+                    for ((_, get_time), histogram) in BLOCK_STAGES.iter().zip(&mut stages) {
                         let Some(time) = get_time(timeline) else { continue };
                         histogram.record_duration(node.convert_time(time) - proposed_at);
                     }
@@ -366,8 +355,8 @@ impl NodeFigures {
         }
         self.commit_gap_ms = all_gaps.compute_percentiles();
         let stages = stages.map(|histogram| histogram.compute_percentiles());
-        self.propose_to_commit_ms = stages[STAGES.len() - 1];
-        self.stages = (STAGES.iter().zip(stages))
+        self.propose_to_commit_ms = stages[BLOCK_STAGES.len() - 1];
+        self.stages = (BLOCK_STAGES.iter().zip(stages))
             .map(|((stage, _), since_proposal_ms)| StageFigures { stage: (*stage).into(), since_proposal_ms })
             .collect();
         self.commits_per_second = (seconds.iter())

@@ -1,0 +1,133 @@
+//! Start-up of a validator: builds the peer network, the verification threads and the engine, and connects
+//! their queues.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use jonquil_engine::{Engine, Event, PeerTable, Verifier};
+use jonquil_network::{Network, PeerEvent};
+use jonquil_types::CachingVerifier;
+
+use crate::admission::AdmissionVerifier;
+use crate::cpu_quota::CpuQuota;
+use crate::engine_thread::{Clock, EnginePorts, EngineThread};
+use crate::inbound::MessageDecoder;
+use crate::inbox::Inbox;
+use crate::mesh::{Mesh, build_network_config, log_membership};
+use crate::node::{NodeBase, Observers, Role, ValidatorRole};
+use crate::threads::ThreadPriority;
+use crate::workers::{WorkerContext, spawn_workers};
+use crate::{Home, Node, Protocol};
+
+impl Node {
+    /// Recovers the chain from the disk, then joins the network and serves RPC. The engine thread
+    /// drives `wrap_engine(engine)`.
+    pub fn start_validator<P: Protocol>(home: &Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<Self> {
+        let (base, boot_state, workers) = NodeBase::open_home(home, ThreadPriority::Background)?;
+        let table = Arc::new(boot_state.build_peer_table(home.key.get_public_key()));
+        let (chain_id, verifier) = (table.get_committee().chain_id, base.verifier.clone());
+        let inbox = Arc::new(Inbox::default());
+        let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
+        let verification_thread_count = home.config.threads.get_verification_count();
+        let admission = Arc::new(AdmissionVerifier::new(
+            transaction_verifier.clone(),
+            table.get_committee().validators.get_count(),
+            verification_thread_count,
+            inbox.clone(),
+        ));
+        let network = start_network(home, &table, &verifier, &inbox)?;
+        let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
+        let (section, membership) = (home.config.network.clone(), network.get_membership());
+        let role = build_role(&table, network, &inbox, &admission);
+        let mesh = Mesh { table, section, membership, verifier: verifier.clone() };
+
+        // From here an error drops `node`, which stops the threads that have started.
+        let (mut node, observers) = base.start_serving(home, &workers, role)?;
+        let Observers { feed, monitor, publisher, status } = observers;
+        node.spawn_verification_threads(&admission, verification_thread_count)?;
+        let (clock, config, key) = (Clock::new(), home.config.engine.clone(), home.key.clone());
+        let engine = Engine::new(config, &home.genesis, key, boot_state, rand::random(), clock.read_now());
+        let protocol = wrap_engine(engine);
+        let context = WorkerContext {
+            transaction_verifier,
+            inbox: inbox.clone(),
+            verifier,
+            frame_sender: serving_sender,
+            feed: feed.clone(),
+            monitor: monitor.clone(),
+            publisher,
+            response_filter: protocol.create_response_filter(),
+        };
+        let workers = spawn_workers(&mut node.threads, workers, context)?;
+        let ports = EnginePorts { mesh, inbox, frame_sender, workers, admission, feed, monitor, status };
+        let engine_thread = EngineThread::new(protocol, clock, ports);
+        node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
+        tracing::info!(%chain_id, rpc_address = %node.get_rpc_address(), "started");
+        Ok(node)
+    }
+
+    fn spawn_verification_threads(
+        &mut self,
+        admission: &Arc<AdmissionVerifier>,
+        thread_count: usize,
+    ) -> Result<()> {
+        for admission in std::iter::repeat_n(admission.clone(), thread_count) {
+            self.threads.spawn_thread("verify-mempool", ThreadPriority::Background, move || {
+                admission.verify_until_closed();
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn build_role(
+    table: &PeerTable,
+    network: Network,
+    inbox: &Arc<Inbox>,
+    admission: &Arc<AdmissionVerifier>,
+) -> Role {
+    let (traffic, counted_queues) = (network.get_counters(), admission.clone());
+    let (closed_inbox, closed_queues) = (inbox.clone(), admission.clone());
+    let (index, own_peer) = (table.get_own_index(), table.get_own_peer());
+    Role {
+        region: own_peer.region.clone(),
+        admission: admission.clone(),
+        add_counters: Box::new(move |counters| {
+            traffic.add_counters(counters);
+            counted_queues.add_counters(counters);
+        }),
+        close_queues: Box::new(move || {
+            closed_inbox.close_inbox();
+            closed_queues.close_queues();
+        }),
+        validator: Some(ValidatorRole {
+            index,
+            public_key: own_peer.public_key,
+            inbox: inbox.clone(),
+            network,
+        }),
+    }
+}
+
+fn start_network(
+    home: &Home,
+    table: &Arc<PeerTable>,
+    verifier: &Arc<Verifier>,
+    inbox: &Arc<Inbox>,
+) -> Result<Network> {
+    let config = build_network_config(home, table)?;
+    log_membership(table);
+    let cpu_quota = CpuQuota::new(table.clone(), home.genesis.block_interval, Instant::now());
+    let build_decoder =
+        |channel| MessageDecoder::new(channel, cpu_quota.clone(), verifier.clone(), inbox.clone());
+    let inbox = inbox.clone();
+    let handle_peer_event = move |event| {
+        inbox.push_event(match event {
+            PeerEvent::Connected(peer) => Event::PeerConnected(peer),
+            PeerEvent::Disconnected(peer) => Event::PeerDisconnected(peer),
+        });
+    };
+    Network::start_mesh(config, build_decoder, handle_peer_event).context("cannot start the peer network")
+}
