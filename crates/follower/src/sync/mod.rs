@@ -72,7 +72,7 @@ struct Body {
 pub struct Synchronizer {
     ports: SyncPorts,
     upstreams: Arc<Upstreams>,
-    pushes: mpsc::Receiver<(usize, Push)>,
+    pushes: mpsc::Receiver<Push>,
     snapshot_threshold: Option<u64>,
     halt_height: Height,
     height: Height,
@@ -99,7 +99,7 @@ impl Synchronizer {
         parameters: SyncParameters,
         ports: SyncPorts,
         upstreams: Arc<Upstreams>,
-        pushes: mpsc::Receiver<(usize, Push)>,
+        pushes: mpsc::Receiver<Push>,
     ) -> Self {
         let counter_names = ["pushed_blocks", "synced_blocks", "discarded_overlays", "restored_snapshots"];
         Self {
@@ -127,7 +127,7 @@ impl Synchronizer {
     /// Executes blocks on the polling thread. Returns only with a fatal error.
     pub async fn follow_chain(mut self) -> Result<()> {
         loop {
-            while let Ok((_, push)) = self.pushes.try_recv() {
+            while let Ok(push) = self.pushes.try_recv() {
                 self.handle_push(push);
             }
             while let Some(result) = self.fetches.try_join_next() {
@@ -147,7 +147,7 @@ impl Synchronizer {
             }
             self.select_body_source();
             tokio::select! {
-                Some((_, push)) = self.pushes.recv() => self.handle_push(push),
+                Some(push) = self.pushes.recv() => self.handle_push(push),
                 Some(Ok((height, result))) = self.fetches.join_next() => self.handle_fetch(height, result),
                 () = sleep(TICK_INTERVAL) => {}
             }

@@ -30,7 +30,7 @@ pub struct Upstreams {
     /// The validators of the genesis, or of a later checkpoint.
     trusted: Committee,
     verifier: Arc<Verifier>,
-    pushes: mpsc::Sender<(usize, Push)>,
+    pushes: mpsc::Sender<Push>,
     invalid_message_count: AtomicU64,
     suspension_count: AtomicU64,
 }
@@ -86,14 +86,13 @@ impl UpstreamState {
 }
 
 impl Upstreams {
-    /// Keeps a connection to each of `addresses` until `runtime` ends. Also returns the
-    /// pushes, each with the index of its sender.
+    /// Keeps a connection to each of `addresses` until `runtime` ends. Also returns their pushes.
     pub fn start_sessions(
         addresses: &[String],
         trusted: Committee,
         verifier: Arc<Verifier>,
         runtime: &tokio::runtime::Handle,
-    ) -> (Arc<Self>, mpsc::Receiver<(usize, Push)>) {
+    ) -> (Arc<Self>, mpsc::Receiver<Push>) {
         let (pushes, receiver) = mpsc::channel(MAX_QUEUED_PUSHES);
         let build_member = |address: &String| Upstream { address: address.clone(), state: Mutex::default() };
         let upstreams = Arc::new(Self {

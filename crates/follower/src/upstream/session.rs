@@ -141,7 +141,7 @@ impl Upstreams {
                 _ => continue,
             }
             // The synchronizer learns the heights of dropped pushes from the state.
-            let _ = self.pushes.try_send((index, push));
+            let _ = self.pushes.try_send(push);
         }
         Ok(())
     }
