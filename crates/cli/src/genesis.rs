@@ -22,8 +22,9 @@ use serde_json::json;
 use toml_edit::{DocumentMut, table, value};
 
 use crate::allocations::read_allocations;
+use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::output::{build_row, format_table, print_output};
-use crate::testnet::{DEFAULT_BLOCK_INTERVAL, STATE_FILE_NAME, has_genesis};
+use crate::testnet::DEFAULT_BLOCK_INTERVAL;
 
 pub const ASSEMBLE_EXAMPLE: &str = "Example:\n  \
     jonquil genesis assemble --parameters chain.toml --allocations balances.csv --records records/*.json";
@@ -144,9 +145,8 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     genesis.check_parameters().map_err(anyhow::Error::msg)?;
 
     let directory = &arguments.output_dir;
-    has_genesis(directory, &genesis)?;
-    fs::create_dir_all(directory.join(RECORD_DIRECTORY_NAME))
-        .with_context(|| format!("cannot create {}", directory.display()))?;
+    check_existing_genesis(directory, &genesis)?;
+    create_directory(&directory.join(RECORD_DIRECTORY_NAME))?;
     write_genesis_state(&directory.join(STATE_FILE_NAME), &state)?;
     for (index, record) in records.iter().enumerate() {
         write_json_file(&get_record_path(directory, index), record)?;
@@ -222,7 +222,7 @@ fn install_genesis(arguments: InstallArguments) -> Result<()> {
     if let Some(expected) = arguments.chain_id {
         ensure!(chain_id == expected, "{} has the chain ID {chain_id}, not {expected}", from.display());
     }
-    has_genesis(home, &genesis)?;
+    check_existing_genesis(home, &genesis)?;
     let records = read_genesis_records(from, &genesis)?;
     let later_records = read_records(&arguments.records)?;
     let key_path = home.join(KEY_FILE_NAME);

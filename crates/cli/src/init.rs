@@ -1,10 +1,9 @@
 //! `jonquil init`: a new home for an independent operator.
 
-use std::fs;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use jonquil_node::{
     CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, DEFAULT_MONITORING_PORT, DEFAULT_RPC_PORT, KEY_FILE_NAME,
@@ -14,6 +13,8 @@ use jonquil_types::{SigningKey, ValidatorRecord};
 use serde_json::json;
 use toml_edit::{Array, DocumentMut, table, value};
 
+use crate::files::create_directory;
+use crate::layout::select_listen_ip;
 use crate::output::print_output;
 
 pub const INIT_EXAMPLE: &str = "Examples:\n  \
@@ -83,11 +84,8 @@ impl RecordArguments {
 
 fn derive_listen_address(peer_address: &str) -> Result<SocketAddr> {
     let port: u16 = peer_address.rsplit(':').next().unwrap_or_default().parse()?;
-    Ok(match peer_address.parse::<SocketAddr>() {
-        Ok(address) if address.ip().is_loopback() => address,
-        Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
-    })
+    let ip = peer_address.parse().ok().map(|address: SocketAddr| address.ip());
+    Ok((select_listen_ip(ip), port).into())
 }
 
 /// Has only the addresses, so that every other key follows the defaults of a later version.
@@ -113,13 +111,13 @@ fn build_config(arguments: &InitArguments, peer_listen: Option<SocketAddr>) -> D
 }
 
 /// Creates the home with its `config.toml`.
-fn create_directory(arguments: &InitArguments, peer_listen: Option<SocketAddr>) -> Result<()> {
+fn create_configured_home(arguments: &InitArguments, peer_listen: Option<SocketAddr>) -> Result<()> {
     let (home, config) = (&arguments.home, build_config(arguments, peer_listen).to_string());
     NodeConfig::from_toml(&config)?;
     for path in [KEY_FILE_NAME, CONFIG_FILE_NAME, DATA_DIRECTORY_NAME].map(|name| home.join(name)) {
         ensure!(!path.exists(), "{} exists; choose another --home", path.display());
     }
-    fs::create_dir_all(home).with_context(|| format!("cannot create {}", home.display()))?;
+    create_directory(home)?;
     write_text_file(&home.join(CONFIG_FILE_NAME), &config)
 }
 
@@ -130,7 +128,7 @@ fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) ->
     let record = record.sign_record(&key)?;
     let peer_listen =
         arguments.peer_listen.map_or_else(|| derive_listen_address(&record.peer_address), Ok)?;
-    create_directory(arguments, Some(peer_listen))?;
+    create_configured_home(arguments, Some(peer_listen))?;
     let (key_path, record_path) = (home.join(KEY_FILE_NAME), home.join(RECORD_FILE_NAME));
     match arguments.import_key {
         Some(_) => write_key_file(&key_path, &key)?,
@@ -151,7 +149,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     if let Some(record) = &arguments.record {
         return create_validator_home(&arguments, record);
     }
-    create_directory(&arguments, None)?;
+    create_configured_home(&arguments, None)?;
     let home = arguments.home.to_string_lossy();
     print_output(arguments.json, &json!({"home": home}), format!("Install the genesis in {home} next."))
 }

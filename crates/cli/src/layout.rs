@@ -25,6 +25,15 @@ struct NodeAddress {
     feed_port: Option<u16>,
 }
 
+/// Returns the address on which a node that others dial at `dialed_ip` listens. `None` stands for a host name.
+pub fn select_listen_ip(dialed_ip: Option<IpAddr>) -> IpAddr {
+    match dialed_ip {
+        Some(ip) if ip.is_loopback() => ip,
+        Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
 impl NodeAddress {
     fn format_address(&self, port: u16) -> String {
         let host = &self.host;
@@ -32,12 +41,7 @@ impl NodeAddress {
     }
 
     fn get_listen_address(&self, port: u16) -> SocketAddr {
-        let ip = match self.host.parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        SocketAddr::new(ip, port)
+        SocketAddr::new(select_listen_ip(self.host.parse().ok()), port)
     }
 }
 

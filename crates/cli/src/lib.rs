@@ -1,7 +1,9 @@
 //! The commands of the `jonquil` binary, and the launcher of local clusters. See `docs/cli.md`.
 
+mod account_entries;
 mod allocations;
 mod change_store;
+mod files;
 mod genesis;
 mod height_store;
 mod init;

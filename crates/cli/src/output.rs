@@ -1,7 +1,7 @@
 //! Standard output: text, or one line of JSON with `--json`.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -9,6 +9,14 @@ use serde::Serialize;
 pub fn print_output(is_json: bool, value: &impl Serialize, text: impl Display) -> Result<()> {
     let text = if is_json { serde_json::to_string(value)? } else { text.to_string() };
     writeln!(std::io::stdout(), "{}", text.trim_end()).context("cannot write to standard output")
+}
+
+/// Makes a command that prints without end succeed when the reader of its output exits, as `head` does.
+pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Ok(()),
+        result => result,
+    }
 }
 
 pub fn warn_about_test_keys() {

@@ -10,10 +10,10 @@ use jonquil_types::{Height, TransactionId};
 use serde::Serialize;
 use serde_json::json;
 
+use crate::account_entries::format_entries;
 use crate::output::{build_row, format_table};
 use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::print_confirmation;
-use crate::watch::show_history;
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil query account 1 --genesis net/genesis.json";
 /// A node that was killed rebuilds the newest part of its transaction index after it has become active.
@@ -140,6 +140,25 @@ async fn show_account(session: &Session, name: AccountName) -> Result<()> {
         format_table(["asset", "free", "held"], rows)
     };
     print_verified(session, &answer, format!("account {}\n{table}", answer.value.address))
+}
+
+async fn show_history(
+    session: &Session,
+    name: AccountName,
+    cursor: Option<Position>,
+    limit: u32,
+) -> Result<()> {
+    let address = session.resolve_address(name)?;
+    let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
+    let (mut value, lines) = format_entries(&page.entries);
+    (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(page.next_cursor));
+    let heights = page.entries.iter().map(|entry| entry.confirmation.get_height());
+    let mut text: String = heights.zip(lines).map(|(height, line)| format!("{height}  {line}\n")).collect();
+    text += &match page.next_cursor {
+        Some(cursor) => format!("next page: --cursor {cursor}"),
+        None => "end of the history".to_owned(),
+    };
+    session.print_result(&value, text)
 }
 
 async fn show_book(session: &Session, market: MarketId, depth: u32) -> Result<()> {

@@ -1,4 +1,4 @@
-//! What `tx`, `query` and `status` share: the client, the stored height and the naming of accounts.
+//! What the commands that call a node share: the client, the stored height and the naming of accounts.
 
 use std::cell::Cell;
 use std::fmt::Display;
@@ -14,10 +14,10 @@ use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey};
 use serde_json::Value;
 
 use crate::change_store::{load_changes, store_changes};
+use crate::files::read_json_file;
 use crate::height_store::raise_stored_height;
 use crate::launcher::DEFAULT_ENDPOINT;
 use crate::output::print_output;
-use crate::validators::read_json_file;
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Client")]

@@ -17,11 +17,11 @@ use jonquil_types::{Genesis, Hash, ValidatorIndex};
 use jonquil_workload::Allocations;
 use serde_json::json;
 
+use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::layout::NetworkLayout;
 use crate::output::{build_row, format_table, print_output, warn_about_test_keys};
 
 pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(135);
-pub const STATE_FILE_NAME: &str = "genesis.state";
 
 #[derive(Debug, Args)]
 pub struct TestnetArguments {
@@ -69,18 +69,6 @@ pub struct TestnetArguments {
     json: bool,
 }
 
-/// Returns whether `directory` already has `genesis`. Another genesis is an error.
-pub fn has_genesis(directory: &Path, genesis: &Genesis) -> Result<bool> {
-    let path = directory.join(GENESIS_FILE_NAME);
-    let is_present = path.exists();
-    ensure!(
-        !is_present || Genesis::read_file(&path)? == *genesis,
-        "{} belongs to another chain, or to a network with other options; choose another directory",
-        path.display()
-    );
-    Ok(is_present)
-}
-
 /// Builds the genesis state, sets `genesis.state_root`, and writes the homes of `indexes` that do not exist.
 /// Each `genesis.json` is written last, so that it marks its directory as complete.
 pub fn write_network(
@@ -94,8 +82,8 @@ pub fn write_network(
     genesis.check_parameters().map_err(anyhow::Error::msg)?;
     let state = allocations.build_genesis_state(seed)?;
     genesis.state_root = state.get_root();
-    has_genesis(directory, genesis)?;
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    check_existing_genesis(directory, genesis)?;
+    create_directory(directory)?;
     jonquil_workers::write_genesis_state(&directory.join(STATE_FILE_NAME), &state)?;
     for &index in indexes {
         if !write_node_home(directory, genesis, layout, seed, index)? {
@@ -114,7 +102,8 @@ pub fn write_node_home(
     index: usize,
 ) -> Result<bool> {
     let home = layout.get_home(directory, index);
-    if has_genesis(&home, genesis)? {
+    check_existing_genesis(&home, genesis)?;
+    if home.join(GENESIS_FILE_NAME).exists() {
         return Ok(false);
     }
     let mut config = NodeConfig { genesis_state_file: STATE_FILE_NAME.into(), ..NodeConfig::default() };
@@ -128,6 +117,8 @@ pub fn write_node_home(
     }
     // A hard link shares the disk blocks, and the home stays complete when it is copied elsewhere.
     let (state_path, link_path) = (directory.join(STATE_FILE_NAME), home.join(STATE_FILE_NAME));
+    // An interrupted run may have left the link, and a copy onto it would truncate the file of every home.
+    let _ = fs::remove_file(&link_path);
     fs::hard_link(&state_path, &link_path)
         .or_else(|_| fs::copy(&state_path, &link_path).map(drop))
         .with_context(|| format!("cannot write {}", link_path.display()))?;

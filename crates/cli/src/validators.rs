@@ -6,15 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use jonquil_node::{load_follower_home, read_key_file, write_json_file};
+use jonquil_node::{load_keyless_home, read_key_file, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
 use jonquil_types::{
     Committee, Hash, PublicKey, Signature, SignedChange, ValidatorChange, ValidatorRecord, ValidatorSet,
 };
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::files::read_json_file;
 use crate::output::{build_row, format_table, print_output};
 use crate::session::{Session, SessionOptions};
 
@@ -103,10 +103,6 @@ struct Approval {
     public_key: PublicKey,
     #[serde(with = "hex")]
     signature: [u8; 64],
-}
-
-pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    jonquil_types::read_json_file(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// The file may come from anyone, so its text is escaped.
@@ -221,7 +217,7 @@ async fn submit_change(session: &Session, change_path: &Path, approval_paths: &[
 }
 
 async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<PathBuf>) -> Result<()> {
-    let (home, history) = (load_follower_home(directory)?, session.client.fetch_validator_changes().await?);
+    let (home, history) = (load_keyless_home(directory)?, session.client.fetch_validator_changes().await?);
     let chain_id = session.client.get_chain_id();
     ensure!(home.genesis.compute_chain_id() == chain_id, "{} belongs to another chain", directory.display());
     if let Some(path) = checkpoint {

@@ -1,12 +1,14 @@
-//! The `watch` commands, and `query history`, which prints the same entries.
+//! The `watch` commands.
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use jonquil_client::{AccountEntry, AccountFill, BookUpdate, ClientError, Stream, Verified, VerifiedHeader};
-use jonquil_exchange::{LevelChange, MarketId, Operation, Position, PriceLevel, Side, Trade};
+use jonquil_client::{AccountFill, BookUpdate, ClientError, Stream, Verified, VerifiedHeader};
+use jonquil_exchange::{LevelChange, MarketId, PriceLevel, Side, Trade};
 use jonquil_types::Height;
 use serde_json::{Value, json};
 
+use crate::account_entries::format_entries;
+use crate::output::ignore_closed_output;
 use crate::session::{AccountName, Session, SessionOptions};
 
 pub const ACCOUNT_EXAMPLE: &str = "Example:\n  jonquil watch account 1 --from-height 1200 --json";
@@ -67,7 +69,7 @@ pub async fn run_watch(command: WatchCommand) -> Result<()> {
     let session = &Session::new(&options.session)?;
     let printer = Printer { session, count: options.count.unwrap_or(u64::MAX) };
     let result = watch_topic(printer, &command, options.from_height.map(Height)).await;
-    result.map_err(|error| session.explain_error(error))
+    ignore_closed_output(result).map_err(|error| session.explain_error(error))
 }
 
 async fn watch_topic(
@@ -185,50 +187,4 @@ fn format_book(update: BookUpdate) -> Output {
             .collect(),
     };
     (json!(update), lines)
-}
-
-fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry) -> String {
-    let signer = transaction.get_signer();
-    let operation = match payload.as_ref().map(|payload| &payload.operation) {
-        Some(Operation::Transfer { to, asset, amount }) => {
-            format!("transfer {amount} of asset {asset} from {signer} to {to}")
-        }
-        operation => json!(operation).to_string(),
-    };
-    let result = receipt.get_failure_reason().map_or("success".into(), |reason| format!("failure: {reason}"));
-    let memo = payload.as_ref().map(|payload| &payload.memo).filter(|memo| !memo.is_empty());
-    // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
-    let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
-    format!("{}  {operation}  {result}{memo}", confirmation.transaction_id)
-}
-
-fn format_entries(entries: &[AccountEntry]) -> Output {
-    let build_value = |AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry| {
-        json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
-            "time": confirmation.header.header.time, "signer": transaction.get_signer(), "payload": payload,
-            "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt})
-    };
-    (
-        json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
-        entries.iter().map(format_entry).collect(),
-    )
-}
-
-pub async fn show_history(
-    session: &Session,
-    name: AccountName,
-    cursor: Option<Position>,
-    limit: u32,
-) -> Result<()> {
-    let address = session.resolve_address(name)?;
-    let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
-    let (mut value, lines) = format_entries(&page.entries);
-    (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(page.next_cursor));
-    let heights = page.entries.iter().map(|entry| entry.confirmation.get_height());
-    let mut text: String = heights.zip(lines).map(|(height, line)| format!("{height}  {line}\n")).collect();
-    text += &match page.next_cursor {
-        Some(cursor) => format!("next page: --cursor {cursor}"),
-        None => "end of the history".to_owned(),
-    };
-    session.print_result(&value, text)
 }

@@ -59,6 +59,19 @@ fn testnet_is_deterministic_and_keeps_an_existing_home() {
     workspace.assert_failure("testnet --hosts a.invalid:1", "without a port");
 }
 
+#[test]
+fn completing_an_interrupted_home_keeps_the_shared_genesis_state() {
+    let workspace = Workspace::new();
+    let read_state = |home: &str| std::fs::read(workspace.get_path(home).join("genesis.state")).unwrap();
+    workspace.create_localnet(1, 1, "--accounts 100");
+    let expected = read_state("net");
+    std::fs::remove_file(workspace.get_path("net/follower-0/genesis.json")).unwrap();
+    workspace.create_localnet(1, 1, "--accounts 100");
+    for home in ["net", "net/validator-0", "net/follower-0"] {
+        assert!(read_state(home) == expected, "the genesis state in {home} has changed");
+    }
+}
+
 /// Kills the launcher when a test fails.
 struct Launcher(Child);
 

@@ -16,6 +16,10 @@ fn watch_fails_over_shows_a_stall_and_exits_with_its_reader() {
         String::from_utf8(workspace.run_command("status --watch --interval 50ms --count 2").stdout).unwrap();
     assert!(text.starts_with("UTC") && text.lines().count() == 3 && !text.contains('\x1b'), "{text}");
 
+    let mut blocks = workspace.build_command("watch blocks").stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(blocks.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(blocks.wait().unwrap().success());
+
     let mut command = workspace.build_command("status --watch --interval 100ms --json");
     let mut watcher = command.stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();

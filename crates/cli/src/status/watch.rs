@@ -1,6 +1,5 @@
 //! `status --watch`: one line per interval. It only appends, so a terminal, a pipe and a log get the same rows.
 
-use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -13,7 +12,7 @@ use serde::Serialize;
 use tokio::time::{MissedTickBehavior, timeout};
 
 use super::{StatusArguments, fetch_status};
-use crate::output::print_output;
+use crate::output::{ignore_closed_output, print_output};
 use crate::session::Session;
 
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -220,8 +219,5 @@ async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<(
 
 /// Runs until `--count` lines are printed or the reader of standard output exits.
 pub async fn watch_chain(session: &Session, arguments: &StatusArguments) -> Result<()> {
-    match print_lines(session, arguments).await {
-        Err(error) if error.downcast_ref().map(std::io::Error::kind) == Some(ErrorKind::BrokenPipe) => Ok(()),
-        result => result,
-    }
+    ignore_closed_output(print_lines(session, arguments).await)
 }
