@@ -94,8 +94,6 @@ fn read_parameters(path: &Path) -> Result<ChainParameters> {
     let read_file = || {
         let parameters: ChainParameters = toml::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
         let name = &parameters.chain_name;
-        // Equal-looking Unicode names can differ in bytes, and so give two operators different chain IDs.
-        ensure!(name.is_ascii(), "chain_name {name:?} has a character outside ASCII");
         ensure!(parse_network_seed(name).is_none(), "chain_name {name:?} is reserved for seed-derived keys");
         Ok(parameters)
     };

@@ -54,6 +54,10 @@ impl Genesis {
         if self.block_interval > MAX_BLOCK_INTERVAL {
             return Err(format!("block_interval {:?} exceeds {MAX_BLOCK_INTERVAL:?}", self.block_interval));
         }
+        // Equal-looking Unicode names can differ in bytes, and so give two operators different chain IDs.
+        if !self.chain_name.is_ascii() {
+            return Err(format!("chain_name {:?} has a character outside ASCII", self.chain_name));
+        }
         let validators = self.validators.as_slice().iter();
         let mut labels = validators
             .flat_map(|it| [("name", &it.name), ("region", &it.region)])
@@ -78,5 +82,20 @@ impl ChainId {
     /// Returns the `parent_id` of the block at height 1.
     pub fn to_genesis_block_id(self) -> BlockId {
         BlockId(self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chain_name_with_two_unicode_forms_is_refused_in_both() {
+        let genesis = crate::testing::build_genesis(0, 1, Duration::ZERO, Hash::default());
+        assert_eq!(genesis.check_parameters(), Ok(()));
+        for chain_name in ["caf\u{e9}", "cafe\u{301}"].map(String::from) {
+            let error = Genesis { chain_name, ..genesis.clone() }.check_parameters().unwrap_err();
+            assert!(error.contains("outside ASCII"), "{error}");
+        }
     }
 }
