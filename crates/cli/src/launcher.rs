@@ -1,7 +1,7 @@
 //! A cluster of node processes on loopback. No process outlives its [`Localnet`].
 //!
-//! An `index` counts the validators first, and then the followers. The methods that control a validator
-//! also control a follower. They panic if `index` is not below the number of nodes.
+//! An `index` counts the validators first, and then the followers. A method panics if `index` is not below
+//! the number of nodes.
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
@@ -112,6 +112,24 @@ fn create_chain(
     Ok((genesis, allocations.header.account_count))
 }
 
+/// Sets the addresses of node `index`, and keeps the other values of its `config.toml`.
+fn update_config(
+    options: &LocalnetOptions,
+    layout: &NetworkLayout,
+    genesis: &Genesis,
+    directory: &Path,
+    index: usize,
+) -> Result<()> {
+    let home = layout.get_home(directory, index);
+    let mut config = load_config(&home)?;
+    layout.update_config(&mut config, genesis, index);
+    // Under load the validators keep their default, so that the report measures that.
+    if !options.load.is_load_requested() {
+        config.rpc.account_index.get_or_insert(true);
+    }
+    write_config(&home, &config)
+}
+
 impl Localnet {
     /// Writes the homes, or reuses those in `options.data_dir`. Starts no process.
     pub fn create_homes(options: &LocalnetOptions, command: NodeCommand) -> Result<Self> {
@@ -149,14 +167,7 @@ impl Localnet {
             write_node_home(&directory, &genesis, &layout, 0, index)?;
         }
         for index in 0..node_count {
-            let home = layout.get_home(&directory, index);
-            let mut config = load_config(&home)?;
-            layout.update_config(&mut config, &genesis, index);
-            // Under load the validators keep their default, so that the report measures that.
-            if !options.load.is_load_requested() {
-                config.rpc.account_index.get_or_insert(true);
-            }
-            write_config(&home, &config)?;
+            update_config(options, &layout, &genesis, &directory, index)?;
         }
         Ok(Self {
             directory,
@@ -208,39 +219,39 @@ impl Localnet {
         self.nodes[index].child.as_ref().map(Child::id)
     }
 
-    /// Takes effect at the next start of the validator.
+    /// Takes effect at the next start of the node.
     pub fn set_command(&mut self, index: usize, command: NodeCommand) {
         self.nodes[index].command = command;
     }
 
-    pub fn start_validator(&mut self, index: usize) -> Result<()> {
+    pub fn start_node(&mut self, index: usize) -> Result<()> {
         let home = self.get_home(index);
-        let validator = &mut self.nodes[index];
-        ensure!(validator.child.is_none(), "validator {index} is already running");
-        validator.child = Some(validator.command.spawn_child(&home)?);
+        let node = &mut self.nodes[index];
+        ensure!(node.child.is_none(), "{} is already running", self.layout.get_name(index));
+        node.child = Some(node.command.spawn_child(&home)?);
         Ok(())
     }
 
     pub fn start_all(&mut self) -> Result<()> {
-        (0..self.nodes.len()).try_for_each(|index| self.start_validator(index))
+        (0..self.nodes.len()).try_for_each(|index| self.start_node(index))
     }
 
     pub fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
         let child = self.nodes[index].child.as_ref();
-        let child = child.with_context(|| format!("validator {index} is not running"))?;
+        let child = child.with_context(|| format!("{} is not running", self.layout.get_name(index)))?;
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
 
-    pub fn pause_validator(&self, index: usize) -> Result<()> {
+    pub fn pause_node(&self, index: usize) -> Result<()> {
         self.send_signal(index, Signal::STOP)
     }
 
-    pub fn resume_validator(&self, index: usize) -> Result<()> {
+    pub fn resume_node(&self, index: usize) -> Result<()> {
         self.send_signal(index, Signal::CONT)
     }
 
-    /// Sends SIGKILL if the validator is running, and waits for its exit.
-    pub fn kill_validator(&mut self, index: usize) -> Result<()> {
+    /// Sends SIGKILL if the node is running, and waits for its exit.
+    pub fn kill_node(&mut self, index: usize) -> Result<()> {
         if let Some(mut child) = self.nodes[index].child.take() {
             child.kill()?;
             child.wait()?;
@@ -248,22 +259,22 @@ impl Localnet {
         Ok(())
     }
 
-    /// Sends SIGKILL to every validator before it waits for any.
+    /// Sends SIGKILL to every node before it waits for any.
     pub fn kill_all(&mut self) -> Result<()> {
-        self.nodes.iter_mut().flat_map(|validator| &mut validator.child).try_for_each(Child::kill)?;
-        (0..self.nodes.len()).try_for_each(|index| self.kill_validator(index))
+        self.nodes.iter_mut().flat_map(|node| &mut node.child).try_for_each(Child::kill)?;
+        (0..self.nodes.len()).try_for_each(|index| self.kill_node(index))
     }
 
-    pub fn restart_validator(&mut self, index: usize) -> Result<()> {
-        self.kill_validator(index)?;
-        self.start_validator(index)
+    pub fn restart_node(&mut self, index: usize) -> Result<()> {
+        self.kill_node(index)?;
+        self.start_node(index)
     }
 
-    /// Sends SIGTERM to every validator, and SIGKILL to those that still run after `STOP_TIMEOUT`.
+    /// Sends SIGTERM to every node, and SIGKILL to those that still run after `STOP_TIMEOUT`.
     pub async fn stop_all(&mut self) -> Result<()> {
         for index in self.list_running() {
             self.send_signal(index, Signal::TERM)?;
-            self.resume_validator(index)?;
+            self.resume_node(index)?;
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
         while !self.list_running().is_empty() && Instant::now() < deadline {
@@ -273,17 +284,17 @@ impl Localnet {
         self.kill_all()
     }
 
-    /// Returns the validators that were started and are not known to have exited.
+    /// Returns the nodes that were started and are not known to have exited.
     pub fn list_running(&self) -> Vec<usize> {
         (0..self.nodes.len()).filter(|&index| self.nodes[index].child.is_some()).collect()
     }
 
-    /// Returns the status of a validator that this launcher did not kill, and a message with the end of
+    /// Returns the status of a node that this launcher did not kill, and a message with the end of
     /// its log. Each exit is returned once.
     pub fn poll_exit(&mut self) -> Result<Option<(ExitStatus, String)>> {
-        for (index, validator) in self.nodes.iter_mut().enumerate() {
-            if let Some(status) = validator.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
-                validator.child = None;
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            if let Some(status) = node.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
+                node.child = None;
                 let log_tail = format_log_tail(&self.layout.get_home(&self.directory, index));
                 return Ok(Some((
                     status,
@@ -294,12 +305,12 @@ impl Localnet {
         Ok(None)
     }
 
-    /// Waits until each running validator has reported the phase `Active`. An exit is an error.
+    /// Waits until each running node has reported the phase `Active`. An exit is an error.
     pub async fn wait_until_active(&mut self, timeout: Duration) -> Result<()> {
         self.wait_until_active_except(&[], timeout).await
     }
 
-    /// As [`Self::wait_until_active`], but the validators at `exempt_indexes` may report any phase.
+    /// As [`Self::wait_until_active`], but the nodes at `exempt_indexes` may report any phase.
     pub async fn wait_until_active_except(
         &mut self,
         exempt_indexes: &[usize],
@@ -335,7 +346,7 @@ impl Localnet {
 impl Drop for Localnet {
     fn drop(&mut self) {
         if let Err(error) = self.kill_all() {
-            eprintln!("warning: cannot stop the validators: {error:#}");
+            eprintln!("warning: cannot stop the nodes: {error:#}");
         }
     }
 }

@@ -36,7 +36,7 @@ pub async fn run_localnet(options: LocalnetOptions) -> Result<()> {
     Ok(())
 }
 
-/// Starts the validators and runs the load. Without a load, it returns only on an error.
+/// Starts the nodes and runs the load. Without a load, it returns only on an error.
 async fn supervise_cluster(
     localnet: &mut Localnet,
     options: &LocalnetOptions,
@@ -60,7 +60,7 @@ async fn supervise_cluster(
             *crash_count += usize::from(!status.success() && status.signal() != Some(Signal::KILL.as_raw()));
         }
         if localnet.list_running().is_empty() {
-            bail!("all validators have exited");
+            bail!("all nodes have exited");
         }
     }
 }

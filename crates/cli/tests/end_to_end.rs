@@ -147,15 +147,15 @@ fn validators_recover_from_kills_under_load() {
         .unwrap();
     wait_until("the load starts", || get_status_field(0, "pendingTransactionCount") > 0);
     wait_for_blocks(10);
-    localnet.kill_validator(3).unwrap();
+    localnet.kill_node(3).unwrap();
     let missed_height = wait_for_blocks(20);
-    localnet.start_validator(3).unwrap();
+    localnet.start_node(3).unwrap();
     wait_until_active(localnet);
     wait_until("validator 3 votes", || get_status_field(3, "lastVoteHeight") > missed_height);
     // With validator 2 paused, every quorum needs the votes of validator 3.
-    localnet.pause_validator(2).unwrap();
+    localnet.pause_node(2).unwrap();
     wait_for_blocks(5);
-    localnet.resume_validator(2).unwrap();
+    localnet.resume_node(2).unwrap();
     let report = parse_output(load.wait_with_output().unwrap());
     assert!(report["offered"].as_u64() > Some(0) && report["confirmed"] == report["offered"], "{report}");
 

@@ -29,7 +29,7 @@ fn streams_history_and_status_survive_killed_nodes() {
     };
     let mut payments = vec![pay_invoice(0), pay_invoice(1)];
     workspace.run_json("tx place --account 0 --market 0 --order-id 1 --side sell --price 10 --quantity 5");
-    localnet.kill_validator(0).unwrap();
+    localnet.kill_node(0).unwrap();
     payments.extend([pay_invoice(2), pay_invoice(3)]);
     workspace.run_json("tx place --account 6 --market 0 --order-id 1 --side buy --price 10 --quantity 2");
 

@@ -35,13 +35,13 @@ fn watch_fails_over_shows_a_stall_and_exits_with_its_reader() {
     };
     let first = read_until(&|line| line["phase"] == "active");
     let endpoint_index = localnet.get_endpoints().iter().position(|it| first["endpoint"] == **it).unwrap();
-    localnet.kill_validator(endpoint_index).unwrap();
+    localnet.kill_node(endpoint_index).unwrap();
     read_until(&|line| line["phase"] == "active" && line["endpoint"] != first["endpoint"]);
 
-    localnet.kill_validator((endpoint_index + 1) % 4).unwrap();
+    localnet.kill_node((endpoint_index + 1) % 4).unwrap();
     let stalled = read_until(&|line| line["phase"] == "stalled" && line["gapMs"].as_u64() > Some(1500));
     assert!(stalled["stallCount"].as_u64() > Some(0), "{stalled}");
-    localnet.start_validator(endpoint_index).unwrap();
+    localnet.start_node(endpoint_index).unwrap();
     read_until(&|line| line["phase"] == "active" && line["height"].as_u64() > stalled["height"].as_u64());
 
     localnet.kill_all().unwrap();

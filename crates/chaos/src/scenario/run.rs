@@ -147,8 +147,8 @@ impl<'a> Run<'a> {
         indexes.iter().try_for_each(|&index| self.localnet.send_signal(index, signal))
     }
 
-    pub fn start_validator(&mut self, index: usize) -> Result<()> {
-        self.localnet.start_validator(index)?;
+    pub fn start_node(&mut self, index: usize) -> Result<()> {
+        self.localnet.start_node(index)?;
         let (genesis, endpoint) = (self.localnet.get_genesis(), &self.localnet.get_endpoints()[index]);
         let observer = Observer::start_tasks(genesis, endpoint, self.shown_height.clone())?;
         self.past_records
@@ -158,7 +158,7 @@ impl<'a> Run<'a> {
 
     pub async fn start_cluster(&mut self) -> Result<()> {
         eprintln!("Starting {} validators", self.get_validator_count());
-        (0..self.get_validator_count()).try_for_each(|index| self.start_validator(index))?;
+        (0..self.get_validator_count()).try_for_each(|index| self.start_node(index))?;
         // A liar that is quarantined for its first message is never active.
         self.localnet.wait_until_active_except(&self.liars, self.arguments.localnet.start_timeout).await
     }

@@ -50,7 +50,7 @@ fn regenerate_fixture() {
             .run_json("tx place --account 0 --market 0 --order-id 1 --side sell --price 10 --quantity 5"),
     ];
     remove_second_validator(&workspace);
-    localnet.kill_validator(1).unwrap();
+    localnet.kill_node(1).unwrap();
     let checkpoint_height = Height(jonquil_workers::StorageConfig::default().checkpoint_interval.get());
     assert!(get_height(&workspace.run_json("query block")) < checkpoint_height, "the machine is too slow");
     wait_until("a checkpoint is complete", || {
@@ -60,7 +60,7 @@ fn regenerate_fixture() {
     });
 
     // A restart seals the first segment.
-    localnet.restart_validator(0).unwrap();
+    localnet.restart_node(0).unwrap();
     wait_for_height(&workspace, checkpoint_height);
     confirmations.extend([
         workspace.run_json("tx transfer --account 5 --to 6 --amount 4 --memo after-the-checkpoint"),
@@ -71,12 +71,12 @@ fn regenerate_fixture() {
     let answers = queries.map(|query| (query.clone(), run_query(&workspace, &query))).collect();
     let min_height = get_height(confirmations.last().unwrap());
     wait_for_height(&workspace, min_height + 5);
-    localnet.kill_validator(0).unwrap();
+    localnet.kill_node(0).unwrap();
     replace_directory(&data, &fixture.join("data"));
 
     // The index reaches the disk only every 2,000 blocks, so it is taken later than the logs. A node uses such an
     // index up to the end of its block log.
-    localnet.start_validator(0).unwrap();
+    localnet.start_node(0).unwrap();
     wait_for_height(&workspace, Height(1000));
     wait_for_height(&workspace, Height(2100));
     wait_until("the index is on the disk", || !list_index_tables(&data).is_empty());

@@ -143,7 +143,7 @@ fn committed_data_directory_opens_whole_and_its_chain_continues() {
     assert_eq!(workspace.run_json("check --home net/validator-0")["violations"], json!([]));
 
     replace_directory(&fixture.join("data"), &home.join("data"));
-    localnet.start_validator(0).unwrap();
+    localnet.start_node(0).unwrap();
     wait_for_height(&workspace, expected.min_height);
     for (arguments, answer) in &expected.answers {
         assert_eq!(&run_query(&workspace, arguments), answer, "{arguments}");

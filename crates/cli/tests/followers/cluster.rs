@@ -55,9 +55,9 @@ impl Cluster {
     }
 
     pub fn restart_with_empty_disk(&mut self, index: usize) {
-        self.localnet.kill_validator(index).unwrap();
+        self.localnet.kill_node(index).unwrap();
         std::fs::remove_dir_all(self.localnet.get_home(index).join("data")).unwrap();
-        self.localnet.start_validator(index).unwrap();
+        self.localnet.start_node(index).unwrap();
     }
 
     /// Returns `arguments` with node `index` as the only endpoint.

@@ -34,10 +34,10 @@ fn follower_becomes_a_validator_and_others_follow_the_change() {
     let (joiner, live, fresh, archive, misled) = (1, 2, 3, 4, 5);
     let (mut cluster, key) = (Cluster::new(1, 5), SigningKey::generate_random());
     create_identity(&cluster.localnet.get_home(joiner), &key).unwrap();
-    cluster.localnet.start_validator(0).unwrap();
+    cluster.localnet.start_node(0).unwrap();
     cluster.wait_for_height(0, 2 * SNAPSHOT_THRESHOLD);
     for index in [joiner, live] {
-        cluster.localnet.start_validator(index).unwrap();
+        cluster.localnet.start_node(index).unwrap();
         cluster.wait_for_phase(index, "active");
     }
     assert_eq!(cluster.get_counter(joiner, "restored_snapshots"), 1);
@@ -52,7 +52,7 @@ fn follower_becomes_a_validator_and_others_follow_the_change() {
         (config.follower, config.feed.listen_address) = (None, None);
         (config.network.listen_address, config.network.peers) = (peer_address.parse().unwrap(), peers);
     });
-    cluster.localnet.restart_validator(joiner).unwrap();
+    cluster.localnet.restart_node(joiner).unwrap();
     cluster.wait_for_height(live, committee.first_height.0 + SNAPSHOT_THRESHOLD);
     assert_eq!(cluster.get_counter(joiner, "restored_snapshots"), 0);
     cluster.assert_confirmation(joiner, &first_payment);
@@ -67,12 +67,12 @@ fn follower_becomes_a_validator_and_others_follow_the_change() {
     }
     cluster.set_upstreams(fresh, &[cluster.get_feed_address(live)], false);
     cluster.set_upstreams(archive, &[cluster.get_feed_address(live)], true);
-    [fresh, archive, misled].into_iter().for_each(|index| cluster.localnet.start_validator(index).unwrap());
+    [fresh, archive, misled].into_iter().for_each(|index| cluster.localnet.start_node(index).unwrap());
     [live, fresh, archive].into_iter().for_each(|index| cluster.wait_for_phase(index, "active"));
     assert_eq!(cluster.get_counter(fresh, "restored_snapshots"), 1);
     cluster.assert_confirmation(archive, &first_payment);
     let payment = cluster.send_payment(fresh);
-    cluster.localnet.restart_validator(fresh).unwrap();
+    cluster.localnet.restart_node(fresh).unwrap();
     cluster.wait_for_phase(fresh, "active");
     cluster.assert_confirmation(fresh, &payment);
     assert_eq!(

@@ -39,7 +39,7 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     let mut command = cluster.workspace.build_command(&cluster.add_endpoint(archive, arguments));
     let load = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     cluster.wait_for_counter(first, "forwarded_txs", 300);
-    cluster.localnet.kill_validator(0).unwrap();
+    cluster.localnet.kill_node(0).unwrap();
     let read_arguments =
         "read-load --accounts 1000 --connections 8 --account-streams 8 --block-streams 2 --book-streams 2";
     let reads = cluster.run_json(archive, &format!("{read_arguments} --read-rate 50 --duration 2s"));
@@ -58,11 +58,11 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
     assert_eq!([first, archive].map(|index| cluster.get_counter(index, "restored_snapshots")), [1, 0]);
     cluster.assert_confirmation(archive, &payment);
     let later_payment = cluster.send_payment(first);
-    cluster.localnet.restart_validator(first).unwrap();
+    cluster.localnet.restart_node(first).unwrap();
     cluster.wait_for_phase(first, "active");
     cluster.assert_confirmation(first, &later_payment);
 
-    cluster.localnet.kill_validator(2).unwrap();
+    cluster.localnet.kill_node(2).unwrap();
     cluster.wait_for_phase(archive, "stalled");
     let transfer = cluster.add_endpoint(archive, "tx transfer --account 900 --to 901 --amount 1");
     cluster.workspace.assert_failure(&transfer, "ChainStalled");
@@ -116,7 +116,7 @@ fn lying_upstreams_cost_only_time() {
     ];
     let (runtime, mut cluster) = (Runtime::new().unwrap(), Cluster::new(1, behaviors.len() as u16));
     let chain_id = cluster.localnet.get_genesis().compute_chain_id();
-    cluster.localnet.start_validator(0).unwrap();
+    cluster.localnet.start_node(0).unwrap();
     cluster.wait_for_height(0, 2 * SNAPSHOT_THRESHOLD);
     let mut cases = Vec::new();
     for (index, behavior) in (1..).zip(behaviors) {
@@ -127,7 +127,7 @@ fn lying_upstreams_cost_only_time() {
             &[liar.address.clone(), honest.address.clone()],
             behavior == ForgedBlock,
         );
-        cluster.localnet.start_validator(index).unwrap();
+        cluster.localnet.start_node(index).unwrap();
         cases.push((index, behavior, liar, honest));
     }
     let cluster = &cluster;

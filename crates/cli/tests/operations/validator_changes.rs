@@ -67,10 +67,10 @@ fn set_changes_under_load_without_a_halt() {
     assert_eq!(status[0]["status"]["region"], set["validators"][4]["region"]);
 
     // Validator 2 is down for this change, and the chain then needs it for the next.
-    localnet.kill_validator(2).unwrap();
+    localnet.kill_node(2).unwrap();
     let signers = [homes[1], homes[2], homes[3], "added"];
     workspace.run_json(&sign_change(workspace, "remove", "--remove validator-0", &signers));
-    localnet.start_validator(2).unwrap();
+    localnet.start_node(2).unwrap();
     let rotation =
         sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
     let set = workspace.run_json(&rotation);
@@ -87,7 +87,7 @@ fn set_changes_under_load_without_a_halt() {
     let report = parse_output(load.wait_with_output().unwrap());
     assert_eq!((&report["violations"], &report["confirmed"]), (&json!([]), &report["offered"]), "{report}");
     // The two new validators now complete every quorum.
-    localnet.kill_validator(3).unwrap();
+    localnet.kill_node(3).unwrap();
     workspace.endpoints = format!("127.0.0.1:{}", rotated.rpc_port);
     for options in ["--state-dir empty", "--checkpoint checkpoint.json"] {
         workspace.run_json(&format!("tx transfer --account 900 --to 2 --amount 1 {options}"));

@@ -127,7 +127,7 @@ pub async fn run_pause(run: &mut Run<'_>) -> Result<()> {
         ("voting_after_short_pause", SHORT_PAUSE, 1),
         ("voting_after_long_pause", run.get_phase_duration(), MIN_MISSED_BLOCKS),
     ] {
-        paused.iter().try_for_each(|&index| run.localnet.pause_validator(index))?;
+        paused.iter().try_for_each(|&index| run.localnet.pause_node(index))?;
         wait_for_commits(run, &paused, duration, block_count).await?;
         run.add_main_evidence("missed_blocks", count_missed_blocks(run, &paused));
         // These reads are among the first input of the resumed nodes. The observers record a stale answer.
@@ -135,7 +135,7 @@ pub async fn run_pause(run: &mut Run<'_>) -> Result<()> {
         let reads =
             tokio::spawn(join_all(paused.iter().map(|&index| run.get_observer(index).probe_read(height))));
         sleep(READ_DELIVERY_DELAY).await;
-        paused.iter().try_for_each(|&index| run.localnet.resume_validator(index))?;
+        paused.iter().try_for_each(|&index| run.localnet.resume_node(index))?;
         let elapsed = run.wait_until_voting(&paused, height).await?;
         run.findings.expect_within(name, elapsed, RECOVERY_LIMIT);
         run.findings.add_evidence("reads_at_resumption", reads.await?.len() as u64);

@@ -26,7 +26,7 @@ pub async fn run_proposer_crash(run: &mut Run<'_>) -> Result<()> {
             run.wait_until(&format!("validator {index} proposes"), |run| run.crash_count > previous_count)
                 .await?;
             run.add_main_evidence("proposer_crashes", 1);
-            run.start_validator(index)?;
+            run.start_node(index)?;
         }
         let elapsed = run.wait_until_voting(group, run.get_height()).await?;
         run.findings.expect_within(&format!("validators_{group:?}_voting"), elapsed, RECOVERY_LIMIT);

@@ -33,7 +33,7 @@ pub async fn run_restart_all(run: &mut Run<'_>) -> Result<()> {
     run.start_and_warm_up().await?;
     let (validators, height) = (run.list_honest_validators(), run.get_height());
     run.localnet.kill_all()?;
-    validators.iter().try_for_each(|&index| run.start_validator(index))?;
+    validators.iter().try_for_each(|&index| run.start_node(index))?;
     let count_answering = |run: &Run<'_>| {
         validators.iter().filter(|&&index| run.get_observer(index).get_record().status.is_some()).count()
     };
@@ -127,9 +127,9 @@ pub async fn run_disk_rollback(run: &mut Run<'_>) -> Result<()> {
     run.start_cluster().await?;
     for &(index, _) in cases.iter().filter(|(_, (damage, _))| *damage == Damage::Old) {
         let home = run.localnet.get_home(index);
-        run.localnet.kill_validator(index)?;
+        run.localnet.kill_node(index)?;
         copy_directory(&home.join(DATA_DIRECTORY_NAME), &home.join(OLD_DATA_DIRECTORY_NAME))?;
-        run.start_validator(index)?;
+        run.start_node(index)?;
         run.wait_until_voting(&[index], run.get_height() + 1).await?;
     }
     run.start_load();
@@ -139,9 +139,9 @@ pub async fn run_disk_rollback(run: &mut Run<'_>) -> Result<()> {
     for group in cases.chunks(run.get_fault_tolerance()) {
         let height = run.get_height();
         for &(index, (damage, _)) in group {
-            run.localnet.kill_validator(index)?;
+            run.localnet.kill_node(index)?;
             damage_disk(&run.localnet.get_home(index), damage)?;
-            run.start_validator(index)?;
+            run.start_node(index)?;
         }
         let indexes = Vec::from_iter(group.iter().map(|(index, _)| *index));
         let elapsed = run.wait_until_voting(&indexes, height).await?;
