@@ -117,7 +117,7 @@ impl Default for RpcSection {
     }
 }
 
-fn count_cores() -> usize {
+pub(crate) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 

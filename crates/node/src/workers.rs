@@ -25,6 +25,7 @@ use jonquil_workers::{
 
 use crate::ResponseFilter;
 use crate::block_verifier::BlockVerifier;
+use crate::config::count_cores;
 use crate::engine_thread::queue_message;
 use crate::inbox::Inbox;
 use crate::monitoring::Monitor;
@@ -178,8 +179,7 @@ fn run_block_log(
 
 /// Lets the calling thread share the roots and the writes of large blocks among the host's cores.
 pub(crate) fn start_execution_helpers() -> Result<()> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    Ok(jonquil_state::start_helper_threads((core_count - 1).min(MAX_EXECUTION_HELPERS))?)
+    Ok(jonquil_state::start_helper_threads((count_cores() - 1).min(MAX_EXECUTION_HELPERS))?)
 }
 
 impl ExecutionStage {

@@ -1,6 +1,7 @@
 //! Advances a follower's chain. A pushed body is executed into an overlay while the validators vote, and a
 //! verified certificate commits it. Whatever was not pushed is requested.
 
+mod body_source;
 mod phase;
 mod restore;
 
@@ -20,6 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use self::body_source::BodySourceSelector;
 use self::phase::PhaseTracker;
 use crate::upstream::{FetchError, Push, Upstreams};
 
@@ -29,10 +31,6 @@ const BLOCK_WINDOW: u64 = 16;
 const MAX_BODIES: usize = 8;
 /// A pushed body proves nothing, so only this many of one height are executed without a certificate.
 const MAX_SPECULATIONS_PER_HEIGHT: usize = 2;
-/// A height whose body was not pushed in time, or not alone, adds this to the score; any other subtracts 1.
-const MISS_PENALTY: u32 = 4;
-/// At this score another upstream pushes the bodies.
-const MAX_MISS_SCORE: u32 = 10;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for block sync between two attempts to restore a snapshot.
@@ -89,7 +87,7 @@ pub struct Synchronizer {
     is_next_block_pruned: bool,
     /// When a restore may be attempted, or an archive may warn of deleted blocks.
     next_restore_at: Instant,
-    miss_score: u32,
+    body_source: BodySourceSelector,
     phase: PhaseTracker,
     counters: Counters,
 }
@@ -118,7 +116,7 @@ impl Synchronizer {
             fetched_heights: BTreeMap::new(),
             is_next_block_pruned: false,
             next_restore_at: Instant::now(),
-            miss_score: 0,
+            body_source: BodySourceSelector::default(),
             phase: PhaseTracker::new(parameters.block_interval),
             counters: counter_names.map(|name| (name.to_owned(), 0)).into(),
         }
@@ -145,7 +143,7 @@ impl Synchronizer {
                 tokio::task::yield_now().await;
                 continue;
             }
-            self.select_body_source();
+            self.body_source.select_source(&self.upstreams);
             tokio::select! {
                 Some(push) = self.pushes.recv() => self.handle_push(push),
                 Some(Ok((height, result))) = self.fetches.join_next() => self.handle_fetch(height, result),
@@ -293,7 +291,11 @@ impl Synchronizer {
         (self.ports.write_record)(BlockRecord::Commit { certified, output: Some(output) })?;
         self.add_count(if pushed_at.is_some() { "pushed_blocks" } else { "synced_blocks" }, 1);
         self.add_count("discarded_overlays", discarded_count as u64);
-        self.record_push_result(pushed_at.is_some() && discarded_count == 0);
+        self.body_source.record_commit(
+            self.height,
+            pushed_at.is_some() && discarded_count == 0,
+            &self.upstreams,
+        );
         self.phase.record_commit(header.time);
         self.move_tip(height, block.get_id());
         Ok(true)
@@ -306,30 +308,6 @@ impl Synchronizer {
         self.certificates.retain(|other, _| *other > height);
         self.decided_blocks.retain(|other, _| *other > height);
         self.fetched_heights.extract_if(..=height, |_, _| true).for_each(|(_, fetch)| fetch.abort());
-    }
-
-    fn record_push_result(&mut self, is_hit: bool) {
-        let is_catching_up = self.upstreams.get_highest_height() > self.height + MAX_ACTIVE_LAG;
-        self.miss_score = if is_hit || is_catching_up {
-            self.miss_score.saturating_sub(1)
-        } else {
-            self.miss_score + MISS_PENALTY
-        };
-    }
-
-    /// Replaces a source that is disconnected or often misses with the next one in order of preference.
-    fn select_body_source(&mut self) {
-        let current = self.upstreams.get_body_source();
-        if current.is_some() && self.miss_score < MAX_MISS_SCORE {
-            return;
-        }
-        let ranking = self.upstreams.list_preferred();
-        let next_position =
-            ranking.iter().position(|index| Some(*index) == current).map_or(0, |position| position + 1);
-        if let Some(source) = ranking.get(next_position).or(ranking.first()) {
-            self.upstreams.set_body_source(*source);
-        }
-        self.miss_score = 0;
     }
 
     fn add_count(&mut self, name: &str, count: u64) {

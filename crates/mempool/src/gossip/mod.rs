@@ -245,12 +245,7 @@ impl Gossip {
             return;
         }
         let context = &mut shared.build_context(now, reachable, actions);
-        let route = match message {
-            GossipMessage::Forward(_) => Route::Relay,
-            GossipMessage::Reply(_) => Route::Pull,
-            _ => Route::Push,
-        };
-        let sender = Sender { index: from, route };
+        let sender = Sender { index: from, route: Route::from_message(&message) };
         match message {
             GossipMessage::Publish(batch) => {
                 if batch.origin != from {

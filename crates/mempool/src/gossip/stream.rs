@@ -54,6 +54,16 @@ pub enum Route {
     Pull,
 }
 
+impl Route {
+    pub fn from_message(message: &GossipMessage) -> Self {
+        match message {
+            GossipMessage::Forward(_) => Self::Relay,
+            GossipMessage::Reply(_) => Self::Pull,
+            _ => Self::Push,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Sender {
     pub index: ValidatorIndex,

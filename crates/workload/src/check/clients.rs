@@ -82,6 +82,27 @@ impl ConfirmationChecker<'_> {
         }
         self.checked_count += 1;
     }
+
+    fn describe_coverage(&self, findings: &mut Findings) {
+        let Self { checked_count, unchecked_count, .. } = *self;
+        findings.checked.push(format!(
+            "in the chain at the confirmed height, with the client's receipt: {checked_count} transactions"
+        ));
+        if unchecked_count > 0 {
+            findings
+                .unchecked
+                .push(format!("{unchecked_count} confirmations: their blocks or receipts were not read"));
+        }
+    }
+}
+
+/// Returns `None` unless the chains that were read intersect every quorum.
+fn find_max_certified_height(records: &Records, chain: &ReferenceChain<'_>) -> Option<Height> {
+    // A certificate at height h means that a quorum has stored the commit of h - 1.
+    let validators = &records.get_latest_committee().validators;
+    let meets_every_quorum =
+        records.count_honest_validator_chains() + validators.get_quorum() > validators.get_count();
+    meets_every_quorum.then(|| get_tip(chain) + 1)
 }
 
 pub(super) fn check_histories(
@@ -98,11 +119,7 @@ pub(super) fn check_histories(
         let result_hash = certified.result.compute_hash();
         blocks.insert_block(*height, certified.header.compute_id(), result_hash, &mut findings.log);
     }
-    // A certificate at height h means that a quorum has stored the commit of h - 1.
-    let validators = &records.get_latest_committee().validators;
-    let meets_every_quorum =
-        records.count_honest_validator_chains() + validators.get_quorum() > validators.get_count();
-    let max_certified_height = meets_every_quorum.then(|| get_tip(chain) + 1);
+    let max_certified_height = find_max_certified_height(records, chain);
     let mut checker =
         ConfirmationChecker { index, max_certified_height, checked_count: 0, unchecked_count: 0 };
     let (mut expired_count, mut read_count) = (0, 0);
@@ -131,19 +148,11 @@ pub(super) fn check_histories(
             findings.unchecked.push(format!("the end of history {}: the file is truncated", history.name));
         }
     }
-    let ConfirmationChecker { checked_count, unchecked_count, .. } = checker;
+    checker.describe_coverage(findings);
     findings.checked.extend([
-        format!(
-            "in the chain at the confirmed height, with the client's receipt: {checked_count} transactions"
-        ),
         format!("reported expired and absent from the chain: {expired_count} transactions"),
         format!("no older than a height that the account had been shown: {read_count} reads"),
     ]);
-    if unchecked_count > 0 {
-        findings
-            .unchecked
-            .push(format!("{unchecked_count} confirmations: their blocks or receipts were not read"));
-    }
     let unmatched_count = blocks.0.len() - chain.len();
     if unmatched_count > 0 {
         findings

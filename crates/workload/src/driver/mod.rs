@@ -155,11 +155,7 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     drop((events, stop_signal));
 
     let duration = Duration::from_micros(summary.duration_us);
-    let warm_up_s = options.warm_up.unwrap_or((duration.as_secs() / 5).min(MAX_DEFAULT_WARM_UP_S));
-    if warm_up_s > 0 && warm_up_s as f64 >= duration.as_secs_f64() {
-        warnings
-            .push(format!("the warm-up of {warm_up_s} s covers the whole run, so there are no percentiles"));
-    }
+    let warm_up_s = choose_warm_up(options, duration, &mut warnings);
     let measured = clock.started_at + Duration::from_secs(warm_up_s)..clock.started_at + duration;
     let surge = options.get_surge();
     let nodes = match monitor {
@@ -186,6 +182,16 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let report = Report::new(recorder.complete_measurements(measurements)?, nodes);
     report.write_files(options)?;
     Ok(report)
+}
+
+/// Returns the initial seconds of a run of `duration` that the percentiles leave out.
+fn choose_warm_up(options: &LoadOptions, duration: Duration, warnings: &mut Vec<String>) -> u64 {
+    let warm_up_s = options.warm_up.unwrap_or((duration.as_secs() / 5).min(MAX_DEFAULT_WARM_UP_S));
+    if warm_up_s > 0 && warm_up_s as f64 >= duration.as_secs_f64() {
+        warnings
+            .push(format!("the warm-up of {warm_up_s} s covers the whole run, so there are no percentiles"));
+    }
+    warm_up_s
 }
 
 fn compute_node_figures(nodes: &[NodeObservation], window: RunWindow, surge: Option<Surge>) -> NodeFigures {

@@ -1,5 +1,6 @@
 //! Turns the steps of requests into tallies, history events and the violations that one client can see.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -142,21 +143,7 @@ impl Recorder {
                 self.record_outcome(key, time_us, id, outcome)?;
             }
             Step::Read { started_at_us, min_height, header: Ok(header) } => {
-                let (account, height) = (key.account, header.header.height);
-                if height < min_height {
-                    let detail = format_args!("account {account} read height {height} after {min_height}");
-                    self.violations.add_violation(ViolationKind::StaleRead, detail);
-                }
-                self.add_counts(key, Counts { verified_reads: 1, ..Counts::default() })
-                    .read_latency
-                    .record_duration(delay);
-                self.record_block(header)?;
-                self.write_event(HistoryEvent::Read {
-                    account,
-                    height,
-                    started_at_us,
-                    shown_at_us: time_us,
-                })?;
+                self.record_read(key, started_at_us..time_us, min_height, header)?;
             }
             Step::Read { header: Err(error), .. } => self.record_error("read error", &error),
             Step::Audited { first_height, second } => {
@@ -170,6 +157,30 @@ impl Recorder {
             }
         }
         Ok(())
+    }
+
+    fn record_read(
+        &mut self,
+        key: RequestKey,
+        time_us: Range<u64>,
+        min_height: Height,
+        header: Arc<VerifiedHeader>,
+    ) -> Result<()> {
+        let (account, height) = (key.account, header.header.height);
+        if height < min_height {
+            let detail = format_args!("account {account} read height {height} after {min_height}");
+            self.violations.add_violation(ViolationKind::StaleRead, detail);
+        }
+        self.add_counts(key, Counts { verified_reads: 1, ..Counts::default() })
+            .read_latency
+            .record_duration(key.compute_latency(time_us.end));
+        self.record_block(header)?;
+        self.write_event(HistoryEvent::Read {
+            account,
+            height,
+            started_at_us: time_us.start,
+            shown_at_us: time_us.end,
+        })
     }
 
     fn record_outcome(
