@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Subcommand;
-use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified};
+use jonquil_client::{BlockDetail, ClientError, ErrorKind, TransactionLookup, Verified, VerifiedHeader};
 use jonquil_exchange::{MAX_QUERY_LIMIT, MarketId, OrderId, Position, PriceLevel};
-use jonquil_types::{Height, TransactionId};
+use jonquil_types::{Header, Height, Timestamp, TransactionId};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::account_entries::format_entries;
 use crate::output::{build_row, format_table};
@@ -125,9 +125,21 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
 }
 
 fn print_verified(session: &Session, answer: &Verified<impl Serialize>, text: String) -> Result<()> {
-    let mut value = serde_json::to_value(&answer.value)?;
-    value["height"] = json!(answer.get_height());
-    session.print_result(&value, format!("verified at height {}\n{text}", answer.get_height()))
+    let text = format!("verified at height {}\n{text}", answer.get_height());
+    print_latest(session, &answer.header, serde_json::to_value(&answer.value)?, text)
+}
+
+/// Prints the result of a read of the latest state, which is that of `header`.
+fn print_latest(session: &Session, header: &VerifiedHeader, mut value: Value, text: String) -> Result<()> {
+    let (Header { height, time, .. }, is_outdated) = (&header.header, session.client.is_outdated(header));
+    (value["height"], value["time"], value["outdated"]) = (json!(height), json!(time), json!(is_outdated));
+    if is_outdated {
+        let age = (Timestamp::read_system_clock() - *time).as_secs();
+        eprintln!(
+            "warning: block {height} is {age} s old; the chain has stalled, or no endpoint is up to date"
+        );
+    }
+    session.print_result(&value, text)
 }
 
 async fn show_account(session: &Session, name: AccountName) -> Result<()> {
@@ -158,7 +170,11 @@ async fn show_history(
         Some(cursor) => format!("next page: --cursor {cursor}"),
         None => "end of the history".to_owned(),
     };
-    session.print_result(&value, text)
+    if cursor.is_some() {
+        session.print_result(&value, text)
+    } else {
+        print_latest(session, &header, value, text)
+    }
 }
 
 async fn show_book(session: &Session, market: MarketId, depth: u32) -> Result<()> {

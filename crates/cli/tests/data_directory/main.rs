@@ -87,11 +87,14 @@ fn wait_for_height(workspace: &Workspace, height: Height) {
     });
 }
 
-/// Returns the verified answer, without the height at which the state was read.
+/// Returns the verified answer, without the block at which the state was read.
 fn run_query(workspace: &Workspace, arguments: &str) -> Value {
     let mut answer = workspace.run_json(arguments);
     if answer.get("id").is_none() {
-        answer.as_object_mut().unwrap().remove("height");
+        answer
+            .as_object_mut()
+            .unwrap()
+            .retain(|key, _| !["height", "time", "outdated"].contains(&key.as_str()));
     }
     answer
 }

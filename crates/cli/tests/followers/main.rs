@@ -101,6 +101,17 @@ fn refusals_of_the_validator_reach_the_client() {
     }
 }
 
+#[test]
+fn follower_without_an_upstream_serves_reads_that_are_marked_as_outdated() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.localnet.start_all().unwrap();
+    cluster.wait_for_phase(1, "active");
+    let is_outdated = |cluster: &Cluster| cluster.run_json(1, "query account 500")["outdated"] == true;
+    wait_until("the answer is current", || !is_outdated(&cluster));
+    cluster.localnet.kill_node(0).unwrap();
+    wait_until("the answer is outdated", || is_outdated(&cluster));
+}
+
 /// Each follower has a lying upstream first, and an honest one that answers only once the lie has had its effect.
 #[test]
 fn lying_upstreams_cost_only_time() {
