@@ -22,6 +22,8 @@ The stream rule uses no wall clock, because a client with a wrong clock would ot
 
 ## Open
 
+At the time of this review. [caveat-review.md](caveat-review.md) has the later fixes of the stream lag and the peer address.
+
 - **A faulty node can omit entries of an account's stream or history.** Nothing certifies which accounts a block names. A proof
   needs a per-block account tree, which would add to every execution; it was not built or measured. Market streams are complete.
 - A node that keeps an existing lag of a stream, without adding to it, is not left.
