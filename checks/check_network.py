@@ -16,9 +16,10 @@ from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
-from clients import Clients, Connection
+from clients import Connection
 from record import Call, Network, Record
 from run_checks import judge_record
+from subscribers import Subscribers
 
 ROUNDS_PER_SECOND = 25
 """Of all clients together. A round is seven calls."""
@@ -81,7 +82,7 @@ def record_network(network: Network, correct_nodes: list[int], ends_at: float) -
         network.record_expectation(f"node {correct_nodes[0]} is active within {START_TIMEOUT} s", False)
         return
     network.record.first_height = max(status.result["height"], 1)
-    clients = Clients(network, max(0.2, len(network.nodes) / ROUNDS_PER_SECOND), ARCHIVE_TIMEOUT)
+    clients = Subscribers(network, max(0.2, len(network.nodes) / ROUNDS_PER_SECOND), ARCHIVE_TIMEOUT)
     clients.start_threads()
     try:
         clients.fund_accounts(correct_nodes[:FUNDING_NODE_COUNT])
@@ -112,7 +113,7 @@ def list_omissions(record: Record) -> list[str]:
         "the bodies, receipts and balances of the load; only the IDs of its transactions are read",
         f"at the end, more than {FINAL_SAMPLE_SIZE} blocks and transactions per node, and any faulty node",
         f"the statuses and restarts of the {len(record.liars)} liars, and blocks below {record.first_height}",
-        "refusals during a stall, streams, history, batches, trade keys and validator set changes",
+        "refusals during a stall, all streams but `subscribeAccount`, batches, trade keys and set changes",
     ]
 
 

@@ -164,8 +164,8 @@ class Clients:
             if "transactions" in certified:
                 with self.lock:
                     self.confirmed_ids.add(call.result["id"])
-        elif certified and certified.get("batches"):
-            self.observe_height(certified["batches"][0]["confirmations"]["height"])
+        elif certified and "heads" in certified:
+            self.observe_height(certified["heads"]["height"])
         return call
 
     def run_client(self, node: int) -> None:

@@ -78,8 +78,15 @@ class Cluster(Network):
         super().__init__(endpoints, Record(json.loads((directory / "genesis.json").read_text())))
         for node in range(node_count - layout.joining_count, node_count):
             self.create_joining_home(node)
-        self.record.history_nodes = sorted({*self.nodes[::2], *self.followers})
-        self.configure_nodes(self.record.history_nodes, "rpc", account_history=True)
+        self.record.index_nodes = sorted({*self.nodes[::2], *self.followers})
+        self.configure_account_index(is_inverted=False)
+
+    def configure_account_index(self, is_inverted: bool) -> None:
+        """Turns the index on for `record.index_nodes` and off for the others, or the reverse."""
+        for node in self.nodes:
+            self.configure_nodes(
+                [node], "rpc", account_index=(node in self.record.index_nodes) != is_inverted
+            )
 
     def run_command(self, *arguments: str) -> bytes:
         """Returns the standard output of `jonquil`."""

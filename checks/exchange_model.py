@@ -9,6 +9,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 
 from formats import Json, decode_address
+from links import (
+    BATCH_ABORTED_TAG,
+    BATCH_TAG,
+    CANCELLED_ALL_TAG,
+    FAILURE_TAG,
+    KEY_GRANTED_TAG,
+    UNAUTHORIZED_KEY,
+)
 from transactions import ENUMERATIONS, ORDER_OPERATIONS
 
 REASONS = {
@@ -18,12 +26,11 @@ REASONS = {
     "duplicate_order_id": 8,
     "order_not_found": 9,
     "post_only_crosses": 10,
-    "unauthorized_key": 11,
+    "unauthorized_key": UNAUTHORIZED_KEY,
     "duplicate_key": 12,
     "key_not_found": 13,
 }
 SUCCESS_RECEIPT = bytes(17)
-FAILURE_TAG, CANCELLED_ALL_TAG, BATCH_TAG, BATCH_ABORTED_TAG, KEY_GRANTED_TAG = 1, 3, 4, 5, 6
 SIDES = ENUMERATIONS["side"]
 
 
@@ -223,6 +230,7 @@ class State:
 
 
 def encode_events(before: State, after: State, market: int) -> bytes:
+    """Returns the trades and the level changes, without the list of traders."""
     old_levels, new_levels = before.list_levels(market), after.list_levels(market)
     keys = [key for key in old_levels | new_levels if old_levels.get(key) != new_levels.get(key)]
     changes = []

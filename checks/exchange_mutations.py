@@ -5,10 +5,11 @@ from dataclasses import replace
 
 import exchange_verdicts as checks
 import verdicts
-from exchange_model import BATCH_ABORTED_TAG, FAILURE_TAG, encode_failure
+from exchange_model import encode_failure
 from forgery import Mutation, append_call, change_payload, encode_base64, substitute_call
 from formats import Json
 from history import History
+from links import BATCH_ABORTED_TAG, FAILURE_TAG
 from record import Call, Transaction, build_transfer_operation
 
 
@@ -53,28 +54,10 @@ def generate_execution_mutations(history: History) -> Iterator[Mutation]:
     )
 
 
-def generate_history_mutations(history: History) -> Iterator[Mutation]:
-    pages = (call for call, _ in checks.list_answers(history, "getAccountHistory"))
-    call = next(call for call in pages if len(call.result["batches"]) > 1 and call.result["nextCursor"])
-    batches = call.result["batches"]
-    changes: dict[str, Json] = {
-        "an omitted history entry": {"batches": batches[1:]},
-        "a repeated history entry": {"batches": [batches[0], *batches]},
-        "a history in ascending order": {"batches": batches[::-1]},
-        "a false last page": {"nextCursor": None},
-    }
-    for name, members in changes.items():
-        yield (
-            name,
-            checks.check_history,
-            append_call(history.record, replace(call, result=call.result | members)),
-        )
-
-
 def generate_stream_mutations(history: History) -> Iterator[Mutation]:
     record, streams = history.record, checks.group_streams(history)
     for stream, calls in streams.items():
-        if stream.startswith("failover"):
+        if stream.startswith("failover") and "address" not in calls[0].parameters:
             call = next(call for call in calls[1:] if checks.list_stream_items(call))
             yield f"a gap in {stream}", checks.check_streams, substitute_call(record, call, [])
             yield (
@@ -102,7 +85,6 @@ def generate_stream_mutations(history: History) -> Iterator[Mutation]:
 
 def generate_exchange_mutations(history: History) -> Iterator[Mutation]:
     yield from generate_execution_mutations(history)
-    yield from generate_history_mutations(history)
     yield from generate_stream_mutations(history)
     without_streams = [call for call in history.record.calls if not call.stream]
     yield "no streams", checks.check_exchange_coverage, replace(history.record, calls=without_streams)

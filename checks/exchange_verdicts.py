@@ -8,8 +8,8 @@ from itertools import pairwise
 import exchange_model as model
 from formats import Json
 from history import History, describe_call
+from links import BATCH_ABORTED_TAG, BATCH_TAG, Position
 from record import Call, Transaction, get_notification_height
-from replay import Position
 from transactions import ORDER_OPERATIONS
 
 MIN_CASE_COUNT = 5
@@ -69,33 +69,6 @@ def check_trade_keys(history: History) -> Iterator[str]:
 def list_positions(batch: Json) -> list[Position]:
     confirmation = batch["confirmations"]
     return [(confirmation["height"], item["index"]) for item in confirmation["transactions"]]
-
-
-def parse_cursor(cursor: str) -> Position:
-    height, index = cursor.split(":")
-    return int(height), int(index)
-
-
-def check_history(history: History) -> Iterator[str]:
-    """A page has exactly the entries between its two cursors, from the `earliestHeight` of its node on."""
-    earliest_heights: dict[int, int] = defaultdict(int)
-    for call in history.record.calls:
-        if call.method == "getStatus" and call.result:
-            earliest_heights[call.node] = max(earliest_heights[call.node], call.result["earliestHeight"])
-    for call, _ in list_answers(history, "getAccountHistory"):
-        page, top = call.result, (call.result["height"] + 1, 0)
-        start = max((page["earliestHeight"], 0), parse_cursor(page["nextCursor"] or "0:0"))
-        end = parse_cursor(call.parameters["cursor"]) if "cursor" in call.parameters else top
-        expected = [
-            item for item in history.replay.entries[call.parameters["address"]] if start <= item < end
-        ]
-        actual = [position for batch in page["batches"][::-1] for position in list_positions(batch)]
-        if actual != expected:
-            difference = sorted(set(actual) ^ set(expected))[:5]
-            yield f"{describe_call(call)} {call.parameters}: the page is wrong at {difference}"
-        max_start = max(earliest_heights[call.node], history.record.get_restored_height(call.node) + 1)
-        if page["earliestHeight"] > max_start and not history.record.has_retention:
-            yield f"{describe_call(call)}: the history starts at height {page['earliestHeight']}"
 
 
 def list_stream_items(call: Call) -> list[tuple[int, Json]]:
@@ -193,13 +166,10 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
         is_delegated = "delegation" in history.transactions[transaction_id].payload
         cases["refused trade keys"] += is_unauthorized
         cases["accepted trade keys"] += is_delegated and not is_unauthorized
-        cases["executed batches"] += receipt[0] == model.BATCH_TAG
-        cases["batches undone"] += receipt[0] == model.BATCH_ABORTED_TAG and receipt[1] > 0
+        cases["executed batches"] += receipt[0] == BATCH_TAG
+        cases["batches undone"] += receipt[0] == BATCH_ABORTED_TAG and receipt[1] > 0
     cases["forbidden delegations"] = sum(map(is_forbidden_delegation, history.record.transactions))
     cases["trades"] = sum(len(state.trades) for state in history.replay.states)
-    cases["history pages"] = sum(
-        bool(call.result["batches"]) for call, _ in list_answers(history, "getAccountHistory")
-    )
     streams = group_streams(history)
     cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
     cases["streams that failed over and kept up"] = sum(
@@ -211,5 +181,5 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
     yield from (f"only {count} {name}" for name, count in cases.items() if count < MIN_CASE_COUNT)
 
 
-EXCHANGE_CHECKS = [check_batches, check_trade_keys, check_history, check_streams, check_exchange_coverage]
+EXCHANGE_CHECKS = [check_batches, check_trade_keys, check_exchange_coverage]
 """For the records that have traders."""

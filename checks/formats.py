@@ -241,8 +241,10 @@ def compute_state_top(leaves: dict[int, bytes], slot_count: int, siblings: Itera
 
 
 @cache
-def verify_balance(state_root: bytes, public_key: bytes, proof: str, asset: int = 0) -> tuple[int, int]:
-    """Returns the free and the held balance of `asset` that a `getAccount` proof shows."""
+def verify_balance_record(
+    state_root: bytes, public_key: bytes, proof: str, asset: int
+) -> tuple[int, int, bytes]:
+    """Returns the free and the held balance of `asset` that a state proof shows, and the encoded heads."""
     reader = Reader(b64decode(proof))
     _, slot_count, first_free_slot, slot, leaf_count = reader.read_fields("<5I")
     leaves = {reader.read_integer(): reader.read(reader.read_integer()) for _ in range(leaf_count)}
@@ -263,7 +265,7 @@ def verify_balance(state_root: bytes, public_key: bytes, proof: str, asset: int 
     while key < balance_key and next_slot != 0:
         key, value, next_slot = get_record(next_slot)
     if key != balance_key:
-        return 0, 0
+        return 0, 0, b""
     amounts = Reader(value)
     free, held = (int.from_bytes(amounts.read(amounts.read(1)[0]), "little") for _ in range(2))
-    return free, held
+    return free, held, amounts.read()

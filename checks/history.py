@@ -6,9 +6,11 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import formats
+import links
 from formats import Commit, Committee, InvalidAnswerError, Json, require_valid
+from links import Heads, Link, Position
 from record import Call, Record
-from replay import Position, Replay
+from replay import Replay
 from validator_sets import ChangeProof, verify_change_proof
 
 
@@ -18,6 +20,9 @@ class Confirmation:
     id: str
     position: Position
     receipt: bytes
+    """The result, without the links."""
+    links: list[Link | None]
+    """Of the sender and of the recipient."""
 
 
 class History:
@@ -31,6 +36,8 @@ class History:
         self.confirmations: list[Confirmation] = []
         self.balances: list[tuple[Call, int, dict[int, tuple[int, int]]]] = []
         """The height of each `getAccount` answer, and its free and held balances by asset."""
+        self.heads: list[tuple[Call, int, Heads]] = []
+        """The height and the proven heads of each account read, first page and `idle` notification."""
         self.equivocators: set[bytes] = set()
         self.change_proofs: list[tuple[Call, ChangeProof]] = []
         self.changes: list[ChangeProof] = []
@@ -52,7 +59,10 @@ class History:
         vars(history).update({name: copy(value) for name, value in vars(self).items()})
         history.record, history.transactions = record, {item.id: item for item in record.transactions}
         history.add_calls([call for call in record.calls if id(call) not in kept_ids])
-        vars(history).pop("replay", None)
+        if record.transactions is self.record.transactions and history.own_positions == self.own_positions:
+            history.replay = self.replay
+        else:
+            vars(history).pop("replay", None)
         return history
 
     def add_calls(self, calls: list[Call]) -> None:
@@ -112,17 +122,36 @@ class History:
         items = call.result["value"]["balances"]
         balances = {0: (0, 0)} | {item["asset"]: (int(item["free"]), int(item["held"])) for item in items}
         for asset, balance in balances.items():
-            proven = formats.verify_balance(commit.state_root, owner, call.result["proof"], asset)
-            require_valid(balance == proven, f"the value of asset {asset} differs from the proof")
+            proven = formats.verify_balance_record(commit.state_root, owner, call.result["proof"], asset)
+            require_valid(balance == proven[:2], f"the value of asset {asset} differs from the proof")
         self.balances.append((call, commit.height, balances))
+        self.heads.append((call, commit.height, self.verify_heads(call.parameters["address"], call.result)))
+
+    def verify_heads(self, address: str, answer: Json) -> Heads:
+        committee = self.get_committee(answer["height"])
+        commit = formats.verify_certified_header(committee, answer["certifiedHeader"])
+        return links.verify_heads(commit.state_root, address, answer["proof"])
+
+    def verify_heads_answer(self, call: Call, answer: Json) -> None:
+        commit, heads = (
+            self.verify_commit(call, answer),
+            self.verify_heads(call.parameters["address"], answer),
+        )
+        if "value" in answer:
+            claimed = tuple(links.parse_cursor(answer["value"][name]) for name in Heads._fields)
+            require_valid(claimed == heads, "the value of the heads differs from the proof")
+        self.heads.append((call, commit.height, heads))
 
     def verify_confirmation(self, call: Call, batch: Json, expected_ids: list[str | None]) -> None:
         commit, items = self.verify_commit(call, batch), batch["transactions"]
         require_valid([item["id"] for item in items] == expected_ids, "it confirms other transactions")
         formats.verify_receipts(commit, items, batch["proof"])
         for item in items:
-            position = commit.height, item["index"]
-            self.confirmations.append(Confirmation(call, item["id"], position, b64decode(item["receipt"])))
+            position, (result, *item_links) = (
+                (commit.height, item["index"]),
+                links.parse_receipt(item["receipt"]),
+            )
+            self.confirmations.append(Confirmation(call, item["id"], position, result, item_links))
 
     def verify_account_batch(self, call: Call, batch: Json) -> None:
         ids = [self.submitted_ids.get(encoded) for encoded in batch["transactions"]]
@@ -145,8 +174,14 @@ class History:
             case ("getOpenOrders" | "getTradeKeys", answer) | (_, {"snapshot": answer}):
                 self.verify_commit(call, answer)
             case "getAccountHistory", {"batches": batches}:
+                if "cursor" not in call.parameters:
+                    self.verify_heads_answer(call, call.result["heads"])
+                    is_consistent = call.result["height"] == call.result["heads"]["height"]
+                    require_valid(is_consistent, "the height of the page differs from that of its heads")
                 for batch in batches:
                     self.verify_account_batch(call, batch)
+            case _, {"idle": answer}:
+                self.verify_heads_answer(call, answer)
             case _, {"account": batch}:
                 self.verify_account_batch(call, batch)
             case _, {"events": events}:

@@ -19,6 +19,7 @@ from forgery import (
 )
 from formats import HEADER_BYTES
 from history import History
+from link_mutations import generate_link_mutations
 from record import Call, Expectation, Record, Stall
 
 SIGNATURES_OFFSET = HEADER_BYTES + 96 + 78
@@ -48,7 +49,7 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
     ]:
         altered = batch | {"certifiedHeader": encode_base64(data)}
         yield name, verdicts.check_proofs, add_call(call, confirmation=altered)
-    altered = batch | {"transactions": [batch["transactions"][0] | {"receipt": encode_base64(b"\1\7")}]}
+    altered = batch | {"transactions": [batch["transactions"][0] | {"receipt": encode_base64(b"\1\7\0\0")}]}
     yield "an altered receipt", verdicts.check_proofs, add_call(call, confirmation=altered)
     early_read, late_read = history.balances[0][0], history.balances[-1][0]
     old_proof = {"proof": early_read.result["proof"], "value": early_read.result["value"]}
@@ -112,7 +113,11 @@ def generate_change_mutations(history: History) -> Iterator[Mutation]:
 
 def run_mutations(history: History) -> dict[str, bool]:
     """Returns, by mutation, whether its check reported a violation. `history` has passed every check."""
-    mutations = [*generate_mutations(history), *generate_change_mutations(history)]
+    mutations = [
+        *generate_mutations(history),
+        *generate_change_mutations(history),
+        *generate_link_mutations(history),
+    ]
     if history.record.traders:
         mutations += generate_exchange_mutations(history)
     return {name: any(check(history.apply_mutation(mutated))) for name, check, mutated in mutations}

@@ -60,8 +60,8 @@ class Record:
     liars: list[int] = field(default_factory=list)
     accounts: list[str] = field(default_factory=list)
     traders: list[str] = field(default_factory=list)
-    history_nodes: list[int] = field(default_factory=list)
-    """The nodes with an account index."""
+    index_nodes: list[int] = field(default_factory=list)
+    """The nodes that are known to have an account index."""
     added_secrets: dict[str, str] = field(default_factory=dict)
     """The secret key in hex of each validator that is not in the genesis, by address, in node order."""
     approved_changes: list[str] = field(default_factory=list)

@@ -1,28 +1,48 @@
 """Executes the own transactions in block order on the reference model."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import groupby
 
-from exchange_model import SUCCESS_RECEIPT, State, Trade, encode_events, encode_failure
+from exchange_model import SUCCESS_RECEIPT, State, Trade, encode_events, encode_failure, encode_list
+from formats import decode_address
+from links import NO_ENTRY, Heads, Link, Position, encode_link
 from record import Transaction
 
-Position = tuple[int, int]
-"""The height, and the index in the block."""
+
+def build_link(positions: list[Position], position: Position) -> Link:
+    """`positions` is one list of an account, oldest first, and contains `position`."""
+    index = bisect_left(positions, position)
+    is_last = index + 1 == len(positions) or positions[index + 1][0] > position[0]
+    return Link(positions[index - 1] if index else NO_ENTRY, is_last)
+
+
+def find_head(positions: list[Position], height: int) -> Position:
+    index = bisect_left(positions, (height + 1, 0))
+    return positions[index - 1] if index else NO_ENTRY
 
 
 class Replay:
     def __init__(self, positions: dict[str, Position], transactions: dict[str, Transaction]) -> None:
         """`positions` is in execution order."""
         self.receipts: dict[str, bytes] = {}
+        """The results, without their links."""
+        self.parties: dict[str, tuple[str, str | None]] = {}
+        """The sender and the recipient, by transaction ID."""
         self.entries: dict[str, list[Position]] = defaultdict(list)
         """The account history, oldest first, by address."""
+        self.fills: dict[str, list[Position]] = defaultdict(list)
+        """Each height and market in which an account traded, oldest first, by address."""
         self.heights, self.states = [0], [State()]
         for height, items in groupby(positions.items(), key=lambda item: item[1][0]):
             state = self.states[-1].copy_state()
             state.trades.clear()
             for transaction_id, position in items:
                 self.execute_transaction(state, transactions[transaction_id], position)
+            for market, address in sorted(
+                {(item.market, key) for item in state.trades for key in item.parties}
+            ):
+                self.fills[address].append((height, market))
             self.heights.append(height)
             self.states.append(state)
 
@@ -34,21 +54,36 @@ class Replay:
         receipt = self.receipts[transaction.id] = state.execute_payload(
             transaction.signer, transaction.payload
         )
-        addresses = {transaction.signer}
-        if delegation and receipt != encode_failure("unauthorized_key"):
-            addresses.add(delegation["account"])
-        if operation["op"] == "transfer" and receipt == SUCCESS_RECEIPT:
-            addresses.add(operation["to"])
-        for address in addresses:
+        sender, recipient = transaction.signer, None
+        if delegation and receipt not in map(encode_failure, ("unauthorized_key", "malformed_payload")):
+            sender = delegation["account"]
+        if operation["op"] == "transfer" and receipt == SUCCESS_RECEIPT and operation["to"] != sender:
+            recipient = operation["to"]
+        self.parties[transaction.id] = sender, recipient
+        for address in filter(None, (sender, recipient)):
             self.entries[address].append(position)
 
     def get_state(self, height: int) -> State:
         return self.states[bisect_right(self.heights, height) - 1]
 
+    def get_heads(self, address: str, height: int) -> Heads:
+        return Heads(find_head(self.entries[address], height), find_head(self.fills[address], height))
+
     def list_trades(self, height: int) -> list[Trade]:
         state = self.get_state(height)
         return [] if state is self.get_state(height - 1) else state.trades
 
+    def build_links(self, transaction_id: str, position: Position) -> list[Link | None]:
+        """Returns the link of the sender and that of the recipient."""
+        addresses = self.parties[transaction_id]
+        return [build_link(self.entries[item], position) if item else None for item in addresses]
+
     def build_events(self, height: int, market: int) -> bytes:
         before, after = self.get_state(height - 1), self.get_state(height)
-        return b"" if before is after else encode_events(before, after, market)
+        events = b"" if before is after else encode_events(before, after, market)
+        trades = (trade for trade in self.list_trades(height) if trade.market == market)
+        traders = [
+            decode_address(address) + encode_link(build_link(self.fills[address], (height, market)))
+            for address in dict.fromkeys(address for trade in trades for address in trade.parties)
+        ]
+        return events and events + encode_list(traders)

@@ -24,7 +24,8 @@ def run_outages(run: Run) -> None:
     run.wait_for_progress("4 killed, and 1 restarted")
     cluster.start_nodes([1, 4, 8])
     run.wait_for_progress("all restarted")
-    for _ in range(3):
+    for is_inverted in (True, False, False):
+        cluster.configure_account_index(is_inverted)
         run.restart_nodes(cluster.nodes)
         run.wait_for_progress("all killed at once")
     cluster.send_signal([2, 5, 9], signal.SIGSTOP)

@@ -1,31 +1,24 @@
-"""Recording clients of the exchange: orders, batches, trade keys, account history and streams."""
+"""Recording clients of the exchange: orders, batches, trade keys and the streams of markets."""
 
-import json
 import random
 import time
-from contextlib import suppress
 from functools import partial
 
 from nacl.signing import SigningKey
-from websockets.exceptions import WebSocketException
-from websockets.sync.client import connect
 
-from clients import Clients, Connection, get_address, parse_response
+from clients import Connection, get_address
 from cluster import OWN_MARKETS
 from formats import Json
-from record import Call, Network, build_transfer_operation, get_notification_height
+from record import Network, build_transfer_operation
+from subscribers import BURST_SIZE, MAX_SUBSCRIPTION_SECONDS, Subscribers, generate_keys
 from transactions import ENUMERATIONS
 
-TRADER_COUNT = 3
+TRADER_COUNT = 4
+"""The last one trades only in bursts, so that its fills have idle ranges."""
 KEYS_PER_TRADER = 2
 QUOTE_BALANCE, BASE_BALANCE = 3000, 100
 """Small enough that some orders fail for lack of funds."""
 MAX_ORDER_ID = 12
-MAX_HISTORY_PAGE_COUNT = 4
-STREAM_TIMEOUT = 3.0
-"""Longer than the 2 s after which a silent stream reports its height."""
-MAX_SUBSCRIPTION_SECONDS = 6.0
-REPLAY_TIMEOUT = 30.0
 
 
 def draw_order_operation(generator: random.Random) -> Json:
@@ -48,7 +41,7 @@ def build_batch(generator: random.Random, items: list[Json]) -> Json:
     return {"op": "batch", "mode": generator.choice(ENUMERATIONS["mode"]), "items": items}
 
 
-class Traders(Clients):
+class Traders(Subscribers):
     def __init__(self, network: Network) -> None:
         super().__init__(network)
         self.trader_keys = {get_address(key): key for key in generate_keys(TRADER_COUNT)}
@@ -56,23 +49,22 @@ class Traders(Clients):
         self.record.traders = list(self.trader_keys)
         self.grant_ids: dict[tuple[str, str], list[int]] = {}
         """Each grant ID that was read, also the revoked ones, by account and trade key."""
-        trader, market = self.record.traders[0], OWN_MARKETS[0]
-        self.topics: list[tuple[str, Json]] = [
+        trader, sparse_trader = self.record.traders[0], self.record.traders[-1]
+        self.history_addresses += [trader, get_address(self.trade_keys[trader][0])]
+        self.replay_topics += [("subscribeFills", {"address": self.dormant_address})]
+        self.topics += [
             ("subscribeBlocks", {}),
             ("subscribeAccount", {"address": trader}),
             ("subscribeFills", {"address": trader}),
-            ("subscribeFills", {"market": market}),
+            ("subscribeFills", {"address": sparse_trader}),
+            ("subscribeFills", {"market": OWN_MARKETS[0]}),
             ("subscribeBook", {"market": OWN_MARKETS[1]}),
         ]
-        self.stream_heights: dict[str, int] = {}
-        """The last height that each stream has reported."""
 
     def start_threads(self) -> None:
         super().start_threads()
         for node in self.network.nodes:
             self.start_thread(partial(self.run_trader, node))
-        for index in range(len(self.topics)):
-            self.start_thread(partial(self.run_subscriber, index))
         self.start_thread(self.run_snapshot_subscriber)
 
     def list_fundings(self) -> list[Json]:
@@ -112,94 +104,26 @@ class Traders(Clients):
             if int(item["grantId"]) > grant_ids[-1]:
                 grant_ids.append(int(item["grantId"]))
 
-    def read_history(self, connections: list[Connection], trader: str, limit: int, page_count: int) -> None:
-        """Reads each page from a random one of `connections`, because a cursor is valid on every node."""
-        cursor: Json = {}
-        for _ in range(page_count):
-            parameters = {"address": trader, "limit": limit, "proofOnly": True} | cursor
-            call = self.call_node(random.choice(connections), "getAccountHistory", **parameters)
-            if not call.result or call.result["nextCursor"] is None:
-                return
-            cursor = {"cursor": call.result["nextCursor"]}
+    def send_burst(self, node: int) -> None:
+        super().send_burst(node)
+        for _ in range(BURST_SIZE):
+            order = {"op": "place", "market": random.choice(OWN_MARKETS), "orderId": 1, "quantity": 1}
+            side, price = random.choice([("buy", 23), ("sell", 17)])
+            operation = order | {"side": side, "price": price, "timeInForce": "ioc"}
+            self.submit_operation(self.trader_keys[self.record.traders[-1]], operation, 30, [node])
 
     def run_trader(self, node: int) -> None:
         generator, connection = random.Random(f"trader {node}"), Connection(self.network, node)
-        history_connections = [Connection(self.network, item) for item in self.record.history_nodes]
         while not self.stop_event.wait(self.round_interval):
-            trader = generator.choice(self.record.traders)
+            trader = generator.choice(self.record.traders[:-1])
             for _ in range(2):
                 transaction = self.build_transaction(*self.draw_payload(generator, trader), seconds=30)
                 self.call_node(connection, "sendTransaction", transaction=transaction.encoded)
             self.read_grants(connection, trader)
             method = generator.choice(["getAccount", "getOpenOrders"])
             self.call_node(connection, method, address=trader, minHeight=self.shown_height)
-            if generator.random() < 0.1:
-                limit = generator.randint(1, 20)
-                self.read_history(history_connections, trader, limit, MAX_HISTORY_PAGE_COUNT)
-
-    def receive_stream(
-        self, node: int, stream: str, topic: tuple[str, Json], seconds: float, last_height: int | None = None
-    ) -> str | None:
-        """Resumes `stream` on `node` for `seconds`, or up to `last_height`. Returns the name of its error."""
-        method, parameters = topic[0], topic[1] | {"proofOnly": True} if topic[1] else {}
-        if stream in self.stream_heights:
-            parameters["fromHeight"] = self.stream_heights[stream] + 1
-        elif method == "subscribeBook":
-            del parameters["proofOnly"]
-        (host, port), sent_at = self.network.endpoints[node], time.monotonic()
-        # A replay runs on a thread of low priority, which a busy machine may not schedule for seconds.
-        timeout = STREAM_TIMEOUT if last_height is None else seconds
-        url = f"ws://{host}:{port}"
-        options: Json = {"open_timeout": 1, "close_timeout": 0.2, "max_size": None, "proxy": None}
-        with suppress(OSError, WebSocketException), connect(url, **options) as socket:
-            socket.send(json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}))
-            _, error = parse_response(socket.recv(timeout))
-            while error is None and time.monotonic() < sent_at + seconds:
-                result, error = parse_response(socket.recv(timeout))
-                call = Call(node, method, parameters, sent_at, time.monotonic(), result, error, stream)
-                self.record.calls.append(call)
-                if error is None:
-                    self.stream_heights[stream] = height = get_notification_height(result)
-                    self.observe_height(height)
-                    if last_height is not None and height >= last_height:
-                        break
-            return error
-        return "Unreachable"
-
-    def run_subscriber(self, index: int) -> None:
-        """Follows one topic from height 1, and fails over after each error and every few seconds."""
-        stream, generator = f"failover {index}", random.Random(index)
-        self.stream_heights[stream] = 0
-        while not self.stop_event.wait(0.05):
-            seconds = generator.uniform(0, MAX_SUBSCRIPTION_SECONDS)
-            self.receive_stream(generator.choice(self.network.nodes), stream, self.topics[index], seconds)
 
     def run_snapshot_subscriber(self) -> None:
         while not self.stop_event.wait(0.05):
             node, topic = random.choice(self.network.nodes), self.topics[-1]
             self.receive_stream(node, f"snapshot {time.monotonic()}", topic, MAX_SUBSCRIPTION_SECONDS / 4)
-
-    def replay_stream(self, node: int, index: int, first_height: int, final_height: int) -> str | None:
-        stream = f"replay {index} on node {node} from height {first_height}"
-        self.stream_heights[stream] = first_height - 1
-        error = self.receive_stream(node, stream, self.topics[index], REPLAY_TIMEOUT, final_height)
-        return error or (None if self.stream_heights[stream] >= final_height else "Timeout")
-
-    def read_final_state(self, node: int, final_height: int, sample_size: int | None = None) -> None:
-        """Also replays every topic from height 1, and reads the whole history of one trader."""
-        super().read_final_state(node, final_height, sample_size)
-        connection = Connection(self.network, node, timeout=10)
-        for index in range(len(self.topics)):
-            error = self.replay_stream(node, index, 1, final_height)
-            status = connection.call_method("getStatus").result or {"earliestHeight": 1}
-            first_height = max(status["earliestHeight"], self.record.get_restored_height(node) + 1)
-            if error == "HistoryPruned" and first_height > 1:
-                error = self.replay_stream(node, index, first_height, final_height)
-            if error and not self.record.is_excused_error(node, error, first_height):
-                self.network.record_expectation(f"node {node} replays {self.topics[index]}: {error}", False)
-        if node in self.record.history_nodes:
-            self.read_history([connection], self.record.traders[node % TRADER_COUNT], 1000, 1000)
-
-
-def generate_keys(count: int) -> list[SigningKey]:
-    return [SigningKey.generate() for _ in range(count)]

@@ -111,6 +111,16 @@ def check_operation(reader: Reader, allowed_names: set[str]) -> None:
                 reader.read_fields(INTEGER_LAYOUTS[kind])
 
 
+def check_payload(payload: bytes) -> None:
+    reader = Reader(payload)
+    if payload.startswith(bytes([DELEGATION_TAG])):
+        reader.read_fields("<B32sQ")
+        check_operation(reader, ORDER_OPERATIONS | {"batch"})
+    else:
+        check_operation(reader, set(OPERATIONS))
+    require_valid(reader.read_integer() == len(reader.read()) <= MAX_MEMO_BYTES, "the memo length is invalid")
+
+
 def verify_transaction(chain_id: bytes, transaction: bytes) -> None:
     """Checks what a node checks without its state or its clock."""
     message, signature = transaction[:-64], transaction[-64:]
@@ -118,12 +128,7 @@ def verify_transaction(chain_id: bytes, transaction: bytes) -> None:
     version, signer, _, valid_from, expires_at = reader.read_fields(ENVELOPE_LAYOUT)
     require_valid(version == 1, f"version {version} is unknown")
     require_valid(0 < expires_at - valid_from <= MAX_WINDOW_MICROSECONDS, "the validity window is invalid")
-    if message[reader.tell() :].startswith(bytes([DELEGATION_TAG])):
-        reader.read_fields("<B32sQ")
-        check_operation(reader, ORDER_OPERATIONS | {"batch"})
-    else:
-        check_operation(reader, set(OPERATIONS))
-    require_valid(reader.read_integer() == len(reader.read()) <= MAX_MEMO_BYTES, "the memo length is invalid")
+    check_payload(reader.read())
     try:
         VerifyKey(signer).verify(build_signed_bytes(TRANSACTION_TAG, chain_id, message), signature)
     except BadSignatureError as error:

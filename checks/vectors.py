@@ -70,7 +70,7 @@ def check_proofs(committee: Committee, vectors: Json) -> None:
 
     def verify_account(case: Json) -> Json:
         owner = formats.decode_address(case["address"])
-        free, held = formats.verify_balance(commit.state_root, owner, case["proof"])
+        free, held, _ = formats.verify_balance_record(commit.state_root, owner, case["proof"], asset=0)
         return {"asset": 0, "free": str(free), "held": str(held)}
 
     check_cases(vectors["headers"], verify_header)

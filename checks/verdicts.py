@@ -9,12 +9,13 @@ from exchange_model import SUCCESS_RECEIPT, encode_failure
 from exchange_verdicts import EXCHANGE_CHECKS, check_validator_sets, compare_receipts
 from formats import Commit
 from history import History, describe_call
+from link_verdicts import LINK_CHECKS
 
 REFUSAL_DELAY = 3.0
 """Seconds from the loss of the quorum until every node must refuse submissions (docs/scenarios.md)."""
 SIGNAL_DELAY = 0.5
 MIN_SAMPLE_COUNT = 100
-STATE_READS = ("getAccount", "getTransaction", "getOpenOrders", "getTradeKeys")
+STATE_READS = ("getAccount", "getTransaction", "getOpenOrders", "getTradeKeys", "getAccountHistory")
 
 
 def check_proofs(history: History) -> Iterator[str]:
@@ -45,7 +46,9 @@ def check_durability(history: History) -> Iterator[str]:
         if position != confirmation.position or confirmation.position[0] > final_height:
             yield f"{confirmation.id} was confirmed at {confirmation.position}, and is at {position}"
     for call in history.record.calls:
-        is_final_read = call.sent_at > healed_at and "minHeight" in call.parameters
+        # `check_history` judges the refusals of pages.
+        is_read = "minHeight" in call.parameters and call.method != "getAccountHistory"
+        is_final_read = is_read and call.sent_at > healed_at
         position = history.own_positions.get(call.parameters.get("id"), (final_height, 0))
         height = call.parameters.get("height", position[0])
         if (
@@ -206,6 +209,7 @@ CHECKS: list[Check] = [
     check_validator_sets,
     check_expectations,
     check_coverage,
+    *LINK_CHECKS,
 ]
 
 
