@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use jonquil_types::{Address, BlockEvents, EventProof, Hash, Height, encode_value};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::links::Linker;
-use crate::schema::{LEVEL_TAG, Level, LevelId, convert_price_rank, decode_value};
-use crate::{AccountList, DecodeError, Link, MarketId, OrderId, Side};
+use crate::prefetch::PREFETCH_BATCH_LENGTH;
+use crate::schema::{LEVEL_TAG, Level, LevelId, build_balance_key, convert_price_rank, decode_value};
+use crate::{AccountList, DecodeError, Link, MarketId, OrderId, Position, QUOTE_ASSET, Side};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -128,16 +129,30 @@ impl Ledger<'_, '_> {
     }
 
     fn link_traders(&mut self, height: Height, markets: &mut BTreeMap<MarketId, MarketEvents>) {
-        let (mut linker, mut entries) = (Linker::new(height, 0), Vec::new());
-        for (&market, events) in &*markets {
-            for address in events.trades.iter().flat_map(|trade| [trade.taker, trade.maker]) {
-                entries.extend(linker.push_entry(address, market.into(), true).map(|_| (market, address)));
+        let mut superseded = HashSet::default();
+        for (&market, MarketEvents { trades, traders, .. }) in &mut *markets {
+            let position = Position { height, index: market.into() };
+            for batch in trades.chunks(PREFETCH_BATCH_LENGTH) {
+                let mut addresses = Vec::with_capacity(2 * batch.len());
+                for trades in batch.chunk_by(|left, right| left.taker == right.taker) {
+                    addresses
+                        .extend([trades[0].taker].into_iter().chain(trades.iter().map(|trade| trade.maker)));
+                }
+                self.overlay
+                    .prefetch_keys(addresses.iter().map(|address| build_balance_key(*address, QUOTE_ASSET)));
+                for address in addresses {
+                    let link = self.append_entry(AccountList::Fills, address, position, true);
+                    let Some(link) = link.filter(|link| link.previous != position) else { continue };
+                    superseded
+                        .extend((link.previous.height == height).then_some((link.previous.index, address)));
+                    traders.push((address, link));
+                }
             }
         }
-        for ((market, address), link) in
-            entries.into_iter().zip(linker.write_heads(AccountList::Fills, self.overlay))
-        {
-            markets.entry(market).or_default().traders.extend(link.map(|link| (address, link)));
+        for (&market, events) in markets {
+            for (address, link) in &mut events.traders {
+                link.is_last = !superseded.contains(&(market.into(), *address));
+            }
         }
     }
 }

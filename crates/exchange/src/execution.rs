@@ -4,7 +4,7 @@ use jonquil_state::{Application, OverlayBuilder};
 use jonquil_types::{Address, Block, Priority, Receipts, Transaction};
 
 use crate::book::NewOrder;
-use crate::history::UnlinkedReceipts;
+use crate::history::ReceiptList;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, PARAMETERS_KEY, build_order_key};
@@ -25,7 +25,7 @@ impl Application for Exchange {
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
         let mut ledger = Ledger::new(overlay);
         let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
-        let mut receipts = UnlinkedReceipts::new(block);
+        let mut receipts = ReceiptList::new(block);
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
@@ -34,11 +34,11 @@ impl Application for Exchange {
             ledger.prefetch_requests(&requests);
             for request in &requests {
                 let receipt = execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from);
-                receipts.push_receipt(request, receipt, parameters.fee > 0);
+                receipts.push_receipt(&mut ledger, request, receipt, parameters.fee > 0);
                 ledger.transaction_index += 1;
             }
         }
-        let mut receipts = receipts.link_receipts(ledger.overlay);
+        let mut receipts = receipts.encode_receipts();
         receipts.events = ledger.build_events(block.get_height());
         receipts
     }

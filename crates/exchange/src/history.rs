@@ -1,12 +1,11 @@
 //! Which accounts have a transaction in their history, and the links that its receipt carries for them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_state::OverlayBuilder;
-use jonquil_types::{Address, Block, Receipts, Transaction};
+use jonquil_types::{Address, Block, Height, Receipts, Transaction};
 
 use crate::execution::Request;
-use crate::links::{LinkIndex, Linker};
-use crate::{AccountList, DecodeError, FailureReason, Link, Operation, Receipt};
+use crate::ledger::Ledger;
+use crate::{AccountList, DecodeError, FailureReason, Link, Operation, Position, Receipt};
 
 /// Its Borsh encoding is what the receipts root certifies.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,21 +17,21 @@ pub struct LinkedReceipt {
     pub recipient_link: Option<Link>,
 }
 
-/// The executed transactions of a block, until their links are known.
-pub(crate) struct UnlinkedReceipts {
-    /// Each with the links of its sender and its recipient.
-    receipts: Vec<(Receipt, [Option<LinkIndex>; 2])>,
-    linker: Linker,
+/// The receipts of a block so far. A later transaction can change a link, so they are encoded at the end.
+pub(crate) struct ReceiptList {
+    height: Height,
+    /// Each with its sender.
+    receipts: Vec<(LinkedReceipt, Address)>,
 }
 
 impl Request<'_> {
-    /// Returns the account that the transaction acts for, and the account that it pays.
+    /// Returns the account that the transaction acts for, and the other account that it pays.
     fn get_accounts(&self, failure: Option<FailureReason>) -> (Address, Option<Address>) {
         let Ok(payload) = &self.payload else { return (self.signer, None) };
         let delegation = payload.delegation.filter(|_| failure != Some(FailureReason::UnauthorizedKey));
         let sender = delegation.map_or(self.signer, |delegation| delegation.account);
         match payload.operation {
-            Operation::Transfer { to, .. } if failure.is_none() => (sender, Some(to)),
+            Operation::Transfer { to, .. } if failure.is_none() && to != sender => (sender, Some(to)),
             _ => (sender, None),
         }
     }
@@ -61,28 +60,45 @@ impl LinkedReceipt {
     }
 }
 
-impl UnlinkedReceipts {
+impl ReceiptList {
     pub fn new(block: &Block) -> Self {
-        let count = block.get_transactions().len();
-        Self { receipts: Vec::with_capacity(count), linker: Linker::new(block.get_height(), count) }
+        Self { height: block.get_height(), receipts: Vec::with_capacity(block.get_transactions().len()) }
     }
 
-    pub fn push_receipt(&mut self, request: &Request, receipt: Receipt, has_fee: bool) {
-        let (index, failure) = (self.receipts.len() as u32, receipt.get_failure_reason());
+    pub fn push_receipt(
+        &mut self,
+        ledger: &mut Ledger<'_, '_>,
+        request: &Request,
+        receipt: Receipt,
+        has_fee: bool,
+    ) {
+        let position = Position { height: self.height, index: self.receipts.len() as u32 };
+        let failure = receipt.get_failure_reason();
         let (sender, recipient) = request.get_accounts(failure);
-        let may_create = !has_fee || failure.is_none();
-        let links =
-            [Some(sender), recipient].map(|address| self.linker.push_entry(address?, index, may_create));
-        self.receipts.push((receipt, links));
+        let [sender_link, recipient_link] = [Some(sender), recipient].map(|address| {
+            let link = ledger.append_entry(
+                AccountList::History,
+                address?,
+                position,
+                !has_fee || failure.is_none(),
+            )?;
+            if link.previous.height == position.height {
+                self.supersede_link(link.previous.index as usize, address?);
+            }
+            Some(link)
+        });
+        self.receipts.push((LinkedReceipt { receipt, sender_link, recipient_link }, sender));
     }
 
-    pub fn link_receipts(self, overlay: &mut OverlayBuilder<'_>) -> Receipts {
-        let (links, mut receipts) =
-            (self.linker.write_heads(AccountList::History, overlay), Receipts::default());
-        for (receipt, indexes) in self.receipts {
-            let [sender_link, recipient_link] = indexes.map(|index| links[index?]);
-            receipts.push_receipt(&LinkedReceipt { receipt, sender_link, recipient_link });
-        }
+    fn supersede_link(&mut self, index: usize, address: Address) {
+        let (LinkedReceipt { sender_link, recipient_link, .. }, sender) = &mut self.receipts[index];
+        let link = if *sender == address { sender_link.as_mut() } else { recipient_link.as_mut() };
+        link.expect("the head of a history is a transaction with a link").is_last = false;
+    }
+
+    pub fn encode_receipts(self) -> Receipts {
+        let mut receipts = Receipts::default();
+        self.receipts.iter().for_each(|(receipt, _)| receipts.push_receipt(receipt));
         receipts
     }
 }

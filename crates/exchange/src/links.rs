@@ -7,14 +7,12 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::{HashMap, HashMapExt};
-use jonquil_state::{KeyRange, OverlayBuilder, VerifiedRange};
+use jonquil_state::{KeyRange, VerifiedRange};
 use jonquil_types::{Address, Height};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
-use crate::ledger::SCHEMA_INVARIANT;
-use crate::prefetch::PREFETCH_BATCH_LENGTH;
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{Balance, InlineBytes, build_balance_key, decode_value, encode_inline};
 use crate::{DecodeError, QUOTE_ASSET, Query, RangeRequest};
 
@@ -63,27 +61,6 @@ pub struct ListHeads {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ListHeadsQuery {
     pub address: Address,
-}
-
-/// Links the entries that one block adds to one kind of list. It reads and writes each account once.
-pub(crate) struct Linker {
-    height: Height,
-    /// Indexes into `accounts`.
-    account_indexes: HashMap<Address, u32>,
-    accounts: Vec<LinkedAccount>,
-    /// Each with the index of its account.
-    links: Vec<(u32, Link)>,
-}
-
-/// An index into the result of [`Linker::write_heads`].
-pub(crate) type LinkIndex = usize;
-
-struct LinkedAccount {
-    address: Address,
-    head: Position,
-    first_link: LinkIndex,
-    last_link: LinkIndex,
-    may_create: bool,
 }
 
 impl Position {
@@ -140,74 +117,27 @@ impl Query for ListHeadsQuery {
     }
 }
 
-impl Linker {
-    pub fn new(height: Height, entry_count: usize) -> Self {
-        Self {
-            height,
-            account_indexes: HashMap::with_capacity(entry_count),
-            accounts: Vec::with_capacity(entry_count),
-            links: Vec::with_capacity(entry_count),
-        }
-    }
-
-    /// `index` must not decrease between calls. Returns `None` if `address` already has this entry. An account
-    /// without a balance of the quote asset gets no link unless `may_create` is set for one of its entries.
-    pub fn push_entry(&mut self, address: Address, index: u32, may_create: bool) -> Option<LinkIndex> {
-        let (position, link_index) = (Position { height: self.height, index }, self.links.len());
-        let account_index = *self.account_indexes.entry(address).or_insert_with(|| {
-            let head = Position::default();
-            self.accounts.push(LinkedAccount {
-                address,
-                head,
-                first_link: link_index,
-                last_link: link_index,
-                may_create,
-            });
-            self.accounts.len() as u32 - 1
-        });
-        let account = &mut self.accounts[account_index as usize];
-        if account.head == position {
-            return None;
-        }
-        self.links.push((account_index, Link { previous: account.head, is_last: false }));
-        (account.head, account.last_link) = (position, link_index);
-        account.may_create |= may_create;
-        Some(link_index)
-    }
-
-    /// Returns the link of each entry.
-    pub fn write_heads(mut self, list: AccountList, overlay: &mut OverlayBuilder<'_>) -> Vec<Option<Link>> {
-        let mut is_linked = Vec::with_capacity(self.accounts.len());
-        for batch in self.accounts.chunks(PREFETCH_BATCH_LENGTH) {
-            overlay
-                .prefetch_keys(batch.iter().map(|account| build_balance_key(account.address, QUOTE_ASSET)));
-            for account in batch {
-                let old_head = account.replace_head(list, overlay);
-                self.links[account.first_link].1.previous = old_head.unwrap_or_default();
-                self.links[account.last_link].1.is_last = true;
-                is_linked.push(old_head.is_some());
-            }
-        }
-        self.links
-            .into_iter()
-            .map(|(account_index, link)| is_linked[account_index as usize].then_some(link))
-            .collect()
-    }
-}
-
-impl LinkedAccount {
-    /// Returns the old head, or `None` if the account does not exist and may not be created.
-    fn replace_head(&self, list: AccountList, overlay: &mut OverlayBuilder<'_>) -> Option<Position> {
-        let mut old_head = None;
-        overlay.update_value(&build_balance_key(self.address, QUOTE_ASSET), |bytes| {
-            (bytes.is_some() || self.may_create).then(|| {
+impl Ledger<'_, '_> {
+    /// Makes `head` the newest entry of `list`, and returns its link. The caller clears `is_last` of the entry that
+    /// this supersedes. Returns `None` if the account has no balance of the quote asset, unless `may_create` is set.
+    pub(crate) fn append_entry(
+        &mut self,
+        list: AccountList,
+        address: Address,
+        head: Position,
+        may_create: bool,
+    ) -> Option<Link> {
+        let mut link = None;
+        self.overlay.update_value(&build_balance_key(address, QUOTE_ASSET), |bytes| {
+            (bytes.is_some() || may_create).then(|| {
                 let (balance, suffix) = Balance::decode_stored(bytes);
                 let mut heads = ListHeads::decode_suffix(suffix).expect(SCHEMA_INVARIANT);
-                old_head = Some(std::mem::replace(heads.get_head_mut(list), self.head));
+                link =
+                    Some(Link { previous: std::mem::replace(heads.get_head_mut(list), head), is_last: true });
                 balance.encode_value(&heads.encode_suffix())
             })
         });
-        old_head
+        link
     }
 }
 

@@ -25,11 +25,13 @@ fn list_named_keys(
 ) {
     match *item {
         Operation::Transfer { to, asset, .. } => {
-            keys.extend([build_balance_key(owner, asset), build_balance_key(to, asset)]);
+            keys.push(build_balance_key(to, QUOTE_ASSET));
+            if asset != QUOTE_ASSET {
+                keys.extend([build_balance_key(owner, asset), build_balance_key(to, asset)]);
+            }
         }
         Operation::Place { market, order_id, side, price, .. } => keys.extend([
             build_order_key(owner, order_id),
-            build_balance_key(owner, QUOTE_ASSET),
             build_balance_key(owner, market.wrapping_add(1)),
             LevelId { market, side, price }.build_level_key(),
         ]),
@@ -62,6 +64,7 @@ impl Ledger<'_, '_> {
             let Ok(payload) = payload else { continue };
             let owner = payload.delegation.map_or(*signer, |delegation| delegation.account);
             keys.extend(payload.delegation.map(|_| build_grant_key(owner, *signer)));
+            keys.push(build_balance_key(owner, QUOTE_ASSET));
             for item in payload.operation.get_items() {
                 list_named_keys(owner, item, &mut keys, &mut orders);
             }

@@ -21,11 +21,10 @@ struct Model {
     orders: Vec<(Address, OpenOrder)>,
     /// By account: every key that it has granted, oldest first, or `None` once it is revoked.
     grants: BTreeMap<Address, Vec<Option<Address>>>,
+    height: Height,
     transaction_index: u32,
     /// Those of the current block.
     trades: Vec<(MarketId, Trade)>,
-    /// The sender and the recipient of each transaction of the current block.
-    parties: Vec<[Option<Address>; 2]>,
     /// Every entry of every list, oldest first.
     entries: Vec<(AccountList, Address, Position)>,
 }
@@ -77,25 +76,21 @@ impl Model {
             _ if is_forbidden => UnauthorizedKey.into(),
             _ => self.execute_atomically(payer, payload.operation),
         };
-        let is_paid = |recipient: &Address| receipt.get_failure_reason().is_none() && *recipient != payer;
-        self.parties.push([Some(payer), recipient.filter(is_paid)]);
+        let is_success = receipt.get_failure_reason().is_none();
+        let has_account =
+            self.totals.contains_key(&(payer, 0)) || self.entries.iter().any(|entry| entry.1 == payer);
+        let sender = (fee == 0 || has_account).then_some(payer);
+        for address in
+            sender.into_iter().chain(recipient.filter(|recipient| is_success && *recipient != payer))
+        {
+            let position = Position { height: self.height, index: self.transaction_index };
+            self.entries.push((AccountList::History, address, position));
+        }
         receipt
     }
 
-    /// Adds the entries of the current block. With a fee, an address that never held asset 0 and has no entry
-    /// gets none for its own transactions, which have all failed.
-    fn add_entries(&mut self, height: Height, fee: u64) {
-        let recipients: Vec<_> = self.parties.iter().filter_map(|parties| parties[1]).collect();
-        for (index, parties) in (0..).zip(&self.parties) {
-            for &address in parties.iter().flatten() {
-                let has_account = self.totals.contains_key(&(address, 0))
-                    || recipients.contains(&address)
-                    || self.entries.iter().any(|entry| entry.1 == address);
-                if fee == 0 || has_account {
-                    self.entries.push((AccountList::History, address, Position { height, index }));
-                }
-            }
-        }
+    fn add_fill_entries(&mut self) {
+        let height = self.height;
         let traders =
             self.trades.iter().flat_map(|&(market, trade)| [(market, trade.taker), (market, trade.maker)]);
         for (market, address) in BTreeSet::from_iter(traders) {
@@ -309,7 +304,7 @@ impl Model {
         if side == Side::Buy { levels.into_values().rev().collect() } else { levels.into_values().collect() }
     }
 
-    fn list_events(&self, parent: &Self, height: Height, market: MarketId) -> MarketEvents {
+    fn list_events(&self, parent: &Self, market: MarketId) -> MarketEvents {
         let mut level_changes = Vec::new();
         for side in [Side::Buy, Side::Sell] {
             let (old, new) = (parent.list_levels(market, side), self.list_levels(market, side));
@@ -329,7 +324,7 @@ impl Model {
         }
         let trades: Vec<_> =
             self.trades.iter().filter(|trade| trade.0 == market).map(|trade| trade.1).collect();
-        let (position, mut seen) = (Position { height, index: market.into() }, BTreeSet::new());
+        let (position, mut seen) = (Position { height: self.height, index: market.into() }, BTreeSet::new());
         let traders = trades
             .iter()
             .flat_map(|trade| [trade.taker, trade.maker])
@@ -443,21 +438,18 @@ fn receipts_and_state_match_the_reference_model() {
         let mut model = Model { totals: totals.collect(), ..Model::default() };
         let asset_totals = compute_asset_totals(&chain.state).unwrap();
         for operations in blocks {
-            (model.transaction_index, model.trades, model.parties) = (0, Vec::new(), Vec::new());
+            (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
             let (parent, block) = (model.clone(), chain.build_block(operations.clone()));
             for (receipt, (account, payload)) in chain.commit_block(&block).iter().zip(operations) {
                 covered_cases.borrow_mut().insert(describe_case(receipt, payload.delegation.is_some()));
                 assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
                 model.transaction_index += 1;
             }
-            model.add_entries(block.get_height(), fee);
+            model.add_fill_entries();
             model.assert_equal_links(&chain, &block);
             model.assert_equal_state(&chain);
             (0..3).for_each(|market| {
-                assert_eq!(
-                    chain.verify_events(market),
-                    model.list_events(&parent, block.get_height(), market)
-                )
+                assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
             });
             assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
         }
