@@ -17,6 +17,8 @@ const MAX_FOUND_HEIGHTS: usize = 4096;
 
 /// Without the account index, it follows one link backward from the head for each idle block that the stream
 /// loads. So a gap costs at most twice the lesser of its length and the number of active blocks after it.
+/// The index also lists blocks that only name the account, as a failed transfer or the other list does. Each of
+/// those counts as an idle block, so that they cannot make a replay cost more than it does without the index.
 pub struct ActivitySearch {
     address: Address,
     list: AccountList,
@@ -24,18 +26,27 @@ pub struct ActivitySearch {
     found_heights: VecDeque<Height>,
     /// The newest entry below them.
     previous: Position,
+    /// The last result of the index.
+    candidate_height: Option<Height>,
 }
 
 impl ActivitySearch {
     pub fn new(address: Address, list: AccountList) -> Self {
-        Self { address, list, found_heights: VecDeque::new(), previous: Position::default() }
+        Self {
+            address,
+            list,
+            found_heights: VecDeque::new(),
+            previous: Position::default(),
+            candidate_height: None,
+        }
     }
 
-    /// Returns the first height from `height` on that may have an entry. `head` is at `height` or above.
+    /// Returns the first height from `height` on that may have an entry. `head` is at `height` or above,
+    /// and the height before `height` has no entry.
     pub async fn skip_idle_heights(
         &mut self,
         service: &Arc<Service>,
-        height: Height,
+        mut height: Height,
         head: Position,
     ) -> Result<Height, RpcError> {
         let Self { address, list, .. } = *self;
@@ -43,7 +54,11 @@ impl ActivitySearch {
             && let Some(found) =
                 service.read_replay(move |service| service.search_index(address, height)).await?
         {
-            return Ok(found.min(head.height));
+            let was_candidate_idle = self.candidate_height == Some(height - 1);
+            height = *self.candidate_height.insert(found.min(head.height));
+            if !was_candidate_idle {
+                return Ok(height);
+            }
         }
         self.found_heights.drain(..self.found_heights.partition_point(|found| *found < height));
         if self.found_heights.is_empty() {

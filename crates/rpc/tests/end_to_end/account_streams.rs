@@ -139,9 +139,14 @@ async fn a_replay_from_any_height_skips_exactly_the_idle_heights() {
         let height = chain.commit_block(if is_active { sign_trades(&chain, &[1]) } else { Vec::new() });
         active_heights.extend(is_active.then_some(height));
     }
-    for has_index in [true, false] {
+    // The restarts build the index, open it again, and drop it.
+    chain.has_account_index.store(false, Ordering::Relaxed);
+    let mut node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
+    for has_index in [true, true, false] {
         chain.has_account_index.store(has_index, Ordering::Relaxed);
-        let node = chain.start_node().await;
+        node = chain.restart_node(node.stop_server().await, 0, Height(BLOCK_COUNT)).await;
         let client = chain.build_client(&[node.get_endpoint()]);
         wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
         for from_height in [Height(1), active_heights[30], active_heights[30] + 1, Height(2050)] {
@@ -155,6 +160,25 @@ async fn a_replay_from_any_height_skips_exactly_the_idle_heights() {
             assert_eq!(Vec::from_iter(entries.iter().map(|(height, _)| *height)), expected);
             assert_eq!(Vec::from_iter(fills.iter().map(|(height, _)| *height)), expected);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_replay_skips_the_blocks_that_name_an_account_without_giving_it_an_entry() {
+    const IDLE_BLOCK_COUNT: usize = 100;
+    let chain = Chain::new(1);
+    (0..IDLE_BLOCK_COUNT).for_each(|_| _ = chain.commit_block(vec![chain.sign_transfer(u64::MAX)]));
+    let height = chain.commit_block(vec![chain.sign_transfer(1)]);
+    for has_index in [true, false] {
+        chain.has_account_index.store(has_index, Ordering::Relaxed);
+        let node = chain.start_node().await;
+        let client = chain.build_client(&[node.get_endpoint()]);
+        wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
+        node.backend.block_read_count.store(0, Ordering::Relaxed);
+        let mut stream = client.subscribe_confirmations(get_address(1), Some(Height(1))).await.unwrap();
+        assert_eq!(stream.receive_update().await.unwrap().get_height(), height);
+        let read_count = node.backend.block_read_count.load(Ordering::Relaxed);
+        assert!(read_count <= 3, "{read_count} blocks were read; has_index is {has_index}");
     }
 }
 
