@@ -94,7 +94,11 @@ async fn a_forged_repeated_foreign_or_omitted_entry_is_rejected() {
     fn remove_batch(result: &mut Value, index: usize) {
         result.get_mut("batches").and_then(Value::as_array_mut).map(|batches| batches.remove(index));
     }
-    let rewrites: [(u64, Rewrite, Rewrite); 9] = [
+    let expect_rejection = async |liar: &[String], account, cursor| {
+        let result = chain.build_client(liar).get_account_history(get_address(account), cursor, 10).await;
+        assert!(matches!(result, Err(ClientError::Verification { .. })), "cursor {cursor:?}: {result:?}");
+    };
+    let rewrites: [(u64, Rewrite, Rewrite); 8] = [
         (1, |_| {}, |result| copy_member(result, "/batches/0/transactions", "/batches/1/transactions")),
         (1, |_| {}, |result| copy_member(result, "/batches/0", "/batches/1")),
         (1, |_| {}, |result| set_member(result, "/batches/0/transactions", json!([]))),
@@ -102,13 +106,20 @@ async fn a_forged_repeated_foreign_or_omitted_entry_is_rejected() {
         (1, |_| {}, |result| remove_batch(result, 1)),
         (1, |_| {}, |result| set_member(result, "/batches", json!([]))),
         (1, |request| set_member(request, "/params/cursor", json!("2:0")), |_| {}),
-        (1, |request| set_member(request, "/params/address", json!(get_address(5))), |_| {}),
         (5, |request| set_member(request, "/params/address", json!(get_address(1))), |_| {}),
     ];
     for (account, rewrite_request, rewrite_result) in rewrites {
         let liar = [start_proxy(node.get_endpoint(), rewrite_request, rewrite_result).await];
-        let result = chain.build_client(&liar).get_account_history(get_address(account), None, 10).await;
-        assert!(matches!(result, Err(ClientError::Verification { .. })), "{result:?}");
+        for cursor in [None, "3:0".parse().ok()] {
+            expect_rejection(&liar, account, cursor).await;
+        }
+    }
+    let request_rewrites: [(Rewrite, _); 2] = [
+        (|request| set_member(request, "/params/address", json!(get_address(5))), None),
+        (|request| set_member(request, "/params/cursor", Value::Null), "2:0".parse().ok()),
+    ];
+    for (rewrite_request, cursor) in request_rewrites {
+        expect_rejection(&[start_proxy(node.get_endpoint(), rewrite_request, |_| {}).await], 1, cursor).await;
     }
 
     // A false end of the history only costs another request.
