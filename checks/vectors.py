@@ -9,6 +9,7 @@ from pathlib import Path
 from nacl.signing import SigningKey
 
 import formats
+import links
 import transactions
 from formats import Committee, InvalidAnswerError, Json
 
@@ -83,10 +84,28 @@ def check_proofs(committee: Committee, vectors: Json) -> None:
     )
 
 
+def verify_page(committee: Committee, case: Json) -> Json:
+    address, page = case["address"], case["page"]
+    newest = links.parse_cursor(case["cursor"])
+    if case["cursor"] is None:
+        commit = formats.verify_certified_header(committee, page["heads"]["certifiedHeader"])
+        newest = links.verify_heads(commit.state_root, address, page["heads"]["proof"]).history
+    for batch in page["batches"]:
+        confirmation = batch["confirmations"]
+        commit = formats.verify_certified_header(committee, confirmation["certifiedHeader"])
+        formats.verify_receipts(commit, confirmation["transactions"], confirmation["proof"])
+        claimed = confirmation["height"], [item["id"] for item in confirmation["transactions"]]
+        ids = [formats.hash_bytes(b64decode(item)).hex() for item in batch["transactions"]]
+        formats.require_valid(claimed == (commit.height, ids), "the height or the transactions differ")
+    positions = [f"{height}:{index}" for (height, index), _ in links.verify_page(address, newest, page)]
+    return {"positions": positions[::-1], "nextCursor": page["nextCursor"]}
+
+
 def check_vectors() -> None:
     committee = formats.build_committee(read_vectors("genesis.json"))
     check_signing(committee, read_vectors("signing.json"))
     check_proofs(committee, read_vectors("proofs.json"))
+    check_cases(read_vectors("history.json")["history"], lambda case: verify_page(committee, case))
 
 
 if __name__ == "__main__":

@@ -19,11 +19,11 @@ use crate::{
 /// More than one fragment, and odd, so that the last receipt has no sibling.
 const TRANSACTION_COUNT: usize = 67;
 
-struct Fixture {
-    block: Block,
+pub struct Fixture {
+    pub block: Block,
     output: Arc<ExecutionOutput>,
-    state: State,
-    certified: CertifiedHeader,
+    pub state: State,
+    pub certified: CertifiedHeader,
 }
 
 fn build_transaction(index: u64) -> Transaction {
@@ -73,13 +73,23 @@ fn describe_header(header: &Header, result: &ExecutionResult) -> Value {
 }
 
 impl Fixture {
-    fn new() -> Self {
-        let (chain_id, height) = (GENESIS.compute_chain_id(), Height(1));
-        let parent_id = chain_id.to_genesis_block_id();
-        let position = BlockPosition { height, parent_id, time: START_TIME, ..Default::default() };
+    pub fn new() -> Self {
+        let parent_id = GENESIS.compute_chain_id().to_genesis_block_id();
+        let position = BlockPosition { height: Height(1), parent_id, time: START_TIME, ..Default::default() };
         let transactions = (0..TRANSACTION_COUNT as u64).map(build_transaction).collect();
+        Self::commit_block(GENESIS_STATE.clone(), position, transactions)
+    }
+
+    pub fn commit_child(&self, transactions: Vec<Transaction>) -> Self {
+        let (parent, parent_id) = (self.block.get_header(), self.block.get_id());
+        let (height, time) = (parent.height + 1, parent.time + GENESIS.block_interval);
+        let position = BlockPosition { height, parent_id, time, ..Default::default() };
+        Self::commit_block(self.state.clone(), position, transactions)
+    }
+
+    fn commit_block(mut state: State, position: BlockPosition, transactions: Vec<Transaction>) -> Self {
+        let (chain_id, height) = (GENESIS.compute_chain_id(), position.height);
         let block = Block::new(position, BlockMetadata::default(), transactions);
-        let mut state = GENESIS_STATE.clone();
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
         let certificate = sign_vote(chain_id, vote, &[0, 1, 3]);
@@ -145,19 +155,27 @@ impl Fixture {
         ]
     }
 
-    fn list_receipt_cases(&self) -> Vec<Value> {
-        let tree = self.output.receipts.build_tree(&self.block);
+    /// Returns a confirmation without its certified header.
+    pub fn prove_receipts(&self, indexes: &[usize]) -> Value {
         let build_item = |&index: &usize| {
             let receipt = Base64::from_bytes(self.output.receipts.get_receipt(index).unwrap());
             json!({"index": index, "id": self.block.get_transactions()[index].get_id(), "receipt": receipt})
         };
+        let transactions: Vec<_> = indexes.iter().map(build_item).collect();
+        let proof = self.output.receipts.build_tree(&self.block).build_proof(indexes).unwrap();
+        json!({"height": self.block.get_height(), "transactions": transactions, "proof": Encoded::from_value(&proof)})
+    }
+
+    fn list_receipt_cases(&self) -> Vec<Value> {
+        let tree = self.output.receipts.build_tree(&self.block);
+        let build_item = |index| self.prove_receipts(&[index])["transactions"][0].take();
         let build_case = |name: &str, indexes: &[usize]| {
-            let transactions: Vec<_> = indexes.iter().map(build_item).collect();
-            let proof = Encoded::from_value(&tree.build_proof(indexes).unwrap());
-            json!({"name": name, "height": 1, "transactions": transactions, "proof": proof, "expected": true})
+            let mut case = self.prove_receipts(indexes);
+            (case["name"], case["expected"]) = (json!(name), json!(true));
+            case
         };
         let (valid, failed) = (build_case("order with a fill", &[2]), build_case("failed cancel", &[3]));
-        let success = build_item(&0)["receipt"].take();
+        let success = build_item(0)["receipt"].take();
         let edit_siblings = |name, edit: fn(&mut Vec<Hash>)| {
             let mut siblings = tree.build_proof(&[2]).unwrap();
             edit(&mut siblings);
@@ -172,7 +190,7 @@ impl Fixture {
                 case["transactions"][0]["receipt"] = success
             }),
             falsify_case(&valid, "another ID", |case| {
-                case["transactions"][0]["id"] = build_item(&3)["id"].take()
+                case["transactions"][0]["id"] = build_item(3)["id"].take()
             }),
             falsify_case(&valid, "another index", |case| case["transactions"][0]["index"] = json!(3)),
             falsify_case(&valid, "index past the end", |case| case["transactions"][0]["index"] = json!(130)),
