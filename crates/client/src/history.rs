@@ -2,7 +2,7 @@
 
 use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, methods};
 use jonquil_exchange::{Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt};
-use jonquil_types::{Address, Transaction};
+use jonquil_types::{Address, CertificateError, Transaction};
 
 use crate::links::check_consecutive;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verified, Verifier};
@@ -85,7 +85,15 @@ impl Verifier {
         };
         let mut entries = Vec::new();
         for batch in &result.batches {
-            entries.extend(self.verify_account_batch(address, batch)?.into_iter().rev());
+            match self.verify_account_batch(address, batch) {
+                // The node does not know the checkpoint. The request for the next page reports the error.
+                Err(VerificationError::Certificate(CertificateError::BeforeCheckpoint(_)))
+                    if !entries.is_empty() =>
+                {
+                    break;
+                }
+                result => entries.extend(result?.into_iter().rev()),
+            }
         }
         if entries.len() > request.limit as usize {
             return Err(VerificationError::WrongSubject("more entries than the limit"));
@@ -102,7 +110,8 @@ impl Verifier {
 
 impl Client {
     /// Returns up to `limit` entries from `cursor`, which is the `next_cursor` of a page. Without one it starts at the
-    /// newest entry as of the returned header. Fails with `HistoryPruned` if no endpoint stores the first entry.
+    /// newest entry as of the returned header. Fails with `HistoryPruned` if none of the `max_read_attempt_count`
+    /// endpoints that it asks stores the first entry.
     pub async fn get_account_history(
         &self,
         address: Address,

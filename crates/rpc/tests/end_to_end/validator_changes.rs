@@ -83,6 +83,28 @@ async fn retired_set_cannot_certify_for_a_client_that_knows_the_change() {
 }
 
 #[tokio::test]
+async fn history_is_readable_back_to_a_trusted_checkpoint() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let old_height = chain.commit_block(vec![chain.sign_transfer(1)]);
+    commit_rotation(&chain, &node, 4);
+    let new_height = chain.commit_block(vec![chain.sign_transfer(1)]);
+    let trusted_checkpoint = Some(Committee::clone(chain.history.lock().get_latest()));
+    let config = ClientConfig { trusted_checkpoint, ..ClientConfig::default() };
+    let client =
+        Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap().with_min_height(new_height);
+
+    let page = client.get_account_history(get_address(1), None, 10).await.unwrap().value;
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.get_position().height)), [new_height]);
+    let result = client.get_account_history(get_address(1), page.next_cursor, 10).await;
+    let expected = VerificationError::Certificate(CertificateError::BeforeCheckpoint(old_height));
+    assert!(
+        matches!(&result, Err(ClientError::Verification { error, .. }) if *error == expected),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
 async fn change_is_submitted_once_and_only_with_a_quorum() {
     let chain = Chain::new(4);
     let node = chain.start_node().await;
