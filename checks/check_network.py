@@ -139,10 +139,10 @@ def main() -> int:
     correct_nodes = [node for node in network.nodes if node not in arguments.faulty]
     record_network(network, correct_nodes, arguments.start_at + arguments.duration)
     network.record.omissions = list_omissions(network.record)
-    has_passed = judge_record("network", network.record)
-    print("PASSED" if has_passed else "FAILED", flush=True)
     if arguments.output:
         network.record.write_file(arguments.output)
+    has_passed = judge_record("network", network.record)
+    print("PASSED" if has_passed else "FAILED", flush=True)
     return 0 if has_passed else 1
 
 

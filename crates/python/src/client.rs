@@ -199,7 +199,7 @@ impl NativeClient {
         self.start_call(py, async move |client| client.get_status().await)
     }
 
-    /// Return up to `limit` transactions from or to the account before `cursor`, newest first.
+    /// Return up to `limit` transactions from or to the account, newest first, starting at `cursor`.
     ///
     /// Each entry is verified, and so is that none is missing.
     #[pyo3(signature = (address, *, cursor=None, limit=100))]
