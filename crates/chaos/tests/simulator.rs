@@ -144,17 +144,3 @@ fn validator_set_changes_survive_crashes_lost_disks_liars_and_lag() {
         assert!(run_passing_simulation(&arguments)["faults"]["validator-change"].as_u64().unwrap() >= 10);
     }
 }
-
-/// All peers restart after a rollback, and a bit flips between the victim's start and its next vote.
-#[test]
-fn bit_flip_keeps_the_record_of_a_hidden_rollback() {
-    let report = run_passing_simulation("--seeds 24479 --validators 4..16");
-    assert!(report["faults"]["old-disk"] != 0 && report["faults"]["crash-all"] != 0);
-}
-
-/// A node logs a precommit and crashes before it is sent, and a flipped bit shortens its block log.
-#[test]
-fn logged_precommit_may_leave_after_damage_to_the_block_log() {
-    let report = run_passing_simulation("--seeds 32634 --validators 4..16");
-    assert!(report["faults"]["bit-flip"] != 0 && report["faults"]["crash"] != 0);
-}

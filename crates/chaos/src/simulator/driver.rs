@@ -31,7 +31,7 @@ impl Process {
         }
     }
 
-    fn write_vote_log(&mut self) -> Result<Option<Event>, WorkerError> {
+    pub fn write_vote_log(&mut self) -> Result<Option<Event>, WorkerError> {
         let newest_state = self.vote_log_queue.last().map(|(_, state)| state.clone());
         let event = self.workers.vote_log.write_states(self.vote_log_queue.drain(..))?;
         if let Some(state) = newest_state {

@@ -252,7 +252,7 @@ impl Simulation<'_> {
     }
 
     /// Marks the disk of `node` as damaged and returns true, unless that would exceed `f`.
-    fn try_mark_damage(&mut self, node: NodeIndex, fault: Fault) -> bool {
+    pub fn try_mark_damage(&mut self, node: NodeIndex, fault: Fault) -> bool {
         let mut impaired = self.list_impaired();
         impaired.insert(self.nodes[node].validator);
         let is_allowed =

@@ -19,6 +19,8 @@ mod node;
 mod plan;
 mod restart;
 mod scheduler;
+#[cfg(test)]
+mod scripted_tests;
 mod simulation;
 mod violation;
 

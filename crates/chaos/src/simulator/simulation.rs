@@ -101,7 +101,7 @@ pub(super) fn add_count(counters: &mut Counters, name: &str, count: u64) {
 }
 
 impl<'a> Simulation<'a> {
-    fn new(options: &'a RunOptions, arguments: Option<&MeasureArguments>) -> Self {
+    pub fn new(options: &'a RunOptions, arguments: Option<&MeasureArguments>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let plan = match arguments {
             Some(arguments) => arguments.build_plan(&mut rng),
@@ -147,38 +147,49 @@ impl<'a> Simulation<'a> {
         if self.measurement.is_none() {
             self.start_faults();
         }
+        self.schedule_first_tasks();
+        self.run_remaining_tasks()
+    }
+
+    pub fn schedule_first_tasks(&mut self) {
         for node in 0..self.nodes.len() {
             self.scheduler.schedule_within(0..=50, Task::Restart(node));
         }
         self.scheduler.schedule_within(300..=600, Task::StepClient);
+    }
+
+    /// Returns the recovery time.
+    pub fn run_remaining_tasks(&mut self) -> Checked<Duration> {
         loop {
-            match self.scheduler.pop_task().expect("the clients always have a task") {
-                Task::Input { node, start_count, input } if self.nodes[node].start_count == start_count => {
-                    self.handle_input(node, input)?;
-                }
-                Task::Input { .. } => {}
-                Task::Connect(first, second) => self.connect_nodes(first, second)?,
-                Task::RefreshSessions => self.refresh_sessions(),
-                Task::Restart(node) => self.start_process(node)?,
-                Task::Resume(node) => self.resume_process(node)?,
-                Task::RollBack(node, disk) => self.roll_back_disk(node, disk, Fault::OldDisk),
-                Task::InjectFault => self.inject_next_fault(),
-                Task::Heal => self.heal_quorum(),
-                Task::StepClient if let Some(mut measurement) = self.measurement.take() => {
-                    let is_complete = self.step_load(&mut measurement);
-                    self.measurement = Some(measurement);
-                    if is_complete {
-                        return Ok(Duration::ZERO);
-                    }
-                }
-                Task::StepClient => self.step_client()?,
-                Task::CheckProgress => {
-                    if let Some(recovery_time) = self.check_progress()? {
-                        return Ok(recovery_time);
-                    }
-                }
+            if let Some(recovery_time) = self.run_next_task()? {
+                return Ok(recovery_time);
             }
         }
+    }
+
+    /// Returns the recovery time if the task ends the run.
+    pub fn run_next_task(&mut self) -> Checked<Option<Duration>> {
+        match self.scheduler.pop_task().expect("the clients always have a task") {
+            Task::Input { node, start_count, input } if self.nodes[node].start_count == start_count => {
+                self.handle_input(node, input)?;
+            }
+            Task::Input { .. } => {}
+            Task::Connect(first, second) => self.connect_nodes(first, second)?,
+            Task::RefreshSessions => self.refresh_sessions(),
+            Task::Restart(node) => self.start_process(node)?,
+            Task::Resume(node) => self.resume_process(node)?,
+            Task::RollBack(node, disk) => self.roll_back_disk(node, disk, Fault::OldDisk),
+            Task::InjectFault => self.inject_next_fault(),
+            Task::Heal => self.heal_quorum(),
+            Task::StepClient if let Some(mut measurement) = self.measurement.take() => {
+                let is_complete = self.step_load(&mut measurement);
+                self.measurement = Some(measurement);
+                return Ok(is_complete.then_some(Duration::ZERO));
+            }
+            Task::StepClient => self.step_client()?,
+            Task::CheckProgress => return self.check_progress(),
+        }
+        Ok(None)
     }
 
     /// Validators must agree on validity, also after a restart or a snapshot has rebuilt a replay set.
@@ -189,7 +200,7 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
-    fn into_report(mut self, result: Checked<Duration>) -> RunReport {
+    pub fn into_report(mut self, result: Checked<Duration>) -> RunReport {
         (0..self.nodes.len()).for_each(|node| self.collect_counters(node));
         let result = result.and_then(|recovery_time| self.check_rejections().map(|()| recovery_time));
         self.trace_hasher.write_u64(self.scheduler.get_task_count());
