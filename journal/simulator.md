@@ -52,6 +52,9 @@ parent. The checkpoint worker now reports the restored checkpoint, and voting wa
   and crashed before sending it. A flipped bit cut its block log to height 39, so the start did not read that body. It caught up and sent
   the logged precommit, which is no different from having sent it before the crash. The check now accepts exactly that vote: found by
   the start on a damaged disk, with a body that an earlier process had fsynced. New precommits and undamaged nodes are checked as before.
+- The tests of those two cases first pinned their seeds. A change of the receipt format altered every hash and with it both
+  schedules. Scripts now inject each fault when the nodes are in the required state, and assert that the case occurred. They reach it
+  in all of 150 seeds, of which the tests run 8. With the two corrections reverted, they report the original violations.
 - A missing lock rule is checked directly on the votes, because a fork would need several further rare events.
   Even so only 4 of 300 unrestricted seeds report it. A missing handshake shows in 10 of 300, a kept overlay in 52,
   an ignored minimum height in 74, the fork of too many Twins in 77, and a vote before its fsync in all.

@@ -1,4 +1,4 @@
-//! Fault sequences that random schedules reach about once in 30,000 seeds.
+//! Fault sequences that random schedules reach too rarely for a test.
 //!
 //! A script injects each fault when the nodes are in the required state, and asserts that its case
 //! occurred. The seed varies only the configuration, the delays and the hashes.
