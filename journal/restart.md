@@ -28,4 +28,82 @@ gains were not separated, and a single run replays anything from no block to a w
 thread's profile, and the state could not be proved meanwhile. A snapshot instead of 60 s of blocks would lose their
 receipts.
 
-**Open.** A host that executes at half this speed needs about 15 s.
+## Profiling the catch-up
+
+**Problem.** Among 100 validators on two-core machines, the first vote after 60 s down came after 11, 37 and 34 s.
+
+**Reproduction.** Eight validators on one busy machine at 20,000 tx/s, the restarted one pinned to one core: 22 to 26 s in
+four runs, with that core never idle. CPU seconds of one run of 23.6 s, which executed 596 blocks:
+
+| Boot | Execution | Receiving and decoding | Block log | Engine | RPC dispatch and index | Checkpoints | Votes | Gossip and repair signatures |
+|---|---|---|---|---|---|---|---|---|
+| 4.8 | 8.6 | 3.5 | 1.7 | 1.5 | 1.7 | 0.9 | 0.5 | 0.2 |
+
+About half of the boot was the history. The execution profile is flat, and at least 15% of all samples are the kernel
+clearing new pages. With two cores the execution thread was running or runnable for 95% of the catch-up or more.
+
+**Roofline.** 1.2 million transactions at 4 µs are 4.8 s. The chain advances meanwhile, so with a cost of `c` cores at the
+chain's rate and `a` cores available, the catch-up takes `(60 s + boot) × c / (a − c)`. With execution alone on one core
+and no boot, that is 5.2 s. The denominator probably explains the spread: on a host of half the speed `c` doubles, while
+the live traffic takes twice as much from `a`. The two slow runs were not profiled, so this is inferred.
+
+**Result.** Ten validators on an idle 32-core machine, data on tmpfs, the restarted one on one core; alternating runs of
+`scripts/benchmark-pinned --validators 10 --seconds 203 --rate 20000 --stop-at 122 --down-for 60 --restart-cores 1`.
+
+| | Before (`3925a0c`) | After (`2d7b68c`) |
+|---|---|---|
+| First vote, s | 14.9, 13.0, 13.8 | 10.9, 11.0, 10.1 |
+| Confirm p99 of the median second before the stop, ms | 519, 500, 510 | 501, 512, 512 |
+| The same during the catch-up | 613, 574, 572 | 591, 610, 600 |
+| Cores per validator | 0.85, 0.80, 0.81 | 0.83, 0.81, 0.82 |
+
+The 10.9 s are 1.2 s for the checkpoint and its history, 1.4 s to replay 103 blocks, and 8.2 s to sync 446 blocks, of which
+0.05 s waited for a download. The handshake takes 0.3 s, beside the sync. Nothing was measured again at 100 validators,
+nor from an empty disk.
+
+**Each change by itself.** Two validators of the busy machine (load average 19 to 210) restarted at the same time, one
+with the change switched off, on swapped cores in the second of three pairs. Two cores differed by up to a factor of 1.8
+there, so the times to the vote are mostly noise, and the last column says more.
+
+| Change | First vote without, s | With, s | What it removes |
+|---|---|---|---|
+| The history is verified in batches of hashes, and only unexpired nonces are decoded | 19.0, 20.1, 18.7 | 19.4, 15.2, 18.3 | `checkpoint_ms` 3,950, 4,137, 3,105 became 3,146, 2,601, 1,731 |
+| Checkpoints are deferred while far behind | 26.2, 20.8, 17.9 | 21.3, 13.6, 10.8 | 0.95, 0.51, 0.65 s of the checkpoint thread. The rest of the difference is the cores, and a longer replay in the second pair |
+| Peers send no gossip or shards to a node that is far behind, and it sends no heartbeats | 15.1, 17.3, 16.9 | 19.5, 13.7, 15.0 | Too little to show among 8 validators; see below |
+
+The number of peers matters for the others, so they were measured with `jonquil-chaos measure --restart` at 100 validators:
+virtual time, 12 ms a block, no boot, one validator each in us-east, us-west and asia. It does not charge for frames, which
+cost about 100 µs each on the two-core machines.
+
+| Change | Figure | Without | With |
+|---|---|---|---|
+| No gossip, shards or heartbeats (400 tx/s, one seed) | Frames until the vote | 9,188, 9,133, 9,104 | 2,730, 3,074, 2,544 |
+| A remote peer's initial latency is 400 ms, not 100 ms (three seeds) | First vote, s | 5.9 to 7.2, median 6.7 | 5.8 to 6.6, median 5.9 |
+| No announcement is pulled for a block that sync has delivered (one seed) | Pulls of all validators | 1,451 | 0 to 3 |
+
+**Cost.** A node that stops again before its first checkpoint after a catch-up replays all that it synced. One run did:
+508 blocks in 9.6 s. A limit of 8 intervals bounds it.
+
+**Wrong guesses.**
+
+- *The download is the bottleneck.* The old code reached 5.9 to 7.2 s in the model, and 12.8 to 13.3 s at 24 ms a block, within
+  2 s of what execution allows. A larger window was therefore not built.
+- *Gossip is verified in vain.* A node more than 16 blocks behind already skipped that. It still paid for the frames.
+- *The allocator returns pages and faults them in again.* `MIMALLOC_PURGE_DELAY=-1` gave 22.4 s against 22.0 s in one pair.
+- *Execution waits for the engine between blocks.* It is hardly ever idle, so executing ahead of the commit was not built.
+
+**Rejected without building.** Merely omitting the heartbeats does not shed the gossip: the node's requests and relayed
+batches keep it reachable for its group. Several blocks cannot share one overlay, because the slots that new keys take,
+and so the root, depend on the block boundaries.
+
+**Open.** The catch-up still takes twice its roofline on one core, and a host of half the speed probably misses 15 s.
+
+## Submissions at the onset of an outage
+
+With 33 of 100 validators frozen, submissions at the onset took up to 6.4 s. With 9 of 28 frozen on one overloaded
+machine, a whole region among them, the longest at the onset took 4.3, 3.5 and 3.2 s. With clients that knew only the
+surviving nodes it took 2.6, 2.0 and 2.0 s, in alternating runs. So the excess is the client's failover, not gossip through
+frozen relays. From reading the code: the first attempt waits 1 s, and each later one at a frozen node up to 1.5 s, or 2 s
+without a connection, because the first slow confirmations raise the resend timeout. Healthy nodes are suspended for late
+confirmations meanwhile, which ranks the untried frozen ones first. Nothing was changed. Probing the next endpoints in
+parallel when one is suspended should remove the repeated waits.
