@@ -39,7 +39,7 @@ four runs, with that core never idle. CPU seconds of one run of 23.6 s, which ex
 |---|---|---|---|---|---|---|---|---|
 | 4.8 | 8.6 | 3.5 | 1.7 | 1.5 | 1.7 | 0.9 | 0.5 | 0.2 |
 
-About half of the boot was the history. The execution profile is flat, and at least 15% of all samples are the kernel
+About half of the boot was the history. The execution profile is flat, and at least 13% of all samples are the kernel
 clearing new pages. With two cores the execution thread was running or runnable for 95% of the catch-up or more.
 
 **Roofline.** 1.2 million transactions at 4 µs are 4.8 s. The chain advances meanwhile, so with a cost of `c` cores at the
@@ -79,7 +79,7 @@ cost about 100 µs each on the two-core machines.
 |---|---|---|---|
 | No gossip, shards or heartbeats (400 tx/s, one seed) | Frames until the vote | 9,188, 9,133, 9,104 | 2,730, 3,074, 2,544 |
 | A remote peer's initial latency is 400 ms, not 100 ms (three seeds) | First vote, s | 5.9 to 7.2, median 6.7 | 5.8 to 6.6, median 5.9 |
-| No announcement is pulled for a block that sync has delivered (one seed) | Pulls of all validators | 1,451 | 0 to 3 |
+| No announcement is pulled for a block that sync has delivered (one seed) | Pulls of all validators | 1,450 | 0 to 4 |
 
 **Cost.** A node that stops again before its first checkpoint after a catch-up replays all that it synced. One run did:
 508 blocks in 9.6 s. A limit of 8 intervals bounds it.
