@@ -177,3 +177,82 @@ block time instead of sleeping, and a later block proves that the expiry sweep h
 
 `check_network.py` ran beside 20,000 tx/s for 90 s on `4cadf5e`, while 11 validators lied, 4 lost power, 7 were killed, 7 paused
 and 4 cut off. It made 16,274 calls and read 364 blocks. All 14 verdicts passed, and all 18 mutations were reported.
+
+## Account links
+
+**Options.** The model alone shows that a node omits nothing, but not that a client could tell. A client's rules alone show that the links are
+consistent, but not that they cover the right transactions. So both judge every page and notification, and each falsified omission must
+fail both. The verifier was written from `docs/formats.md` before the Rust source was read.
+
+| Source | Promise | Check |
+|---|---|---|
+| `formats.md` | Each link, `is_last` and head is that of the account's entries, also in confirmations and `getAccount` | `check_links`; `check_streams` for `traders` |
+| `formats.md`, `streams.md` | The listed rules reveal any omitted, repeated or foreign entry of a page, a stream or the fills | `check_omissions` and its falsifications |
+| `streams.md` | History needs no index; a cursor works on any node; a node refuses only a page that it lacks | `check_history` |
+| `streams.md` | A replay from any stored height is complete, with or without the index, and after the index is turned on or off | `check_streams`, `check_expectations`, `check_link_coverage` |
+| `rpc.md` | A node without the block answers `HistoryPruned`, never `unknown` | `check_statuses` |
+
+Not checked here: links on a chain with a fee, the `validFrom` of `getTransaction`, and the Python package, which wraps the Rust client.
+
+### Bugs found
+
+The scenarios found none. These came from reading the change, and the first two have a test that failed before the fix.
+
+**The index made some replays slower than no index.** It lists every block that names an account: a maker's fills, which are not in its
+history; its own orders, which are not fills; and anyone's failed transfers to it. A node with the index loaded all of those and never followed
+a link backward. No proof exists for part of a gap, so the stream is silent meanwhile, and at the measured 7 to 9 ms per large block the
+library would give up on a gap of about 2,000 blocks. Each such block now also costs one step backward from the head. For 100 failed transfers and
+a payment, the node read 101 blocks, and now reads at most 3.
+
+**A client with a trusted checkpoint could not read its newest payments.** One older entry failed the whole page, and the honest node was
+suspended. The page now ends at the checkpoint.
+
+**The documented rules let a stream repeat a height.** They did not require that a notification with entries is at the next height or above.
+The library did. They also did not say that the sender of an invalid payload is the signer whatever the reason in the receipt: the first
+verifier looked at the reason, which `insufficient_fee` hides.
+
+**Not fixed.** A read asks at most `max_read_attempt_count` nodes, and `HistoryPruned` counts. So an archive behind four pruned endpoints is never
+asked for an old page, although a stream reaches it. `docs/streams.md` says so.
+
+### A rewriting proxy
+
+`jonquil watch account`, `watch fills --account` and `query history` ran against a proxy that rewrote a real node's traffic: 17 ways for each stream
+and 12 for pages. It dropped, repeated, delayed and flooded notifications, substituted foreign and old `idle` proofs and heads, changed the
+address, `fromHeight`, the cursor and the limit, and sent false errors or nothing.
+
+| Endpoints | Complete and exact | A correct prefix, then an error | Other |
+|---|---|---|---|
+| The proxy, then an honest node | 46 | 0 | 0 |
+| Only the proxy | 22 | 23, within 41 s | 1 |
+
+The other is an old first page for a new client, which is complete as of its height; `query history` warns if it is over 5 s old. A node that delayed
+each notification by 3.5 s cost 26 to 27 s before the client had all entries: its allowance on an account stream is 16 s, not the 8 s that the docs gave.
+
+### Review of the test changes since `c76a550`
+
+| Change | Finding | Now |
+|---|---|---|
+| `limits.rs`, `extremes.rs` | The limits are still exact. "No root changes" now compares with a block of failed transactions by the same senders, so a link to an undone trade would fail it | Unchanged |
+| `account_history.rs`, the rejections | They moved from a page with a cursor to a first page, which is verified on another path. A node that ignores the cursor was no longer tried | Both paths, and that case |
+| `account_history.rs`, the pages | It no longer turned the index on across a restart, or opened a stored one | The replay test does, and so does `outages` |
+| `streams.rs`, `validator_changes.rs`, `history.rs` | A moved test, a wait for the commit, and `HistoryPruned` instead of `unknown` | Unchanged |
+
+The other changes follow renamed interfaces or add cases.
+
+### Result
+
+A release build of `7fc7265` on a shared 32-core machine, in 5 minutes: all 22 checks passed in all seven scenarios, and all 808 falsified records
+were reported. An earlier run, before the two fixes, passed too.
+
+| Scenario | Calls and notifications | Blocks | Transactions | Receipts verified | Stalls |
+|---|---|---|---|---|---|
+| `outages` | 58,328 | 391 | 130,583 | 40,940 | 4 |
+| `disks` | 24,918 | 280 | 84,625 | 16,307 | 1 |
+| `liars` | 71,115 | 520 | 212,387 | 59,849 | 1 |
+| `retention` | 85,674 | 957 | 202,521 | 48,958 | 0 |
+| `followers` | 50,180 | 446 | 133,126 | 32,561 | 3 |
+| `changes` | 24,968 | 310 | 102,942 | 8,401 | 1 |
+| `recovery` | 21,437 | 239 | 63,981 | 13,731 | 1 |
+
+Before the fixes, `check_network.py` passed its 19 checks and reported its 83 falsified records on local validators without faults: 7 at 10,000 tx/s for
+30 s, and 100 at 1,000 tx/s for 60 s. On the 100 its final reads took 21 s.
