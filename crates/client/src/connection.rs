@@ -1,6 +1,6 @@
 //! One WebSocket connection to one node.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use jonquil_api::coalescing::wrap_stream;
@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
+use tokio_util::io::InspectReader;
 
 use crate::endpoint::Endpoint;
 use crate::{ClientConfig, ClientError};
@@ -31,6 +32,7 @@ pub(crate) struct Connection {
     endpoint_name: String,
     /// The `sequence` of the next `sendTransactions` call.
     pub next_sequence: AtomicU64,
+    received_bytes: Arc<AtomicU64>,
 }
 
 struct NamedParameters<T>(T);
@@ -51,11 +53,15 @@ impl Connection {
         let port = url.port_or_known_default().unwrap_or_default();
         let stream = TcpStream::connect(format!("{}:{port}", url.host_str().unwrap_or_default())).await?;
         stream.set_nodelay(true)?;
+        let received_bytes = Arc::new(AtomicU64::new(0));
+        let counter = received_bytes.clone();
+        let count_bytes = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let stream = InspectReader::new(wrap_stream(stream, Arc::new(true.into())), count_bytes);
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
         let (sender, receiver) = WsTransportClientBuilder::default()
             .max_request_size(MAX_REQUEST_BYTES)
             .max_response_size(MAX_RESPONSE_BYTES)
-            .build_with_stream(url.clone(), wrap_stream(stream, Arc::new(true.into())))
+            .build_with_stream(url.clone(), stream)
             .await?;
         let client = json_rpc::Client::builder()
             .request_timeout(config.request_timeout)
@@ -64,8 +70,13 @@ impl Connection {
             .build_with_tokio(sender, receiver);
         let names = methods::CONFIRMATIONS;
         let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await?;
-        let connection = Self { client, endpoint_name: endpoint_name.to_owned(), next_sequence: 0.into() };
+        let connection =
+            Self { client, endpoint_name: endpoint_name.to_owned(), next_sequence: 0.into(), received_bytes };
         Ok((Arc::new(connection), subscription))
+    }
+
+    pub fn get_received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
     }
 
     pub async fn call_method<R: DeserializeOwned>(

@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::backoff::Backoff;
 use crate::client::Context;
 use crate::connection::{Connection, receive_confirmations};
 use crate::drop_record::DropRecord;
@@ -51,6 +52,7 @@ pub(crate) struct Endpoint {
     /// Held while connecting. Callers that waited for a failed attempt share its error.
     last_connect_failure: tokio::sync::Mutex<Option<(Instant, ClientError)>>,
     health: Mutex<Health>,
+    backoff: Backoff,
     queue: OnceLock<mpsc::Sender<QueuedSubmission>>,
 }
 
@@ -94,6 +96,7 @@ impl Endpoint {
             connection: Mutex::default(),
             last_connect_failure: Default::default(),
             health: Mutex::default(),
+            backoff: Backoff::default(),
             queue: OnceLock::new(),
         }))
     }
@@ -218,20 +221,23 @@ impl Endpoint {
         method: &str,
         parameters: impl Serialize + Send,
     ) -> Result<R, ClientError> {
-        self.call_on_connection(&self.get_connection().await?, method, parameters).await
-    }
-
-    async fn call_on_connection<R: DeserializeOwned>(
-        &self,
-        connection: &Arc<Connection>,
-        method: &str,
-        parameters: impl Serialize + Send,
-    ) -> Result<R, ClientError> {
-        let result = connection.call_method(method, parameters).await;
-        if let Err(ClientError::NoResponse { .. }) = result {
-            self.close_connection(&Arc::downgrade(connection));
-        }
-        result
+        self.backoff.check_method(method)?;
+        let connection = self.get_connection().await?;
+        let (sent_at, byte_count) = (Instant::now(), connection.get_received_bytes());
+        connection.call_method(method, parameters).await.inspect_err(|error| {
+            let request_timeout = self.context.config.request_timeout;
+            if let Some(delay) = error.get_rpc_error().and_then(|error| error.retry_after) {
+                self.backoff.pause_method(method, error, delay);
+            } else if let ClientError::NoResponse { .. } = error {
+                // A node that still sends is overloaded, and a new connection would cost it more than the call.
+                if sent_at.elapsed() >= request_timeout && connection.get_received_bytes() > byte_count {
+                    self.backoff.pause_method(method, error, request_timeout);
+                    self.record_failure();
+                } else {
+                    self.close_connection(&Arc::downgrade(&connection));
+                }
+            }
+        })
     }
 
     /// Queues `transaction` behind all that were queued before.
@@ -259,9 +265,14 @@ impl Endpoint {
         let transactions = batch.iter().map(|item| Base64::from_bytes(item.transaction.as_bytes())).collect();
         let parameters = SendTransactionsParameters { transactions, sequence: Some(sequence) };
         let results: Vec<SubmissionResult> =
-            match self.call_on_connection(&connection, methods::SEND_TRANSACTIONS, parameters).await {
+            match connection.call_method(methods::SEND_TRANSACTIONS, parameters).await {
                 Ok(results) => results,
-                Err(error) => return fail_batch(batch, || error.clone()),
+                Err(error) => {
+                    if let ClientError::NoResponse { .. } = error {
+                        self.close_connection(&Arc::downgrade(&connection));
+                    }
+                    return fail_batch(batch, || error.clone());
+                }
             };
         // A stalled node, too, answers `confirmed` to a resend.
         let is_pending = |result: &SubmissionResult| matches!(result, SubmissionResult::Result(result) if result.status == TransactionStatus::Pending);

@@ -3,6 +3,7 @@
 //! [`verification`] checks certificates and proofs without I/O. [`Client`] adds connections,
 //! failover and resubmission.
 
+mod backoff;
 mod book;
 mod client;
 mod config;

@@ -174,11 +174,7 @@ fn start_rpc_server<Key>(
     region: String,
     backend: Arc<NodeBackend>,
 ) -> Result<(Runtime, RpcServer)> {
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(home.config.get_rpc_thread_count())
-        .thread_name("rpc")
-        .enable_all()
-        .build()
+    let runtime = jonquil_rpc::build_runtime(home.config.get_rpc_thread_count())
         .context("cannot start the RPC threads")?;
     let config = RpcConfig {
         listen_address: home.config.rpc.listen_address,

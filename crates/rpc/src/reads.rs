@@ -39,12 +39,13 @@ pub async fn wait_for_block_log<T, F: Future<Output = Result<T, RpcError>>>(
 }
 
 impl Service {
-    /// Checks the parameters that every read has, and returns the height that the node has reached.
+    /// Checks what every read has in common, and returns the height that the node has reached.
     pub async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
         if known_heights.len() > MAX_KNOWN_HEIGHTS {
             let message = format!("knownHeights has more than {MAX_KNOWN_HEIGHTS} elements");
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
+        self.shedder.admit_read()?;
         self.wait_for_height(min_height).await
     }
 
@@ -202,6 +203,7 @@ impl Service {
         let (cpu_seconds, peak_rss_bytes) = crate::process::read_resource_usage();
         let mut engine = self.backend.get_status();
         self.quotas.add_counters(&mut engine.counters);
+        engine.counters.insert("rpc_shed_reads".into(), self.shedder.get_refused_count());
         let (validator_index, history) =
             (self.backend.get_validator_index(), self.backend.get_validator_history());
         // A set change can add this node or change its region while it runs.

@@ -18,9 +18,9 @@ use jsonrpsee::server::{
 };
 use rustix::net::sockopt;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 use tower::ServiceExt;
 
 use crate::connection::{Connection, SharedWriter};
@@ -59,6 +59,8 @@ pub enum StartError {
     Index { directory: PathBuf, error: io::Error },
     #[error("cannot start the RPC dispatch thread: {0}")]
     Dispatch(io::Error),
+    #[error("cannot create the socket pair that measures the RPC delay: {0}")]
+    Probe(io::Error),
 }
 
 pub struct RpcServer {
@@ -66,7 +68,8 @@ pub struct RpcServer {
     method_names: Vec<&'static str>,
     feed: Feed,
     service: Arc<Service>,
-    accept_task: JoinHandle<()>,
+    /// Accept connections and measure the delay.
+    tasks: JoinSet<()>,
     index_writer: IndexWriter,
 }
 
@@ -77,6 +80,7 @@ impl RpcServer {
         let build_listen_error = |error| StartError::Listen { address: config.listen_address, error };
         let listener = bind_listener(config.listen_address).map_err(build_listen_error)?;
         let local_address = listener.local_addr().map_err(build_listen_error)?;
+        let probe_sockets = UnixStream::pair().map_err(StartError::Probe)?;
         let height = read_state_height(&*backend);
         let has_accounts = config.account_index.unwrap_or(config.validator_index.is_none());
         let (index, index_writer) = TransactionIndex::start_writer(
@@ -91,8 +95,11 @@ impl RpcServer {
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
         let methods = Methods::from(crate::routes::build_module(service.clone()));
         let method_names = methods.method_names().collect();
-        let accept_task = tokio::spawn(accept_connections(listener, methods, service.clone()));
-        Ok(Self { local_address, method_names, feed, service, accept_task, index_writer })
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept_connections(listener, methods, service.clone()));
+        let probed = service.clone();
+        tasks.spawn(async move { probed.shedder.probe_sockets(probe_sockets).await });
+        Ok(Self { local_address, method_names, feed, service, tasks, index_writer })
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -108,9 +115,8 @@ impl RpcServer {
     }
 
     /// Closes the port, every connection and the index.
-    pub async fn stop_serving(self) {
-        self.accept_task.abort();
-        let _ = self.accept_task.await;
+    pub async fn stop_serving(mut self) {
+        self.tasks.shutdown().await;
         self.service.list_connections().iter().for_each(|connection| connection.close_socket());
         let _ = tokio::task::spawn_blocking(|| self.index_writer.stop_thread()).await;
     }

@@ -17,6 +17,7 @@ use crate::limits::{
     HEIGHT_WAIT_TIMEOUT, MAX_BLOCK_LOADS_PER_CALL, MAX_HEIGHT_WAITERS, MAX_QUEUED_DISK_READS,
     MAX_RUNNING_DISK_READS,
 };
+use crate::overload::ReadShedder;
 use crate::quota::QuotaTable;
 use crate::receipts::BlockReceipts;
 use crate::topics::NotificationCache;
@@ -36,6 +37,7 @@ pub struct Service {
     loaded_events: BlockCache<EventProver>,
     pub notifications: NotificationCache,
     pub quotas: QuotaTable,
+    pub shedder: ReadShedder,
     pub timelines: Mutex<VecDeque<BlockTimeline>>,
     /// The highest height whose confirmations have been sent. The state may be ahead of it.
     pub dispatched_height: watch::Sender<Height>,
@@ -75,6 +77,7 @@ impl Service {
     ) -> Self {
         Self {
             quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
+            shedder: ReadShedder::default(),
             config,
             backend,
             started_at: Timestamp::read_system_clock(),

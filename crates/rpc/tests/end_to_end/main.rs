@@ -11,6 +11,7 @@ mod outdated_nodes;
 mod protocol;
 mod proxy;
 mod rate_limits;
+mod read_overload;
 mod retired_sets;
 mod slow_streams;
 mod streams;

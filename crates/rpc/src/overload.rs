@@ -1,0 +1,108 @@
+//! Keeps a saturated server at about its peak rate. `journal/followers.md` has the measurements.
+//!
+//! Nearly all the cost of a small read is its socket and its tasks, which a refusal has too. So the runtime
+//! leaves the excess in the sockets, where the calls of a connection merge into one read and one write, and a
+//! refusal tells the client how long to send no read.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use jonquil_api::{ErrorKind, RpcError};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::runtime::Runtime;
+
+/// A thread polls the sockets every 61 tasks, and a call needs about three. With Tokio's default of 1,024,
+/// new calls enter faster than they finish, and every response and notification queues behind them.
+const MAX_SOCKET_EVENTS_PER_POLL: usize = 16;
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// The shortest delay of this many probes counts, so that the fan-out of a block or a pause is no overload.
+const PROBE_COUNT: usize = 3;
+/// Between these delays, the refused share of the reads rises from none to `MAX_REFUSED_SHARE`.
+const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(100);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(500);
+/// More refusals would only replace answers while clients ignore the retry hint.
+const MAX_REFUSED_SHARE: f64 = 0.3;
+/// The retry hint, as a multiple of the delay.
+const RETRY_DELAY_FACTOR: u32 = 10;
+
+/// Builds the runtime on which `RpcServer` should run.
+pub fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("rpc")
+        .max_io_events_per_tick(MAX_SOCKET_EVENTS_PER_POLL)
+        .enable_all()
+        .build()
+}
+
+#[derive(Default)]
+pub struct ReadShedder {
+    state: Mutex<ShedderState>,
+    refused_count: AtomicU64,
+}
+
+#[derive(Default)]
+struct ShedderState {
+    /// Newest first.
+    probe_delays: VecDeque<Duration>,
+    /// Grows by the refused share with each read, and falls by one with each refusal.
+    refusal_debt: f64,
+}
+
+impl ReadShedder {
+    /// Measures how long input waits in a socket, with a socket pair of its own. Never returns.
+    pub async fn probe_sockets(&self, (mut writer, mut reader): (UnixStream, UnixStream)) {
+        loop {
+            let sent_at = Instant::now();
+            // A read that leaves room in its buffer clears the readiness, so the next one waits for the poll.
+            let is_received = writer.write_u8(0).await.is_ok() && reader.read(&mut [0; 2]).await.is_ok();
+            self.record_probe(if is_received { sent_at.elapsed() } else { Duration::ZERO });
+            tokio::time::sleep_until((sent_at + PROBE_INTERVAL).into()).await;
+        }
+    }
+
+    fn record_probe(&self, delay: Duration) {
+        let delays = &mut self.state.lock().probe_delays;
+        delays.push_front(delay);
+        delays.resize(PROBE_COUNT, Duration::ZERO);
+    }
+
+    pub fn admit_read(&self) -> Result<(), RpcError> {
+        let mut state = self.state.lock();
+        let delay = state.probe_delays.iter().copied().min().unwrap_or_default().min(MAX_REFUSAL_DELAY);
+        let excess = delay.saturating_sub(MIN_REFUSAL_DELAY);
+        state.refusal_debt +=
+            MAX_REFUSED_SHARE * excess.div_duration_f64(MAX_REFUSAL_DELAY - MIN_REFUSAL_DELAY);
+        if state.refusal_debt < 1.0 {
+            return Ok(());
+        }
+        state.refusal_debt -= 1.0;
+        self.refused_count.fetch_add(1, Ordering::Relaxed);
+        let error = ErrorKind::RateLimited.with_message("this node receives more calls than it can answer");
+        Err(error.with_retry_after(delay * RETRY_DELAY_FACTOR))
+    }
+
+    pub fn get_refused_count(&self) -> u64 {
+        self.refused_count.load(Ordering::Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_delay_refuses_reads_and_most_are_still_answered() {
+        let shedder = ReadShedder::default();
+        let count_refusals = |delay_ms| {
+            shedder.record_probe(Duration::from_millis(delay_ms));
+            (0..1000).filter(|_| shedder.admit_read().is_err()).count().next_multiple_of(10)
+        };
+        let delays_ms = [60_000, 60_000, 90, 300, 60_000, 60_000, 60_000, 0];
+        assert_eq!(delays_ms.map(count_refusals), [0, 0, 0, 0, 0, 150, 300, 0]);
+    }
+}
