@@ -70,6 +70,38 @@ thread in the kernel, and no function of ours above 2%. The default is now one t
 | 1 | 1,862; 12,354; 13,926 | 175; 186; 181 |
 | 2 | 19,994; 19,992; 19,695 | 105; 92; 101 |
 
-Past saturation the rate collapses and does not level off: clients time out after 1.5 s and reconnect, and the handshakes
-compete with the reads. The node has limits per address but sheds no load as a whole. That remains open, as does the
-certificate that an idle account stream receives every 2 s.
+An idle account stream still receives a certificate every 2 s.
+
+## Past saturation
+
+On a busy machine, a follower that served 20,000 reads/s served 6,000 of 40,000 and 3,600 of 80,000. Each socket poll of
+Tokio took up to 1,024 events, so every response queued behind thousands of new calls. Calls timed out after 1.5 s, each
+timeout closed a connection, and the handshakes and new subscriptions timed out too.
+
+The obvious fix, a refusal in the handler, cannot work by itself: in the profile the proof and its encoding are about a
+tenth of a read, and the rest is the socket, the WebSocket and four tasks. Three changes went in:
+
+1. A poll takes 16 events. The excess stays in the kernel, where the calls of a connection merge.
+2. A socket pair measures the wait, and a refusal has a retry hint. The library sends no call of that method until then.
+3. A timeout no longer closes a connection on which bytes still arrive. It pauses the method.
+
+Single runs at 40,000 reads/s and a load average of 40 to 60, which are very noisy, and before the third change:
+
+| Build | Answered per s | Confirmed through the follower |
+|---|---|---|
+| Before | 6,000 | Not measured |
+| New server, with a client that ignores the hint | 6,000 | 24% |
+| Hints obeyed, 1,024 events | 14,500 | 25% |
+| Hints obeyed, 16 events | 23,600 | 89% |
+
+That build still collapsed in two other runs, at 20,000 and 80,000, with reconnections, which led to the third change. It was
+not measured alone. All three, in alternating runs on an idle machine, at 80,000 reads/s or twice the peak:
+
+| Build | Answered per s | Timed out or not sent, of 640,000 | Confirmed, of 800 | Confirm p50, ms | Fan-out p50, ms |
+|---|---|---|---|---|---|
+| Before | 37,900; 42,600; 45,700 | 285,000; 256,000; 244,000 | 506, 483, 374 | 2,240; 4,610; none | 445, 687, 551 |
+| After | 45,900; 42,600; 41,900 | 14,000; 135,000; 33,000 | 800 each | 366, 846, 333 | 148, 593, 290 |
+
+On that machine the old build kept its rate for the 8 s, and lost the confirmations. With 100 connections and 150,000 reads/s,
+both builds answered 94,000 to 105,000 a second and refused none. The remaining timeouts are probably from the onset, since
+three late probes take over a second. Nothing was run again behind 100 validators.
