@@ -8,9 +8,11 @@ Figures are from four validators pinned to two cores each, with emulated latency
 a shared 32-core machine. Its load average was 25-90, and the other work was not kept off those cores. Nothing here was
 run on more than four validators, except the model.
 
+The sections up to [A standing limit](#a-standing-limit) describe the first throttle, which that section replaces.
+
 ## Design
 
-`docs/overload.md` has the rules. These alternatives were rejected by reasoning, not measured:
+These alternatives were rejected by reasoning, not measured:
 
 - **Refuse above a threshold.** Other origins' admissions arrive 100 ms late, and 100 ms at five times the capacity is
   half a second of backlog on every cycle. So the threshold only starts a rate controller.
@@ -22,8 +24,8 @@ run on more than four validators, except the model.
 - **Ask the mempool whether a resend is pending.** That is a round trip through the engine thread. A table of verified
   IDs also removes the second check of a transaction that arrives by both gossip and repair.
 
-The controller is tested on virtual time with 4 and 40 nodes, even and uneven ingress, and either bottleneck
-(`crates/node/src/admission/tests.rs`): at five times the capacity, goodput is 85-105% of it, and bursts and a 1.9 s
+The controller was tested on virtual time with 4 and 40 nodes, even and uneven ingress, and either bottleneck:
+at five times the capacity, goodput is 85-105% of it, and bursts and a 1.9 s
 outage cause no refusal.
 
 ## Measurements
@@ -98,7 +100,48 @@ for blocks. It changed nothing, so the damage is probably done in the first seco
 | 0.75 | 41,600 | 1,720 | 2,500 | 8 s |
 | 0.6 | 43,400 | 1,810 | 2,660 | None in 20 s |
 
-Not tried: a standing limit on each node's admission rate, relative to its recent rate, which would need no feedback.
-
 Before the congestion signal of gossip, a surge of 200,000 tx/s gave a gap p99 of 2,110 ms and a median cancel of 5,140 ms, with
 28,831 submissions unresolved and no recovery in the remaining 15 s.
+
+## A standing limit
+
+In the surge at 100 validators the nodes admitted 117,000, 72,000 and 50,000 transactions in the first three seconds. At a steady
+40,000 tx/s the gap p99 was 1,110 ms too, so the onset was not the only fault. These causes are inferred, not isolated:
+
+- The trigger and the rate both read gossip, which was congested: 107,000 gaps in it were skipped.
+- Each node steered the shared total towards its own speed, so the fastest hosts set the rate, and clients retried there.
+- The reserve was 35% of the speed of verification, on top of the limit.
+
+A limit from the cost per transaction alone cannot work: a validator uses 0.67 cores at 20,000 tx/s both where it holds
+25,000 and where it holds 80,000. So the standing limit also uses the proven rate and the validator count; that term is fitted
+to two network sizes. It only starts the throttle, and the commit gaps then set the rate. A window on a node's own unconfirmed
+transactions was not built, because transactions that never commit would fill it. `model_tests.rs` has up to 100 nodes, late
+and limited gossip, and unequal speeds.
+
+`scripts/benchmark-pinned --validators 24 --cores 1 --rate 20000 --surge-rate 125000`, for 10 s on an idle 32-core AMD EPYC. Each
+pair of rows alternated. Times are ms. The parts of the change were not measured separately.
+
+| Build | Gap p99 | Accepted p50 | Accepted p99 | Fair cancel p50 | Longest decision | Unresolved |
+|---|---|---|---|---|---|---|
+| Before | 1,080; 1,200; 1,630 | 2,150; 1,190; 1,300 | 5,890; 2,250; 2,970 | 1,460; 1,020; 1,250 | None; 7,176; none | 446, 0, 1 |
+| First version | 828, 463, 398 | 469, 526, 483 | 1,960; 1,750; 1,590 | 454, 507, 465 | 1,120; 858; 939 | 0 |
+| Before | 1,040; 1,470; 1,310 | 1,300; 1,860; 1,650 | 3,410; 4,330; 4,140 | 1,160; 1,390; 1,200 | 15,263; none; none | 0, 4, 2 |
+| Kept | 437, 472, 381 | 591, 586, 570 | 1,720; 1,710; 1,830 | 566, 557, 553 | 1,163; 1,472; 1,231 | 0 |
+
+Before the surge the confirm p99 was 600 to 617 with no refusal, against 611, 616 and one run with 5,659 refusals. The first version
+took the slow blocks of the onset for a verdict on the rate, and four validators then needed 6 s to regain theirs. The kept one
+waits 1.5 s, and ranks cancels before post-only orders.
+
+**Over 1% of the fair cancels are still not confirmed, in every run of every build,** in the first two seconds and in some later ones. The
+gap misses 400 ms in two runs of three. Nothing here was run at 100 validators.
+
+| Four validators on two cores each | Before | Kept |
+|---|---|---|
+| Confirmed per s of 120,000 offered | 50,300; 50,000; 45,700 | 47,700; 45,700; 44,500 |
+| Gap p99 then | 275, 287, 263 | 318, 393, 342 |
+| Refused at 35,000 tx/s from idle | 0 | 0 |
+| Refused at 20,000 tx/s, with every process suspended for 0.4, 0.4 and 1 s | 0 | 0 |
+| The same at a load average of 70, with the driver 3 to 5 s late | 3,012; 0 | 61,488; 3,342 |
+
+So a small saturated network loses about 6%, because the rate oscillates, and a starved machine refuses more. The pauses did not
+reproduce the 3,975 refusals of one 400 s run at 20,000 tx/s, whose cause remains unknown.
