@@ -21,7 +21,7 @@ pub struct ClientConfig {
     pub max_send_count: usize,
     /// Nodes that must refuse a transaction before it is reported as refused, if there are that many.
     pub max_refusal_count: usize,
-    /// Nodes that one read is sent to, not counting those that cannot be connected to.
+    /// Nodes that one read is sent to, not counting those that cannot be connected to or lack the history.
     pub max_read_attempt_count: usize,
     /// An answer whose block is older than this, plus the block interval, is compared with the latest block of every
     /// endpoint. It is replaced if one of those is newer by as much.

@@ -110,8 +110,7 @@ impl Verifier {
 
 impl Client {
     /// Returns up to `limit` entries from `cursor`, which is the `next_cursor` of a page. Without one it starts at the
-    /// newest entry as of the returned header. Fails with `HistoryPruned` if none of the `max_read_attempt_count`
-    /// endpoints that it asks stores the first entry.
+    /// newest entry as of the returned header. Fails with `HistoryPruned` if no endpoint stores the first entry.
     pub async fn get_account_history(
         &self,
         address: Address,

@@ -1,9 +1,9 @@
 //! Verified reads with failover, and the unverified telemetry calls.
 
 use jonquil_api::{
-    BlockDetail, EvidenceResult, GetAccountParameters, GetBlockParameters, GetBlockTimelinesParameters,
-    GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters, NodeStatus, StateResult,
-    TransactionResult, methods,
+    BlockDetail, ErrorKind, EvidenceResult, GetAccountParameters, GetBlockParameters,
+    GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
+    NodeStatus, StateResult, TransactionResult, methods,
 };
 use jonquil_exchange::{
     Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query,
@@ -42,7 +42,12 @@ impl Client {
                     break Err(error);
                 }
             };
-            attempt_count += usize::from(!matches!(result, Err(ClientError::Unreachable { .. })));
+            // The only node with an old block may be anywhere in the list.
+            let is_uncounted = |error: &ClientError| {
+                matches!(error, ClientError::Unreachable { .. })
+                    || error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::HistoryPruned)
+            };
+            attempt_count += usize::from(!result.as_ref().is_err_and(is_uncounted));
             match result {
                 Ok(Some(value)) => return Ok(value),
                 Ok(None) => {}

@@ -70,7 +70,7 @@ async fn pages_of_any_size_list_each_sent_and_received_transaction_once() {
     let (archive, pruned) = (chain.start_node().await, chain.start_node().await);
     pruned.backend.block_log.lock().retain(|height, _| height.0 >= 100);
     check_nodes(&[&archive], &expected, None).await;
-    check_nodes(&[&pruned, &archive], &expected, None).await;
+    check_nodes(&[&pruned, &pruned, &pruned, &pruned, &pruned, &archive], &expected, None).await;
     expected.retain(|(height, _)| height.0 >= 100);
     check_nodes(&[&pruned], &expected, Some(ErrorKind::HistoryPruned)).await;
     let client = chain.build_client(&[archive.get_endpoint()]);
