@@ -34,3 +34,15 @@ loaded machine; three runs. All variants with links gave the same state root.
 The guess was that a map would win, since it touches a busy account's balance once. It lost: the map and the balances were out of the
 processor's cache by the end of the block. Hand-written integer coding gained nothing beyond the noise, and was removed. An account's
 first entry also lengthens its record, which moves the rest of its page; reserving those bytes at genesis was not tried.
+
+On an idle 32-core machine, alternating with the commit before the links; other changes of that time are included.
+
+| | Without | With |
+|---|---|---|
+| A block of 8,000, ms | 22.3, 21.6, 23.3 | 26.5, 27.0, 27.3 |
+| A block with a sweep of 50,000, ms | 171, 155, 156 | 204, 190, 174 |
+| 16 validators at 20,000 tx/s: confirm p99, ms | 516, 518, 547 | 519, 511, 554 |
+| Cores per validator | 0.91, 0.89, 0.94 | 0.92, 0.92, 0.97 |
+| Peak RSS, MB | 568, 565, 559 | 630, 636, 652 |
+
+So execution costs a fifth more, which the votes hide at 20,000 tx/s. It will lower the highest rate, which was not measured again.
