@@ -22,6 +22,11 @@ groups:
         for: 5m
         annotations:
           summary: Set storage.retained_blocks, or add space.
+      - alert: BackfillStuck
+        expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
+        for: 10m
+        annotations:
+          summary: The validator lacks old blocks or receipts, and no peer supplies them.
       - alert: SlowVoteLog
         expr: histogram_quantile(0.99, rate(jonquil_fsync_seconds_bucket{file="votes"}[5m])) > 0.05
         for: 5m

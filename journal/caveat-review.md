@@ -33,11 +33,10 @@ Two more covered no wrong result, and were cheap to remove:
 
 ## Open
 
-**Nothing restores the redundancy of old blocks.** A node that restores a snapshot never fetches the blocks that it skipped, and a
-damaged block waits for `recover blocks`. State is not affected, and no answer is wrong. But as disks are lost and validators are
-replaced, one at a time, the last copy of an old block and its receipts can disappear. Only an archive follower prevents that. A
-fix is a background fetch of blocks with their receipts. The block log and the index would have to accept old heights while the node
-runs, and the sync messages would have to carry receipts. It was not built.
+**Nothing restores the redundancy of a damaged block** until `recover blocks` runs. State is not affected, and no answer is wrong.
+
+The review also found that a node which restored a snapshot never fetched the blocks that it skipped, so that replacing the disks one
+at a time erased the last copy of old blocks and receipts. Validators now [backfill](backfill.md) them.
 
 ## Not faults
 

@@ -382,12 +382,7 @@ fn check_contents(
     if block.get_id() != header.block_id {
         return Err(VerificationError::InvalidBlockContents);
     }
-    let has_extra_receipt = receipts.get_receipt(block.get_transactions().len()).is_some();
-    let has_other_events = receipts.events.compute_root() != Some(header.result.events_root);
-    if has_extra_receipt
-        || has_other_events
-        || receipts.build_tree(block).get_root() != header.result.receipts_root
-    {
+    if !receipts.matches_result(block, &header.result) {
         return Err(VerificationError::InvalidReceiptProof);
     }
     Ok(())

@@ -1,5 +1,6 @@
 //! Local tuning of the engine. Validators need not agree on any of it.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_consensus::Step;
@@ -58,6 +59,8 @@ pub struct ConsensusConfig {
 pub struct SyncConfig {
     /// A node that is more blocks behind than this restores a snapshot instead of executing them.
     pub snapshot_threshold: u64,
+    /// The rate at which a validator fetches the blocks and receipts that a snapshot skipped.
+    pub backfill_bytes_per_second: NonZeroU64,
 }
 
 impl Default for ConsensusConfig {
@@ -78,7 +81,10 @@ impl Default for ConsensusConfig {
 
 impl Default for SyncConfig {
     fn default() -> Self {
-        Self { snapshot_threshold: 1024 }
+        Self {
+            snapshot_threshold: 1024,
+            backfill_bytes_per_second: const { NonZeroU64::new(8_000_000).unwrap() },
+        }
     }
 }
 

@@ -87,6 +87,32 @@ pub enum Event {
     },
     /// Answers `ExecutionJob::FinishRestore`: a restart now resumes from this height or a later one.
     RestoreSynced(Height),
+    /// Answers `Action::Backfill`.
+    BackfillJobFinished {
+        /// The next height to fetch. It is 0 once every height is durably stored.
+        missing_height: Height,
+        /// Set for `BackfillJob::StorePage`.
+        verdict: Option<PageVerdict>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageVerdict {
+    /// Valid, and as long as a page can be or as was needed.
+    Full,
+    Short,
+    /// The commits before the invalid one are stored.
+    Invalid,
+}
+
+#[derive(Clone, Debug)]
+pub enum BackfillJob {
+    /// Finds the highest height that lacks its block or its receipts.
+    Scan,
+    /// Verifies and stores the parts of the page that starts at the missing height.
+    StorePage(Vec<Vec<u8>>),
+    /// No peer has the missing height: makes the stored commits durable and readable.
+    Suspend,
 }
 
 #[derive(Clone, Debug)]
@@ -116,6 +142,8 @@ pub enum Action {
         record: BlockRecord,
     },
     Execute(ExecutionJob),
+    /// Background work. The next job follows only after `Event::BackfillJobFinished`.
+    Backfill(BackfillJob),
     /// The driver reads the answer from its disk and sends `Message::SyncResponse` to `to`. The engine
     /// limits the request rate of each peer; the driver may drop requests when its queue is full.
     Serve {

@@ -20,7 +20,9 @@ mod verifier;
 mod vote_relay;
 
 pub use config::*;
-pub use engine::{Engine, MAX_ACTIVE_LAG, compute_stall_timeout};
+pub use engine::{
+    Engine, FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_ACTIVE_LAG, PAGE_PART_BYTES, compute_stall_timeout,
+};
 pub use interface::*;
 pub use message::*;
 pub use peer_table::{MeshPeer, PeerTable};

@@ -68,6 +68,11 @@ pub enum SyncRequest {
     },
     /// One page of the proofs that end this epoch and later ones.
     ChangeProofs(Epoch),
+    /// For a backfill: the bytes from `offset` of the page that holds the commits from `height` downward.
+    Page {
+        height: Height,
+        offset: u32,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -88,6 +93,17 @@ pub enum SyncResponse {
     },
     /// Of consecutive epochs. Validators also send it unrequested, to a peer in an earlier epoch.
     ChangeProofs(Vec<ChangeProof>),
+    Page(PagePart),
+}
+
+/// Unverified until the backfill worker has the whole page.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct PagePart {
+    pub height: Height,
+    pub offset: u32,
+    /// The size of the whole page; 0 if the sender lacks the block at `height` or its receipts.
+    pub page_bytes: u32,
+    pub bytes: Vec<u8>,
 }
 
 /// Describes a checkpoint, and the blocks that a node needs with it to rebuild the replay set.

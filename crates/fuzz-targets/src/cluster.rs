@@ -175,6 +175,7 @@ impl Cluster {
                     }
                 }
             }
+            Action::Backfill(job) => events.push_back(workers.backfill.handle_job(job)?),
             Action::Serve { to, request } => {
                 let message = Message::SyncResponse(workers.serving.handle_request(request));
                 self.in_flight.push(Envelope { from, to, message });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use jonquil_engine::{Action, Event, ExecutionJob, Message, TransactionSource};
+use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest, TransactionSource};
 use jonquil_network::FrameSender;
 use jonquil_rpc::Feed;
 use jonquil_types::{
@@ -181,8 +181,11 @@ impl<P: Protocol> EngineThread<P> {
             }
             Action::Serve { to, request } => {
                 let Some(to) = self.ports.mesh.table.get_mesh_index(to) else { return Ok(()) };
-                self.dropped_job_count += u64::from(workers.sync_requests.try_send((to, request)).is_err());
+                let is_backfill = matches!(request, SyncRequest::Page { .. });
+                let queue = if is_backfill { &workers.page_requests } else { &workers.sync_requests };
+                self.dropped_job_count += u64::from(queue.try_send((to, request)).is_err());
             }
+            Action::Backfill(job) => _ = workers.backfill.send(job),
             Action::StoreEvidence(evidence) => {
                 self.dropped_job_count += u64::from(workers.evidence.try_send(evidence).is_err());
             }

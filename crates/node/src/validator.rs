@@ -17,7 +17,7 @@ use crate::inbox::Inbox;
 use crate::mesh::{Mesh, build_network_config, log_membership};
 use crate::node::{NodeBase, Observers, Role, ValidatorRole};
 use crate::threads::ThreadPriority;
-use crate::workers::{WorkerContext, spawn_workers};
+use crate::workers::{ServingPort, WorkerContext, spawn_workers};
 use crate::{Home, Node, Protocol};
 
 impl Node {
@@ -37,7 +37,7 @@ impl Node {
             inbox.clone(),
         ));
         let network = start_network(home, &table, &verifier, &inbox)?;
-        let (frame_sender, serving_sender) = (network.create_sender(), network.create_sender());
+        let [frame_sender, sync_sender, page_sender] = [(); 3].map(|()| network.create_sender());
         let (section, membership) = (home.config.network.clone(), network.get_membership());
         let role = build_role(&table, network, &inbox, &admission);
         let mesh = Mesh { table, section, membership, verifier: verifier.clone() };
@@ -53,11 +53,17 @@ impl Node {
             transaction_verifier,
             inbox: inbox.clone(),
             verifier,
-            frame_sender: serving_sender,
+            sync_port: ServingPort {
+                frame_sender: sync_sender,
+                response_filter: protocol.create_response_filter(),
+            },
+            page_port: ServingPort {
+                frame_sender: page_sender,
+                response_filter: protocol.create_response_filter(),
+            },
             feed: feed.clone(),
             monitor: monitor.clone(),
             publisher,
-            response_filter: protocol.create_response_filter(),
         };
         let workers = spawn_workers(&mut node.threads, workers, context)?;
         let ports = EnginePorts { mesh, inbox, frame_sender, workers, admission, feed, monitor, status };

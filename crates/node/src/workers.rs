@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased};
-use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest, SyncResponse, TransactionSource, Verifier};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, never, select_biased};
+use jonquil_engine::{
+    BackfillJob, Event, ExecutionJob, Message, SyncRequest, SyncResponse, TransactionSource, Verifier,
+};
 use jonquil_exchange::Exchange;
 use jonquil_follower::Publisher;
 use jonquil_network::FrameSender;
@@ -19,8 +21,8 @@ use jonquil_types::{
     BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{
-    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, VoteLogWorker,
-    Workers,
+    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, ServingWorker,
+    VoteLogWorker, Workers,
 };
 
 use crate::ResponseFilter;
@@ -45,6 +47,8 @@ const MAX_EXECUTION_HELPERS: usize = 3;
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Limit on the sync responses to all peers together, so that they cannot fill the uplink.
 const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
+/// The same for backfill pages, which have their own thread so that they delay no peer that is catching up.
+const MAX_SERVED_PAGE_BYTES_PER_SECOND: f64 = 16e6;
 
 pub(crate) struct WorkerQueues {
     pub(crate) vote_log: Sender<(u64, SigningState)>,
@@ -53,7 +57,15 @@ pub(crate) struct WorkerQueues {
     pub(crate) certificates: Sender<(BlockId, Certificate)>,
     pub(crate) repairs: Sender<(TransactionSource, Vec<Transaction>)>,
     pub(crate) sync_requests: Sender<(ValidatorIndex, SyncRequest)>,
+    pub(crate) page_requests: Sender<(ValidatorIndex, SyncRequest)>,
+    pub(crate) backfill: Sender<BackfillJob>,
     pub(crate) evidence: Sender<Evidence>,
+}
+
+/// Where one serving thread sends its responses.
+pub(crate) struct ServingPort {
+    pub(crate) frame_sender: FrameSender,
+    pub(crate) response_filter: ResponseFilter,
 }
 
 /// Where the workers send their results, and what they verify with.
@@ -61,11 +73,11 @@ pub(crate) struct WorkerContext {
     pub(crate) transaction_verifier: Arc<CachingVerifier>,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) verifier: Arc<Verifier>,
-    pub(crate) frame_sender: FrameSender,
     pub(crate) feed: Feed,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) publisher: Publisher,
-    pub(crate) response_filter: ResponseFilter,
+    pub(crate) sync_port: ServingPort,
+    pub(crate) page_port: ServingPort,
 }
 
 /// The execution worker with the consumers of its results.
@@ -104,11 +116,11 @@ pub(crate) fn spawn_workers(
         transaction_verifier,
         inbox: shared_inbox,
         verifier,
-        frame_sender,
         feed,
         monitor,
         publisher,
-        mut response_filter,
+        sync_port,
+        page_port,
     } = context;
 
     let ((vote_log, states), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
@@ -125,6 +137,12 @@ pub(crate) fn spawn_workers(
         jobs.iter().try_for_each(|job| stage.perform_job(job, |event| inbox.push_event(event)))
     })?;
 
+    let ((backfill, jobs), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
+    let mut worker = workers.backfill;
+    threads.spawn_thread("backfill", Background, move || {
+        Ok(jobs.iter().try_for_each(|job| worker.handle_job(job).map(|event| inbox.push_event(event)))?)
+    })?;
+
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let block_verifier =
@@ -134,14 +152,29 @@ pub(crate) fn spawn_workers(
         Ok(())
     })?;
 
+    let (page_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
+    let (worker, store) = (workers.serving.create_copy(), workers.evidence.clone());
+    threads.spawn_thread("serving-pages", Background, move || {
+        run_serving(worker, &requests, page_port, MAX_SERVED_PAGE_BYTES_PER_SECOND, &store, &never())
+    })?;
+
     let (sync_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (evidence, new_evidence) = bounded(MAX_QUEUED_SMALL_JOBS);
     threads.spawn_thread("serving", Background, move || {
-        let mut worker = workers.serving;
-        let answer_request = |request| response_filter(worker.handle_request(request));
-        run_serving(answer_request, &requests, frame_sender, &workers.evidence, &new_evidence)
+        let (worker, store) = (workers.serving, workers.evidence);
+        run_serving(worker, &requests, sync_port, MAX_SERVED_BYTES_PER_SECOND, &store, &new_evidence)
     })?;
-    Ok(WorkerQueues { vote_log, block_log, execution, certificates, repairs, sync_requests, evidence })
+    Ok(WorkerQueues {
+        vote_log,
+        block_log,
+        execution,
+        certificates,
+        repairs,
+        sync_requests,
+        page_requests,
+        backfill,
+        evidence,
+    })
 }
 
 fn run_vote_log(
@@ -232,9 +265,10 @@ fn run_checkpoints(
 }
 
 fn run_serving(
-    mut answer_request: impl FnMut(SyncRequest) -> SyncResponse,
+    mut worker: ServingWorker,
     requests: &Receiver<(ValidatorIndex, SyncRequest)>,
-    mut frame_sender: FrameSender,
+    ServingPort { mut frame_sender, mut response_filter }: ServingPort,
+    bytes_per_second: f64,
     evidence_store: &EvidenceStore,
     new_evidence: &Receiver<Evidence>,
 ) -> Result<()> {
@@ -256,10 +290,12 @@ fn run_serving(
             default(if queue.is_empty() { Duration::MAX } else { pause }) => {
                 let Some((to, request)) = queue.pop_request() else { continue };
                 let started_at = Instant::now();
-                let response = Message::SyncResponse(answer_request(request));
-                let byte_count = queue_message(&mut frame_sender, vec![to], &response);
-                next_response_at =
-                    started_at + Duration::from_secs_f64(byte_count as f64 / MAX_SERVED_BYTES_PER_SECOND);
+                let response = response_filter(worker.handle_request(request));
+                // A part costs the read of its whole page.
+                let read_bytes = if let SyncResponse::Page(part) = &response { part.page_bytes } else { 0 };
+                let sent_bytes = queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(response));
+                let byte_count = sent_bytes.max(read_bytes as usize);
+                next_response_at = started_at + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
                 frame_sender.flush_frames();
             }
         }

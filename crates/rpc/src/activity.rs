@@ -81,11 +81,13 @@ impl Service {
         if self.index.check_complete(height).is_err() {
             return Ok(None);
         }
+        let get_first_height = || self.index.get_first_height().max(self.backend.get_earliest_height());
         let last_height = self.index.get_indexed_height();
+        let first_height = get_first_height();
         let found =
             self.index.find_account_height(address, height..=last_height).map_err(report_disk_error)?;
-        // Checked after the search, during which retention may have removed entries.
-        let is_covered = height >= self.index.get_first_height().max(self.backend.get_earliest_height());
+        // During the search, retention may have removed entries and a backfill may have added some.
+        let is_covered = height >= first_height.max(get_first_height());
         Ok(is_covered.then(|| found.unwrap_or(last_height + 1)))
     }
 

@@ -34,9 +34,18 @@ impl HistoryStart {
 }
 
 impl Service {
-    /// Call it after the lookup that it qualifies, because retention may delete blocks in between.
-    pub async fn read_history_start(self: &Arc<Self>) -> Result<HistoryStart, RpcError> {
-        let height = self.backend.get_earliest_height().max(self.index.get_first_height());
+    /// Returns the height from which neither the block log nor the index has a gap.
+    pub fn get_earliest_height(&self) -> Height {
+        self.backend.get_earliest_height().max(self.index.get_first_block_height())
+    }
+
+    /// Call it after the lookup that it qualifies, with the `earliest_height` from before that lookup. In
+    /// between, retention may delete blocks and a backfill may add some.
+    pub async fn read_history_start(
+        self: &Arc<Self>,
+        earliest_height: Height,
+    ) -> Result<HistoryStart, RpcError> {
+        let height = earliest_height.max(self.get_earliest_height());
         if height <= Height(1) {
             return Ok(HistoryStart::default());
         }

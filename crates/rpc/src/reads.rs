@@ -123,6 +123,7 @@ impl Service {
         // It knows only the dispatched blocks, and a restored snapshot moves `height` past them.
         let is_tracked = height <= *self.dispatched_height.borrow();
         let status = if is_tracked { self.tracker.get_status(&id) } else { TransactionStatus::Unknown };
+        let earliest_height = self.get_earliest_height();
         match self.find_inclusions(vec![id], height).await.remove(0) {
             Ok(Some(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
@@ -135,7 +136,7 @@ impl Service {
             _ => self.check_recency()?,
         }
         if status == TransactionStatus::Unknown {
-            self.read_history_start().await?.check_window(valid_from)?;
+            self.read_history_start(earliest_height).await?.check_window(valid_from)?;
         }
         Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false })
     }
@@ -215,7 +216,7 @@ impl Service {
             chain_id: self.config.chain_id,
             validator_index,
             region: validator.map_or(&self.config.region, |validator| &validator.region).clone(),
-            earliest_height: self.backend.get_earliest_height(),
+            earliest_height: self.get_earliest_height(),
             time: Timestamp::read_system_clock(),
             started_at: self.started_at,
             cpu_seconds,

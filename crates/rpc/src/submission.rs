@@ -256,11 +256,12 @@ impl Service {
         if height == Height(0) {
             return;
         }
+        let earliest_height = self.get_earliest_height();
         let inclusions = match self.wait_for_height(height).await {
             Ok(_) => self.find_inclusions(resends.iter().map(|resend| resend.id).collect(), height).await,
             Err(error) => vec![Err(error); resends.len()],
         };
-        let history_start = self.read_history_start().await;
+        let history_start = self.read_history_start(earliest_height).await;
         let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
         for (PossibleResend { index, valid_from, refusal, .. }, inclusion) in
             resends.into_iter().zip(inclusions)

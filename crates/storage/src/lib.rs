@@ -16,7 +16,9 @@ mod frame;
 mod simulated_disk;
 mod vote_log;
 
-pub use block_log::{BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, StoredCommit, remove_segments_below};
+pub use block_log::{
+    BackfillWriter, BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, StoredCommit, remove_segments_below,
+};
 pub use chain_marker::bind_chain;
 pub use change_proofs::ChangeProofStore;
 pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, CheckpointWriter};

@@ -75,6 +75,17 @@ impl Receipts {
         (0..self.end_offsets.len()).map_while(|index| self.get_receipt(index))
     }
 
+    /// Whether these are the receipts and events of `block` that `result` commits to, with no other bytes.
+    pub fn matches_result(&self, block: &Block, result: &ExecutionResult) -> bool {
+        self.end_offsets.len() == block.get_transactions().len()
+            && self.end_offsets.is_sorted()
+            && self.end_offsets.last().map_or(0, |end| *end as usize) == self.bytes.len()
+            // The tree does not distinguish an empty first topic from an absent one.
+            && self.events.iter_topics().all(|(_, events)| !events.is_empty())
+            && self.events.compute_root() == Some(result.events_root)
+            && self.build_tree(block).get_root() == result.receipts_root
+    }
+
     pub fn build_tree(&self, block: &Block) -> MerkleTree {
         let ids = block.get_transactions().iter().map(|transaction| Hash(transaction.get_id().0));
         MerkleTree::new(hash_leaves(ids.zip(self.iter_receipts())))

@@ -23,8 +23,8 @@ use jonquil_types::{
 
 use crate::state_file::load_state;
 use crate::{
-    BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, ServingWorker, SharedState,
-    StorageConfig, VoteLogWorker, WorkerError,
+    BackfillWorker, BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, ServingWorker,
+    SharedState, StorageConfig, VoteLogWorker, WorkerError,
 };
 
 /// The length of `BootState::recent_blocks`.
@@ -51,6 +51,7 @@ pub struct Workers<A> {
     pub execution: ExecutionWorker<A>,
     pub checkpoint: CheckpointWorker,
     pub serving: ServingWorker,
+    pub backfill: BackfillWorker,
     /// Performs `Action::StoreEvidence`; a clone serves RPC.
     pub evidence: EvidenceStore,
     pub committed_state: SharedState,
@@ -182,6 +183,12 @@ pub fn boot_workers<A: Application>(
     let committed_state = execution.get_shared_state().clone();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
+        backfill: BackfillWorker::new(
+            block_log.create_backfill_writer(),
+            block_reader.clone(),
+            change_proofs.clone(),
+            config.retained_blocks,
+        ),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         serving: ServingWorker::new(block_reader.clone(), checkpoints.clone(), change_proofs),

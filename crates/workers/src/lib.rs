@@ -3,6 +3,7 @@
 //! Workers are synchronous and use no thread, clock or randomness: the node runs each on its own thread,
 //! and a simulator runs the same code on a simulated disk. Any error from a worker stops the node.
 
+mod backfill;
 mod boot;
 mod checkpoint;
 mod config;
@@ -12,6 +13,7 @@ mod logs;
 mod serving;
 mod state_file;
 
+pub use backfill::BackfillWorker;
 pub use boot::{BootParameters, Workers, boot_workers};
 pub use checkpoint::{CheckpointJob, CheckpointWorker};
 pub use config::StorageConfig;

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
+use jonquil_engine::{PAGE_PART_BYTES, PagePart, SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_storage::{
     BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, StorageError, StorageResult,
 };
 use jonquil_types::Height;
+
+use crate::backfill::read_page;
 
 /// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
 /// Beyond it the lowest is closed.
@@ -65,6 +67,12 @@ impl ServingWorker {
             }
             SyncRequest::ChangeProofs(first_epoch) => {
                 SyncResponse::ChangeProofs(self.change_proofs.get_history().list_proofs(first_epoch))
+            }
+            SyncRequest::Page { height, offset } => {
+                let page = log_error(read_page(&self.blocks, height)).unwrap_or_default();
+                let remainder = page.get(offset as usize..).unwrap_or_default();
+                let bytes = remainder[..remainder.len().min(PAGE_PART_BYTES)].to_vec();
+                SyncResponse::Page(PagePart { height, offset, page_bytes: page.len() as u32, bytes })
             }
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }

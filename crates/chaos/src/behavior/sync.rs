@@ -64,6 +64,10 @@ impl ResponseCorrupter {
                 Some(other) if other != *bytes && self.rng.random() => *bytes = other,
                 _ => corrupt_bytes(bytes),
             },
+            SyncResponse::Page(part) if !part.bytes.is_empty() => {
+                let offset = self.rng.random_range(0..part.bytes.len());
+                corrupt_bytes(&mut part.bytes[offset..]);
+            }
             _ => return response,
         }
         self.fault_counter.record_fault();

@@ -159,6 +159,7 @@ impl Simulation<'_> {
                 self.get_process_mut(node).execution_queue.push_back(job);
                 self.wake_worker(node, Worker::Execution, Duration::ZERO);
             }
+            Action::Backfill(job) => return self.run_backfill_job(node, job),
             Action::Serve { to, request } => {
                 let process = self.get_process_mut(node);
                 let mut response = process.workers.serving.handle_request(request);

@@ -18,6 +18,8 @@ use super::{Fault, ViolationKind};
 /// The timeout grows with the number of validators, since `f` proposers in a row may be down.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS_TIMEOUT_PER_VALIDATOR: Duration = Duration::from_secs(1);
+/// Covers the longest retry delay of a backfill, and a timeout for each of several silent peers.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(180);
 /// How long safety is still checked when too few validators are intact to require progress.
 const SAFETY_ONLY_DURATION: Duration = Duration::from_secs(6);
 /// By then every healed node has restarted and connected.
@@ -35,6 +37,8 @@ pub(super) struct Healing {
     pub quorum: Vec<NodeIndex>,
     /// Whether every set has enough of them.
     requires_progress: bool,
+    /// Set once they have recovered. The run then continues until their backfills end.
+    recovery_time: Option<Duration>,
 }
 
 impl Simulation<'_> {
@@ -59,6 +63,7 @@ impl Simulation<'_> {
             height,
             quorum: quorum.clone(),
             requires_progress,
+            recovery_time: None,
         });
         self.network.rules.clear();
         for index in 0..self.nodes.len() {
@@ -123,6 +128,9 @@ impl Simulation<'_> {
             self.count_effect("runs_without_progress_check");
             return Ok(Some(Duration::ZERO));
         }
+        if let Some(recovery_time) = healing.recovery_time {
+            return self.check_backfills(elapsed, recovery_time);
+        }
         let healed_height = healing.height;
         let target_height = self.clients.get_recovery_height(&self.checker);
         let target_height = target_height.map(|height| height.max(healed_height + REQUIRED_HEIGHT_COUNT));
@@ -147,7 +155,8 @@ impl Simulation<'_> {
             .map(|node| &self.nodes[node]);
         if members.filter(|node| node.role == Role::Honest && !node.is_excluded).all(has_recovered) {
             self.check_stored_chain()?;
-            return Ok(Some(elapsed));
+            self.healing.iter_mut().for_each(|healing| healing.recovery_time = Some(elapsed));
+            return self.check_backfills(elapsed, elapsed);
         }
         let timeout = PROGRESS_TIMEOUT + PROGRESS_TIMEOUT_PER_VALIDATOR * self.plan.roles.len() as u32;
         require!(
@@ -159,6 +168,19 @@ impl Simulation<'_> {
         if elapsed >= IMPORT_DELAY {
             self.import_missed_changes();
         }
+        self.scheduler.schedule_within(100..=100, Task::CheckProgress);
+        Ok(None)
+    }
+
+    fn check_backfills(&mut self, elapsed: Duration, recovery_time: Duration) -> Checked<Option<Duration>> {
+        let Some((node, height)) = self.find_unfinished_backfill() else {
+            return self.check_stored_outputs().map(|()| Some(recovery_time));
+        };
+        require!(
+            elapsed < recovery_time + BACKFILL_TIMEOUT,
+            Stall,
+            "node {node} does not backfill height {height}"
+        );
         self.scheduler.schedule_within(100..=100, Task::CheckProgress);
         Ok(None)
     }

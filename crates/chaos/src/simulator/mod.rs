@@ -4,6 +4,7 @@
 //! A run is a pure function of its [`RunOptions`]. It checks safety after every event, then heals a
 //! quorum and requires progress.
 
+mod backfill;
 mod checker;
 mod clients;
 mod command;

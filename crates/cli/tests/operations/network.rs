@@ -131,13 +131,17 @@ impl Drop for Operator {
 impl Network {
     /// Starts no node.
     pub fn create_homes() -> Self {
+        Self::create_homes_with_interval("50ms")
+    }
+
+    pub fn create_homes_with_interval(block_interval: &str) -> Self {
         let mut workspace = Workspace::new();
         let operators: Vec<_> = (0..VALIDATOR_COUNT)
             .map(|index| Operator::create_home(&workspace, &format!("v{index}")))
             .collect();
         let alice = get_text(&workspace.run_json("keys generate alice.key")["address"]);
         let parameters = format!(
-            "chain_name = 'example'\nblock_interval = '50ms'\nasset_count = 2\nmarket_count = 1\nfee = 0\nfee_account = '{alice}'"
+            "chain_name = 'example'\nblock_interval = '{block_interval}'\nasset_count = 2\nmarket_count = 1\nfee = 0\nfee_account = '{alice}'"
         );
         fs::write(workspace.get_path("chain.toml"), parameters).unwrap();
         let allocations = format!("address,asset,amount\n{alice},0,1000\n{alice},1,1000\n");

@@ -2,7 +2,11 @@
 
 use std::fs;
 
-use crate::network::{Network, VALIDATOR_COUNT};
+use crate::network::{Network, VALIDATOR_COUNT, get_text};
+use crate::support::wait_until;
+
+const SNAPSHOT_SETTINGS: &str =
+    "[storage]\ncheckpoint_interval = 32\n[engine.sync]\nsnapshot_threshold = 32\n";
 
 fn start_network() -> Network {
     let mut network = Network::create_homes();
@@ -103,4 +107,64 @@ fn prune_keeps_the_blocks_that_a_start_needs() {
     network.operators[0].stop_node();
     let result = network.workspace.run_json("recover prune --home v0 --keep-blocks 0");
     assert_eq!(result, serde_json::json!({"deletedSegmentCount": 0, "firstKeptHeight": 1}));
+}
+
+/// Whether the name of a backfilled segment of validator `index` covers `height`.
+fn is_backfilled(network: &Network, index: usize, height: u64) -> bool {
+    let directory = network.workspace.get_path(&network.operators[index].home).join("data/blocks");
+    fs::read_dir(directory).unwrap().any(|entry| {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        let fields: Vec<u64> = name.split(['-', '.']).filter_map(|field| field.parse().ok()).collect();
+        matches!(fields[..], [9_000_000_000..=u64::MAX, first, last] if (first..=last).contains(&height))
+    })
+}
+
+/// Replaces the disk of validator `index` once its peers have a checkpoint above `height`, and waits for its backfill.
+fn restore_validator(network: &mut Network, index: usize, height: u64) {
+    network.operators.iter().for_each(|operator| operator.wait_for_metric("height", height as f64 + 48.0));
+    replace_disk(network, index);
+    network.operators[index].edit_config(&network.workspace, |text| text + SNAPSHOT_SETTINGS);
+    network.start_nodes([index]);
+    let operator = &network.operators[index];
+    operator.wait_for_metric("last_vote_height", height as f64);
+    wait_until("the backfill is complete", || operator.read_metric("backfill_height") == Some(0.0));
+}
+
+#[test]
+fn payments_outlive_every_disk() {
+    const MAX_ATTEMPT_COUNT: usize = 20;
+    let mut network = Network::create_homes_with_interval("15ms");
+    for operator in &network.operators {
+        operator.edit_config(&network.workspace, |text| text + SNAPSHOT_SETTINGS);
+    }
+    network.start_nodes(0..VALIDATOR_COUNT);
+    network.wait_for_readiness("ok");
+    let mut payments = Vec::new();
+    for index in 0..VALIDATOR_COUNT {
+        // Block sync runs while the manifests are collected, and it finishes a short chain first.
+        let is_restored = (0..MAX_ATTEMPT_COUNT).any(|_| {
+            let payment = network.send_payment();
+            let height = payment["height"].as_u64().unwrap();
+            payments.push(payment);
+            restore_validator(&mut network, index, height);
+            is_backfilled(&network, index, height)
+        });
+        assert!(is_restored, "validator {index} backfilled no payment in {MAX_ATTEMPT_COUNT} attempts");
+    }
+    for operator in &network.operators {
+        let endpoint = format!("--endpoints 127.0.0.1:{}", operator.rpc_port);
+        let run_query =
+            |arguments: String| network.workspace.run_json(&format!("query {arguments} {endpoint}"));
+        let history = run_query(format!("history {}", network.alice));
+        for (index, payment) in payments.iter().rev().enumerate() {
+            assert_eq!(history["entries"][index]["id"], payment["id"], "{history}");
+            let command = format!("query transaction {} {endpoint} --json", get_text(&payment["id"]));
+            // The index follows the block log within moments.
+            wait_until("the index has the payment", || {
+                network.workspace.run_command(&command).status.success()
+            });
+            let lookup = run_query(format!("transaction {}", get_text(&payment["id"])));
+            assert_eq!((&lookup["height"], &lookup["receipt"]), (&payment["height"], &payment["receipt"]));
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! The engine's state, and the loop that turns one event into actions. Each submodule adds the
 //! methods of one part of the protocol.
 
+mod backfill;
 mod catch_up;
 mod epochs;
 mod liveness;
@@ -27,6 +28,8 @@ use jonquil_types::{
     SignedProposal, SignedVote, SigningKey, SigningState, ValidatorIndex,
 };
 
+use self::backfill::Backfill;
+pub use self::backfill::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PAGE_PART_BYTES};
 use self::catch_up::CatchUp;
 use self::epochs::{EpochComponents, PendingChange};
 use self::liveness::Liveness;
@@ -50,7 +53,8 @@ use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message, PeerTab
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-const COUNTER_NAMES: [&str; 14] = [
+const COUNTER_NAMES: [&str; 15] = [
+    "backfill_invalid_pages",
     "discarded_overlays",
     "equivocations",
     "failed_rounds",
@@ -142,6 +146,7 @@ pub struct Engine {
     downloader: Downloader,
     block_sync: BlockSync,
     snapshot_sync: SnapshotSync,
+    backfill: Backfill,
     mempool: Mempool,
     gossip: Gossip,
     propagator: Propagator,
@@ -225,6 +230,7 @@ impl Engine {
             downloader,
             block_sync: BlockSync::default(),
             snapshot_sync: SnapshotSync::default(),
+            backfill: Backfill::default(),
             mempool,
             gossip,
             propagator,
@@ -277,6 +283,9 @@ impl Engine {
                 self.handle_restored_chunk(height, index, is_valid)
             }
             Event::RestoreSynced(height) => self.handle_restore_sync(height),
+            Event::BackfillJobFinished { missing_height, verdict } => {
+                self.finish_backfill_job(missing_height, verdict)
+            }
         }
         self.run_tasks();
     }
@@ -351,6 +360,7 @@ impl Engine {
             self.drop_removed_peers();
             self.maintain_quarantine();
             self.advance_sync();
+            self.advance_backfill();
         }
         self.check_round_timeouts();
     }

@@ -267,6 +267,7 @@ impl Engine {
         if is_ready {
             self.actions.push(Action::Execute(ExecutionJob::FinishRestore));
             self.increment_counter("restored_snapshots");
+            self.backfill.record_restore();
             self.executed_height = height;
             self.snapshot_sync.unsynced_height = Some(height);
             self.set_snapshot_stage(Stage::Idle, RETRY_DELAY);

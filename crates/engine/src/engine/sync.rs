@@ -6,6 +6,7 @@ use std::time::Duration;
 use jonquil_consensus::Input;
 use jonquil_types::{CertifiedBlock, Height, ValidatorIndex};
 
+use super::backfill::BACKFILL_SERVING_LIMIT;
 use super::{Engine, Task};
 use crate::download::{REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use crate::{Action, Message, SyncRequest, SyncResponse};
@@ -42,6 +43,7 @@ impl Engine {
             SyncRequest::Block(height) if peer.has_committed(height, now) => {
                 peer.redundant_sync_limiter.try_acquire(REDUNDANT_SERVING_LIMIT, now)
             }
+            SyncRequest::Page { .. } => peer.backfill_limiter.try_acquire(BACKFILL_SERVING_LIMIT, now),
             _ => peer.sync_limiter.try_acquire(SERVING_LIMIT, now),
         };
         if is_admitted {
@@ -74,6 +76,7 @@ impl Engine {
                     sync.pruned_peers.insert(from);
                 }
             }
+            SyncResponse::Page(part) => self.handle_page_part(from, part),
             SyncResponse::ChangeProofs(proofs) => self.handle_change_proofs(proofs),
             SyncResponse::Manifest(manifest) => self.handle_manifest(from, manifest),
             SyncResponse::Chunk { height, index, bytes } => self.handle_chunk(from, height, index, bytes),

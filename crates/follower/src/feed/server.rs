@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse, Verifier};
+use jonquil_engine::{PagePart, SubmissionError, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
 use jonquil_types::{Counters, Height, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
@@ -160,6 +160,10 @@ impl FeedServer {
             SyncRequest::Block(height) => self.publisher.find_block(height).map(SyncResponse::Block),
             SyncRequest::ChangeProofs(epoch) => {
                 Some(SyncResponse::ChangeProofs(self.verifier.get_history().list_proofs(epoch)))
+            }
+            // Only validators backfill, over the peer network.
+            SyncRequest::Page { height, offset } => {
+                Some(SyncResponse::Page(PagePart { height, offset, ..PagePart::default() }))
             }
             SyncRequest::Manifest | SyncRequest::Chunk { .. } => None,
         };

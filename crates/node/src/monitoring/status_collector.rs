@@ -13,8 +13,9 @@ use prometheus_client::metrics::info::Info;
 use super::Monitor;
 
 /// The entries of `EngineStatus::counters` that can decrease.
-const GAUGE_NAMES: [&str; 5] = [
+const GAUGE_NAMES: [&str; 6] = [
     "admission_rate_limit",
+    "backfill_height",
     "feed_connections",
     "quarantined_peers",
     "upstream_connections",

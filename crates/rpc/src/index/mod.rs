@@ -5,6 +5,7 @@
 //! log again. An entry is only a hint: the caller checks it against the block.
 
 mod accounts;
+mod gaps;
 mod store;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use jonquil_types::{ChainId, Height, TransactionId};
 use parking_lot::RwLock;
 
 pub use self::accounts::{AccountKey, AccountTable};
+use self::gaps::Gaps;
 use self::store::Store;
 use crate::{Backend, BackendError};
 
@@ -59,9 +61,8 @@ struct Memory {
     active: Run,
     /// The run that is being written.
     frozen: Option<Arc<Run>>,
-    /// The log lacked the block below this height when the index passed it.
-    first_height: Height,
-    /// Every block of the log up to this height is indexed, except those of `unreadable_heights`.
+    gaps: Gaps,
+    /// Every block of the log up to this height is indexed, except those of `gaps` and `unreadable_heights`.
     indexed_height: Height,
     /// At most one element per stored block. A damaged block must not hide all later ones.
     unreadable_heights: BTreeSet<Height>,
@@ -125,7 +126,7 @@ impl TransactionIndex {
         let live_heights = start_height + 1..start_height + 1;
         let memory = Memory {
             active: Run::default(),
-            first_height: Height(1),
+            gaps: Gaps::default(),
             frozen: None,
             indexed_height: Height(0),
             unreadable_heights: BTreeSet::new(),
@@ -175,9 +176,14 @@ impl TransactionIndex {
         self.memory.read().unreadable_heights.first().copied()
     }
 
-    /// Returns the height from which the index has no gap.
+    /// Returns the height from which the index has every transaction and every account.
     pub fn get_first_height(&self) -> Height {
-        self.memory.read().first_height
+        self.memory.read().gaps.output_height + 1
+    }
+
+    /// Returns the height from which the index has every transaction.
+    pub fn get_first_block_height(&self) -> Height {
+        self.memory.read().gaps.block_height + 1
     }
 
     /// Fails unless a lookup that starts now covers every stored block up to `height`.
@@ -241,7 +247,7 @@ impl Writer {
         let store = store.map_or_else(|| self.open_store(), Ok)?;
         self.write_run(&store)?;
         self.retry_unreadable_block();
-        Ok(self.index_stored_block())
+        Ok(self.index_stored_block() || self.index_backfilled_block())
     }
 
     fn open_store(&mut self) -> Result<Arc<Store>, BackendError> {
@@ -250,7 +256,7 @@ impl Writer {
             let store = Store::open_directory(&self.directory, &name)?;
             store.read_progress().map(|progress| (Arc::new(store), progress))
         };
-        let (store, progress) = match open() {
+        let (store, (last_height, mut gaps)) = match open() {
             Err(error) if !matches!(error, fjall::Error::Locked) => {
                 tracing::warn!(%error, directory = ?self.directory, "the transaction index is damaged; rebuilding it");
                 std::fs::remove_dir_all(&self.directory)?;
@@ -259,10 +265,11 @@ impl Writer {
             result => result?,
         };
         // An index that is ahead of a rolled-back log is not trusted past that log.
-        self.stored_height = self.start_height.min(*progress.end());
+        self.stored_height = self.start_height.min(last_height);
+        gaps.remove_above(self.stored_height);
         *self.index.store.write() = Some(store.clone());
         let mut memory = self.index.memory.write();
-        memory.first_height = (self.stored_height + 1).min(*progress.start());
+        memory.gaps = gaps;
         memory.advance_height(self.stored_height);
         Ok(store)
     }
@@ -285,10 +292,15 @@ impl Writer {
                 return Ok(());
             }
         };
-        store.set_retained_height(self.backend.get_lowest_height());
+        let retained_height = self.backend.get_lowest_height().min(progress + 1);
+        let gaps = {
+            let gaps = &mut self.index.memory.write().gaps;
+            gaps.add_missing_blocks(Height(1)..retained_height);
+            *gaps
+        };
         // The next start must find the unreadable blocks again.
         let complete_height = self.index.get_unreadable_height().map_or(progress, |height| height - 1);
-        store.write_run(&run, self.index.get_first_height()..=progress.min(complete_height))?;
+        store.write_run(&run, progress.min(complete_height), gaps, retained_height)?;
         self.stored_height = progress;
         self.index.memory.write().frozen = None;
         Ok(())
@@ -306,20 +318,35 @@ impl Writer {
         let earliest_height = self.backend.get_earliest_height();
         if height < earliest_height {
             let (mut memory, first_height) = (self.index.memory.write(), earliest_height.min(live_start));
-            memory.first_height = first_height;
+            memory.gaps.add_missing_blocks(height..first_height);
             memory.advance_height(first_height - 1);
             return true;
         }
-        match self.index_block(height) {
-            Ok(false) => return false,
-            Ok(true) => {}
-            Err(error) => {
-                tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
-                self.index.memory.write().unreadable_heights.insert(height);
-            }
+        let is_passed = self.pass_block(height);
+        if is_passed {
+            self.index.memory.write().advance_height(height);
         }
-        self.index.memory.write().advance_height(height);
-        true
+        is_passed
+    }
+
+    /// Indexes the highest block of the gaps, if the block log now has it with its receipts.
+    fn index_backfilled_block(&self) -> bool {
+        let height = self.index.memory.read().gaps.output_height;
+        let is_missing = || matches!(self.backend.read_certified_header(height), Ok(None));
+        let is_passed = height > Height(0) && !is_missing() && self.pass_block(height);
+        if is_passed {
+            self.index.memory.write().gaps.remove_above(height - 1);
+        }
+        is_passed
+    }
+
+    /// Indexes a block or records it as unreadable. Returns whether the block log has it.
+    fn pass_block(&self, height: Height) -> bool {
+        self.index_block(height).unwrap_or_else(|error| {
+            tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
+            self.index.memory.write().unreadable_heights.insert(height);
+            true
+        })
     }
 
     /// Returns whether the block log has a block at `height`.
@@ -331,7 +358,11 @@ impl Writer {
         } else {
             Vec::new()
         };
-        self.index.memory.write().insert_ids(height, ids, accounts);
+        let mut memory = self.index.memory.write();
+        memory.insert_ids(height, ids, accounts);
+        if stored.output.is_none() {
+            memory.gaps.add_missing_output(height);
+        }
         Ok(true)
     }
 

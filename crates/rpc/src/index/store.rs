@@ -17,13 +17,13 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use jonquil_types::Height;
 
 use super::accounts::AccountKey;
+use super::gaps::Gaps;
 use super::{Key, Location, Run};
 
 /// Part of the keyspace name. An index of another version is deleted and rebuilt.
-const FORMAT_VERSION: u32 = 2;
-/// The first byte of a key. The first two keys have no other.
-const FIRST_HEIGHT_TAG: u8 = 0;
-const LAST_HEIGHT_TAG: u8 = 1;
+const FORMAT_VERSION: u32 = 3;
+/// The first byte of a key. Followed by 0 for the last indexed height, and by 1 to 3 for the fields of [`Gaps`].
+const PROGRESS_TAG: u8 = 1;
 /// Followed by a [`Key`]. The value is `height << INDEX_BITS | index`.
 const TRANSACTION_TAG: u8 = 2;
 /// Followed by an [`AccountKey`] and a height. The value is empty.
@@ -128,16 +128,18 @@ impl Store {
         Ok(Self { keyspace: database.keyspace(&name, build_options)?, filter, _database: database })
     }
 
-    /// Later compactions drop the entries below `height`.
-    pub fn set_retained_height(&self, height: Height) {
-        self.filter.0.store(height.0, Ordering::Relaxed);
-    }
-
-    /// Returns the heights of which every block is stored.
-    pub fn read_progress(&self) -> fjall::Result<RangeInclusive<Height>> {
-        let read_height =
-            |tag| fjall::Result::Ok(self.keyspace.get([tag])?.map_or(0, |value| decode_integer(&value)));
-        Ok(Height(read_height(FIRST_HEIGHT_TAG)?)..=Height(read_height(LAST_HEIGHT_TAG)?))
+    /// Returns the height up to which every block is stored, and the exceptions.
+    pub fn read_progress(&self) -> fjall::Result<(Height, Gaps)> {
+        let read_height = |field: u8| {
+            let value = self.keyspace.get([PROGRESS_TAG, field])?;
+            fjall::Result::Ok(Height(value.map_or(0, |value| decode_integer(&value))))
+        };
+        let gaps = Gaps {
+            complete_height: read_height(1)?,
+            block_height: read_height(2)?,
+            output_height: read_height(3)?,
+        };
+        Ok((read_height(0)?, gaps))
     }
 
     pub fn read_location(&self, key: Key) -> fjall::Result<Option<Location>> {
@@ -154,11 +156,22 @@ impl Store {
         entries.next().map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
     }
 
-    /// Stores `run` together with `progress`.
-    pub fn write_run(&self, run: &Run, progress: RangeInclusive<Height>) -> fjall::Result<()> {
+    /// Stores `run` together with the progress. Later compactions drop the entries below `retained_height`,
+    /// which `gaps` must cover.
+    pub fn write_run(
+        &self,
+        run: &Run,
+        last_height: Height,
+        gaps: Gaps,
+        retained_height: Height,
+    ) -> fjall::Result<()> {
+        // A backfill lowers the height. It rises only once the gap that this causes is durable.
+        self.filter.0.fetch_min(retained_height.0, Ordering::Relaxed);
         let mut ingestion = self.keyspace.start_ingestion()?;
-        ingestion.write([FIRST_HEIGHT_TAG], encode_integer(progress.start().0))?;
-        ingestion.write([LAST_HEIGHT_TAG], encode_integer(progress.end().0))?;
+        let heights = [last_height, gaps.complete_height, gaps.block_height, gaps.output_height];
+        for (height, field) in heights.into_iter().zip(0..) {
+            ingestion.write([PROGRESS_TAG, field], encode_integer(height.0))?;
+        }
         let mut locations: Vec<_> = run.locations.iter().map(|(key, location)| (*key, *location)).collect();
         locations.sort_unstable_by_key(|(key, _)| *key);
         for (key, Location { height, index }) in locations {
@@ -175,6 +188,8 @@ impl Store {
         for key in account_keys {
             ingestion.write(encode_key(ACCOUNT_TAG, key), [])?;
         }
-        ingestion.finish()
+        ingestion.finish()?;
+        self.filter.0.store(retained_height.0, Ordering::Relaxed);
+        Ok(())
     }
 }

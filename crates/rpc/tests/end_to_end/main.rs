@@ -2,6 +2,7 @@
 
 mod account_history;
 mod account_streams;
+mod backfill;
 mod failover;
 mod history;
 mod lying_nodes;

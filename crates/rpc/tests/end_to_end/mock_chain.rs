@@ -46,6 +46,7 @@ struct Ledger {
     damaged_height: Option<Height>,
     block_time: Option<Timestamp>,
     first_stored_height: Height,
+    first_output_height: Height,
     pending_change: Option<Arc<SignedChange>>,
 }
 
@@ -249,6 +250,11 @@ impl Chain {
         self.ledger.lock().first_stored_height = height;
     }
 
+    /// The nodes that start later have no receipts below `height`.
+    pub fn set_first_output_height(&self, height: Height) {
+        self.ledger.lock().first_output_height = height;
+    }
+
     /// No node can read the block at `height` from its disk.
     pub fn set_damaged_height(&self, height: Option<Height>) {
         self.ledger.lock().damaged_height = height;
@@ -290,6 +296,8 @@ impl Chain {
             .for_each(|block| backend.store_block(block));
         let first_height = self.ledger.lock().first_stored_height;
         backend.block_log.lock().retain(|height, _| *height >= first_height);
+        let first_height = self.ledger.lock().first_output_height;
+        backend.block_log.lock().range_mut(..first_height).for_each(|(_, stored)| stored.output = None);
         let config = RpcConfig {
             listen_address: ([127, 0, 0, 1], port).into(),
             index_directory: directory.path().join("index"),

@@ -25,7 +25,7 @@ fn build_old_chain() -> Arc<Chain> {
 }
 
 /// Waits while the node rebuilds its index, and returns the status or the name of the error.
-async fn fetch_verdict(node: &Node, method: &str, parameters: Value) -> Value {
+pub async fn fetch_verdict(node: &Node, method: &str, parameters: Value) -> Value {
     let (mut connection, mut verdict) = (RawConnection::connect_to(&node.get_endpoint()).await, Value::Null);
     wait_until(async || {
         let response = connection.call_method(method, parameters.clone()).await;

@@ -2,22 +2,26 @@
 //!
 //! A segment is never appended to after a restart, so a torn tail needs no repair. A commit that does
 //! not follow the previous one starts a new segment; where segments overlap, the newest copy wins.
+//! Either all commits of a segment have receipts or none has, so one read tells which it lacks.
 
+mod backfill;
 mod reader;
 mod segment;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use jonquil_types::{Block, BlockId, BlockRecord, CertifiedBlock, ExecutionOutput, Height};
 use parking_lot::RwLock;
 
+pub use self::backfill::BackfillWriter;
 pub use self::reader::BlockReader;
 use self::reader::Catalog;
 pub use self::segment::StoredCommit;
 use self::segment::{
-    DIRECTORY, LOG_FORMAT, RecordKind, SegmentRange, UndecidedBody, UnsealedSegment, format_log_path,
-    open_log, parse_log_name, read_record,
+    DIRECTORY, FIRST_BACKFILL_SEQUENCE, LOG_FORMAT, RecordKind, SegmentRange, UndecidedBody, UnsealedSegment,
+    append_commit_records, format_log_path, is_backfilled, open_log, parse_log_name, read_record,
 };
 use crate::disk::Disk;
 use crate::error::{IoContext, StorageResult, discard_damage};
@@ -31,6 +35,9 @@ pub struct BlockLog {
     reader: BlockReader,
     writer: FrameWriter,
     segment_bytes: u64,
+    /// Whether the commits of the active segment have receipts; `None` before the first.
+    has_outputs: Option<bool>,
+    next_backfill_sequence: u64,
 }
 
 impl BlockLog {
@@ -39,7 +46,8 @@ impl BlockLog {
         let names = prepare_directory(&*disk, DIRECTORY)?;
         let mut sequences: BTreeSet<u64> = names.iter().filter_map(|name| parse_log_name(name)).collect();
         let indexed: Vec<_> = names.iter().filter_map(|name| SegmentRange::parse_index_name(name)).collect();
-        let last_sequence = sequences.iter().copied().chain(indexed.iter().map(|range| range.sequence)).max();
+        let used: BTreeSet<u64> =
+            sequences.iter().copied().chain(indexed.iter().map(|range| range.sequence)).collect();
         let (mut sealed, orphans): (Vec<_>, Vec<_>) =
             indexed.into_iter().partition(|range| sequences.contains(&range.sequence));
         orphans.iter().try_for_each(|range| range.remove_files(&*disk))?;
@@ -50,14 +58,33 @@ impl BlockLog {
             .into_iter()
             .map(|sequence| recover_segment(&*disk, sequence))
             .collect::<Result<_, _>>()?;
-        let next_sequence = last_sequence.map_or(0, |sequence| sequence.saturating_add(1));
+        let find_next_sequence =
+            |range: Range<u64>| used.range(range.clone()).next_back().map_or(range.start, |last| last + 1);
+        let next_sequence = find_next_sequence(0..FIRST_BACKFILL_SEQUENCE);
+        let next_backfill_sequence = find_next_sequence(FIRST_BACKFILL_SEQUENCE..u64::MAX);
         let (writer, active) = start_segment(&*disk, next_sequence, &unsealed)?;
         for segment in &unsealed {
             sealed.extend(segment.seal_files(&*disk)?);
         }
-        sealed.sort_by_key(|range| range.sequence);
+        sealed.sort_by_key(|range| (!is_backfilled(range.sequence), range.sequence));
         let catalog = Arc::new(RwLock::new(Catalog { sealed, active, synced_height: Height(0) }));
-        Ok(Self { reader: BlockReader { disk, catalog }, writer, segment_bytes })
+        Ok(Self {
+            reader: BlockReader { disk, catalog },
+            writer,
+            segment_bytes,
+            has_outputs: None,
+            next_backfill_sequence,
+        })
+    }
+
+    /// Call it at most once, because two writers would use the same file names.
+    pub fn create_backfill_writer(&self) -> BackfillWriter {
+        BackfillWriter {
+            reader: self.reader.clone(),
+            segment_bytes: self.segment_bytes,
+            next_sequence: self.next_backfill_sequence,
+            open_segment: None,
+        }
     }
 
     pub fn get_reader(&self) -> &BlockReader {
@@ -127,20 +154,13 @@ impl BlockLog {
         output: Option<&ExecutionOutput>,
     ) -> StorageResult<()> {
         let height = certified.block.get_height();
-        if !self.reader.catalog.read().active.accepts_height(height) {
+        let is_other_kind = self.has_outputs.is_some_and(|has_outputs| has_outputs != output.is_some());
+        if is_other_kind || !self.reader.catalog.read().active.accepts_height(height) {
             self.rotate_segment()?;
         }
+        self.has_outputs = Some(output.is_some());
         let body_offset = self.append_body(&certified.block)?;
-        let append_receipts =
-            |output: &ExecutionOutput| self.writer.append_value(&(RecordKind::Receipts, &output.receipts));
-        let commit = StoredCommit {
-            header: certified.block.get_header().clone(),
-            certificate: certified.certificate.clone(),
-            result: output.map(|output| output.result),
-            body_offset,
-            receipts_offset: output.map(append_receipts).transpose()?,
-        };
-        let offset = self.writer.append_value(&(RecordKind::Commit, commit))?;
+        let offset = append_commit_records(&mut self.writer, certified, output, body_offset)?;
         self.reader.catalog.write().active.add_commit(height, offset);
         // Right after a commit there is normally no undecided body to copy.
         if self.writer.get_size() >= self.segment_bytes { self.rotate_segment() } else { Ok(()) }
@@ -153,7 +173,7 @@ impl BlockLog {
         let (writer, active) =
             start_segment(disk, previous.sequence.saturating_add(1), std::slice::from_ref(&previous))?;
         let range = previous.seal_files(disk)?;
-        self.writer = writer;
+        (self.writer, self.has_outputs) = (writer, None);
         let mut catalog = self.reader.catalog.write();
         catalog.sealed.extend(range);
         catalog.active = active;

@@ -9,14 +9,16 @@ use jonquil_types::{
 };
 use parking_lot::RwLock;
 
-use super::segment::{RecordKind, SegmentRange, StoredCommit, UnsealedSegment, open_log, read_record};
+use super::segment::{
+    RecordKind, SegmentRange, StoredCommit, UnsealedSegment, is_backfilled, open_log, read_record,
+};
 use crate::disk::Disk;
-use crate::error::{StorageError, StorageResult};
+use crate::error::{StorageError, StorageResult, discard_damage};
 use crate::frame::FrameReader;
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    /// In ascending order of sequence. Ranges overlap where heights were written again.
+    /// The backfilled segments, then the live ones in ascending order of sequence. Ranges overlap where heights were written again.
     pub sealed: Vec<SegmentRange>,
     pub active: UnsealedSegment,
     pub synced_height: Height,
@@ -36,18 +38,26 @@ impl Catalog {
     fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
         self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
     }
+
+    /// Returns the newest live segment. A backfilled one ends above it only if a start has discarded its successors.
+    fn find_last_range(&self) -> Option<SegmentRange> {
+        let backfilled = self.sealed.iter().take_while(|range| is_backfilled(range.sequence)).copied();
+        backfilled.chain(self.iter_ranges().next()).max_by_key(|range| range.last_height)
+    }
 }
 
 impl BlockReader {
     /// Returns the height of the commit that was written last.
     pub fn get_last_height(&self) -> Option<Height> {
-        self.catalog.read().iter_ranges().next().map(|range| range.last_height)
+        self.catalog.read().find_last_range().map(|range| range.last_height)
     }
 
     /// Returns the lowest height from which every block up to the last height is stored.
     pub fn get_earliest_height(&self) -> Option<Height> {
-        let mut ranges: Vec<_> = self.catalog.read().iter_ranges().collect();
-        let first_height = ranges.first()?.first_height;
+        let catalog = self.catalog.read();
+        let (first_height, mut ranges) =
+            (catalog.find_last_range()?.first_height, Vec::from_iter(catalog.iter_ranges()));
+        drop(catalog);
         ranges.sort_by_key(|range| Reverse(range.last_height));
         Some(ranges.iter().fold(first_height, |earliest, range| {
             if range.contains_height(earliest - 1) { range.first_height } else { earliest }
@@ -57,6 +67,21 @@ impl BlockReader {
     /// Returns the lowest stored height, which may precede a gap.
     pub fn get_lowest_height(&self) -> Option<Height> {
         self.catalog.read().iter_ranges().map(|range| range.first_height).min()
+    }
+
+    /// Returns the highest height up to `height` that lacks its block or its receipts, or 0 if none does.
+    /// It reads one commit per segment, and so finds no damage in the others.
+    pub fn find_missing_height(&self, mut height: Height) -> StorageResult<Height> {
+        'heights: loop {
+            for (range, known_offset) in self.locate_copies(height) {
+                let opened = discard_damage(self.open_commit(range, known_offset, height))?;
+                if height > Height(0) && opened.is_some_and(|(_, commit)| commit.result.is_some()) {
+                    height = range.first_height - 1;
+                    continue 'heights;
+                }
+            }
+            return Ok(height);
+        }
     }
 
     /// Returns the last height at the latest `BlockLog::sync_records`, or 0 before the first.

@@ -4,10 +4,13 @@
 //! segment. `<sequence>-<first height>-<last height>.index` seals it: one fixed-size frame per height
 //! with the offset of the commit record. The heights are in the name so that a start only lists files.
 
+use std::collections::VecDeque;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{BlockId, Certificate, CertifiedHeader, ExecutionResult, Header, Height};
+use jonquil_types::{
+    BlockId, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, ExecutionResult, Header, Height,
+};
 
 use crate::disk::Disk;
 use crate::error::{IoContext, StorageResult};
@@ -15,6 +18,8 @@ use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_fi
 
 pub(super) const DIRECTORY: &str = "blocks";
 pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 1 };
+/// Segments from this sequence on are backfilled: their records are in descending order of height.
+pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
 const INDEX_ENTRY_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
 
@@ -57,7 +62,8 @@ pub(super) struct UndecidedBody {
 pub(super) struct UnsealedSegment {
     pub sequence: u64,
     pub first_height: Height,
-    pub commit_offsets: Vec<u64>,
+    /// In ascending order of height.
+    pub commit_offsets: VecDeque<u64>,
     /// Oldest first.
     pub undecided_bodies: Vec<UndecidedBody>,
 }
@@ -85,6 +91,29 @@ pub(super) fn open_log(disk: &dyn Disk, sequence: u64) -> StorageResult<FrameRea
 
 pub(super) fn read_record<T: BorshDeserialize>(log: &FrameReader, offset: u64) -> StorageResult<T> {
     log.read_value::<(RecordKind, T)>(offset).map(|(_, value)| value)
+}
+
+pub(super) fn is_backfilled(sequence: u64) -> bool {
+    sequence >= FIRST_BACKFILL_SEQUENCE
+}
+
+/// Writes the receipts and the commit of the body at `body_offset`, and returns the offset of the commit.
+pub(super) fn append_commit_records(
+    writer: &mut FrameWriter,
+    certified: &CertifiedBlock,
+    output: Option<&ExecutionOutput>,
+    body_offset: u64,
+) -> StorageResult<u64> {
+    let append_receipts =
+        |output: &ExecutionOutput| writer.append_value(&(RecordKind::Receipts, &output.receipts));
+    let commit = StoredCommit {
+        header: certified.block.get_header().clone(),
+        certificate: certified.certificate.clone(),
+        result: output.map(|output| output.result),
+        body_offset,
+        receipts_offset: output.map(append_receipts).transpose()?,
+    };
+    writer.append_value(&(RecordKind::Commit, commit))
 }
 
 impl SegmentRange {
@@ -140,6 +169,7 @@ impl UnsealedSegment {
             // Both other records start with the header.
             let header = Header::deserialize(&mut payload)?;
             match kind {
+                RecordKind::Body if is_backfilled(sequence) => {}
                 RecordKind::Body => segment.add_body(UndecidedBody {
                     height: header.height,
                     block_id: header.compute_id(),
@@ -160,7 +190,10 @@ impl UnsealedSegment {
     }
 
     pub fn accepts_height(&self, height: Height) -> bool {
-        self.get_range().is_none_or(|range| range.last_height + 1 == height)
+        self.get_range().is_none_or(|range| match is_backfilled(self.sequence) {
+            true => range.first_height == height + 1,
+            false => range.last_height + 1 == height,
+        })
     }
 
     pub fn find_body(&self, block_id: BlockId) -> Option<UndecidedBody> {
@@ -176,10 +209,12 @@ impl UnsealedSegment {
     }
 
     pub fn add_commit(&mut self, height: Height, offset: u64) {
-        if self.commit_offsets.is_empty() {
+        if self.commit_offsets.is_empty() || height < self.first_height {
             self.first_height = height;
+            self.commit_offsets.push_front(offset);
+        } else {
+            self.commit_offsets.push_back(offset);
         }
-        self.commit_offsets.push(offset);
         self.undecided_bodies.retain(|body| body.height > height);
     }
 

@@ -7,13 +7,13 @@ use jonquil_types::{BlockRecord, Height};
 use crate::fixtures::*;
 
 /// Holds three test blocks.
-const SEGMENT_BYTES: u64 = 2500;
+pub const SEGMENT_BYTES: u64 = 2500;
 
-fn open_log(disk: &SimulatedDisk) -> BlockLog {
+pub fn open_log(disk: &SimulatedDisk) -> BlockLog {
     BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).unwrap()
 }
 
-fn write_commits(log: &mut BlockLog, heights: RangeInclusive<u64>) {
+pub fn write_commits(log: &mut BlockLog, heights: RangeInclusive<u64>) {
     heights.for_each(|height| log.append_record(&build_commit(height)).unwrap());
     log.sync_records().unwrap();
 }
@@ -24,7 +24,7 @@ fn build_disk(heights: RangeInclusive<u64>) -> SimulatedDisk {
     disk
 }
 
-fn assert_commits(reader: &BlockReader, heights: RangeInclusive<u64>) {
+pub fn assert_commits(reader: &BlockReader, heights: RangeInclusive<u64>) {
     for height in heights {
         assert_eq!(reader.read_block(Height(height)).unwrap(), Some(build_certified_block(height)));
         assert_eq!(reader.read_output(Height(height)).unwrap(), Some(build_output(height)));

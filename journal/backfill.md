@@ -1,0 +1,69 @@
+# Backfill
+
+## Problem
+
+A validator that restored a snapshot never fetched the blocks that it skipped, nor the receipts of the two minutes that come with
+the snapshot. With default settings, replacing the disks one at a time therefore erased the last copy of confirmed transactions and
+receipts. The [review of the caveats](caveat-review.md) found it.
+
+## Options
+
+Only the design in bold was built; the others were rejected by reasoning.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Source of receipts | Execute the old blocks again | Needs a second state in memory, and a start from genesis |
+| | **Fetch them, and compare their roots with the certified result** | Costs only hashing |
+| Direction | Oldest first | Only certificates vouch for a block, and retired keys can sign those |
+| | **Newest first** | Each block has the ID that its stored child names, and the usable history grows from the first page |
+| Transport | `SyncRequest::Block` and a request for receipts | Decodes on the network thread, and shares the serving queue with peers that catch up. The limit on requests for blocks that a voter already has is one in 4 s |
+| | **Opaque pages of about 1 MiB, in parts** | One request in flight bounds the memory. A 16 MiB block with its receipts exceeds the message limit, so without parts one such block would end every backfill |
+| Peer | The `Downloader` of block sync | Its 1.5 s timeout is too short for a rate-limited queue, and it never concludes that no peer has an item |
+| | **The round-robin of `Peers`, staying with a peer while its pages are full and prompt** | A liar or a slow peer costs one request per round |
+| Storage | Through the live writer | Its queue is on the path of each vote, and its last write defines the last height |
+| | **Own segments in a range of sequences that ranks below the live ones** | Shares only the catalog. The scan that recovers a live segment also recovers these |
+| What is missing | A marker file | A second source of truth, which must survive each crash in step with the log |
+| | **Read one commit per segment** | Needs only that a segment does not mix commits with and without receipts |
+
+The cost of this simplicity is that the blocks which came with the snapshot are fetched and stored again: 0.6 GB in the run below.
+
+## What else had to change
+
+- RPC read the start of its history after a lookup, because only retention moved it. Once it can also fall, a lookup that missed
+  could be followed by a start of 1, and give a false `unknown`. The start is now the greater of its values before and after.
+- The index passed a block without receipts as complete, although it lacked that block's makers. It now records such heights and the
+  missing blocks as one range, which it indexes from the top as the log gains them. Heights that its compaction drops join that
+  range first, since removing `retained_blocks` brings them back.
+- The roots do not cover bytes after the last receipt, nor an empty topic 0. A client ignores them, but a validator would have stored
+  and served them. Both now use one check that rejects them.
+
+## Cost
+
+Four validators on one shared 32-core machine with emulated latency, 100,000 accounts and 20,000 tx/s. After 150 s one validator lost
+its data and restored a snapshot at height 1,024. Six runs of 15 s followed, alternately with `backfill_bytes_per_second = 1` and the
+default, each after a restart of that validator. Other work kept the load average between 13 and 24, so the figures are noisy.
+
+| | Off | On |
+|---|---|---|
+| Confirm p50, ms | 367, 361, 357 | 363, 356, 359 |
+| Confirm p99, ms | 505, 499, 486 | 501, 492, 492 |
+| Cores of the restored validator | 0.93, 1.00, 0.99 | 1.01, 1.05, 1.04 |
+| Of those, the `backfill` thread | 0 | 0.04, 0.06, 0.04 |
+| Cores of the peers' `serving-pages` threads together | 0 | 0.04, 0.05, 0.04 |
+| Its received MB/s | 5.2, 5.3, 5.3 | 10.5, 12.2, 10.2 |
+| Its peak RSS, MiB | 399, 398, 402 | 427, 424, 414 |
+
+The backfill got 5 to 7 MB/s of its limit of 8, and the chain grows by 5.7. It waits for each page before it asks for the next,
+so the round trip counts. The last 653 blocks took 114 s, `earliestHeight` was 1 another 0.2 s later, and with its peers stopped the
+validator proved a transaction of height 30. The cost on validators that are limited to two cores, and with more than four, was not measured.
+
+## What failed
+
+The first test on real processes restored no snapshot: block sync continues while the manifests are collected, and it finished a short
+chain first. A fixed payment height of 480 passed on a busy machine and failed on an idle one. The test now repeats a payment
+and the loss of a disk until a backfilled segment has that payment, and at the end every validator must prove every payment.
+
+## Open
+
+A height that no peer has stops the backfill, although peers may have lower ones. Only validators are sources, so an archive
+follower cannot refill the validators. Damage inside a segment still needs `recover blocks`.
