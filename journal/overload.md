@@ -8,7 +8,8 @@ Figures are from four validators pinned to two cores each, with emulated latency
 a shared 32-core machine. Its load average was 25-90, and the other work was not kept off those cores. Nothing here was
 run on more than four validators, except the model.
 
-The sections up to [A standing limit](#a-standing-limit) describe the first throttle, which that section replaces.
+The sections up to [A standing limit](#a-standing-limit) describe the throttle that is in use. That section describes a
+replacement, which is commit `4d075c0` and was reverted.
 
 ## Design
 
@@ -24,8 +25,8 @@ These alternatives were rejected by reasoning, not measured:
 - **Ask the mempool whether a resend is pending.** That is a round trip through the engine thread. A table of verified
   IDs also removes the second check of a transaction that arrives by both gossip and repair.
 
-The controller was tested on virtual time with 4 and 40 nodes, even and uneven ingress, and either bottleneck:
-at five times the capacity, goodput is 85-105% of it, and bursts and a 1.9 s
+The controller is tested on virtual time with 4 and 40 nodes, even and uneven ingress, and either bottleneck
+(`crates/node/src/admission/tests.rs`): at five times the capacity, goodput is 85-105% of it, and bursts and a 1.9 s
 outage cause no refusal.
 
 ## Measurements
@@ -126,16 +127,16 @@ pair of rows alternated. Times are ms. The parts of the change were not measured
 | Before | 1,080; 1,200; 1,630 | 2,150; 1,190; 1,300 | 5,890; 2,250; 2,970 | 1,460; 1,020; 1,250 | None; 7,176; none | 446, 0, 1 |
 | First version | 828, 463, 398 | 469, 526, 483 | 1,960; 1,750; 1,590 | 454, 507, 465 | 1,120; 858; 939 | 0 |
 | Before | 1,040; 1,470; 1,310 | 1,300; 1,860; 1,650 | 3,410; 4,330; 4,140 | 1,160; 1,390; 1,200 | 15,263; none; none | 0, 4, 2 |
-| Kept | 437, 472, 381 | 591, 586, 570 | 1,720; 1,710; 1,830 | 566, 557, 553 | 1,163; 1,472; 1,231 | 0 |
+| Second version | 437, 472, 381 | 591, 586, 570 | 1,720; 1,710; 1,830 | 566, 557, 553 | 1,163; 1,472; 1,231 | 0 |
 
 Before the surge the confirm p99 was 600 to 617 with no refusal, against 611, 616 and one run with 5,659 refusals. The first version
-took the slow blocks of the onset for a verdict on the rate, and four validators then needed 6 s to regain theirs. The kept one
+took the slow blocks of the onset for a verdict on the rate, and four validators then needed 6 s to regain theirs. The second
 waits 1.5 s, and ranks cancels before post-only orders.
 
 **Over 1% of the fair cancels are still not confirmed, in every run of every build,** in the first two seconds and in some later ones. The
 gap misses 400 ms in two runs of three. Nothing here was run at 100 validators.
 
-| Four validators on two cores each | Before | Kept |
+| Four validators on two cores each | Before | Second version |
 |---|---|---|
 | Confirmed per s of 120,000 offered | 50,300; 50,000; 45,700 | 47,700; 45,700; 44,500 |
 | Gap p99 then | 275, 287, 263 | 318, 393, 342 |
@@ -145,3 +146,18 @@ gap misses 400 ms in two runs of three. Nothing here was run at 100 validators.
 
 So a small saturated network loses about 6%, because the rate oscillates, and a starved machine refuses more. The pauses did not
 reproduce the 3,975 refusals of one 400 s run at 20,000 tx/s, whose cause remains unknown.
+
+### Why it was reverted
+
+At 100 validators it refused ordinary load. These runs of 27 to 32 s at 20,000 tx/s were on the same machines, the old throttle last.
+
+| | With the standing limit | Without |
+|---|---|---|
+| Healthy: refused to the client | 0, 0, 395 | 0 |
+| Healthy: refused by a node, mostly accepted by the next | 31,946; 6,160; 19,869 | 54 |
+| 33 validators frozen: refused to the client | 6,927 (1.3%, until the end of the run), 0, 0 | 0, 0 |
+
+Probably the start of a load or the resends at an outage start the throttle. An outage then makes every gap slow, which holds each node
+at its earlier rate, while the surviving nodes have to take the dead ones' share too. Refusing a sustainable load is worse than slow blocks
+in a fivefold surge, whose target was missed either way. The surge itself was not run at 100. A second attempt should start only on a surge that
+lasts, and must not read the gaps of an outage as overload.

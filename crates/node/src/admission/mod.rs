@@ -5,10 +5,7 @@
 //! batches were taken, so any number of threads keeps the order of each account.
 
 mod capacity;
-#[cfg(test)]
-mod model_tests;
 mod queues;
-mod surge;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -18,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jonquil_engine::{Event, TransactionSource};
+use jonquil_exchange::classify_payload;
 use jonquil_rpc::Admission;
 use jonquil_types::{CachingVerifier, Counters, EngineStatus, Transaction, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
@@ -64,7 +62,8 @@ impl AdmissionState {
     }
 
     fn take_token(&mut self, transaction: &Transaction) -> bool {
-        let compute_rank = || self.usage.compute_rank(transaction.get_signer(), transaction.get_payload());
+        let compute_rank =
+            || self.usage.compute_rank(transaction.get_signer(), classify_payload(transaction.get_payload()));
         let is_admitted = self.throttle.take_token(compute_rank);
         self.refused_transaction_count += u64::from(!is_admitted);
         is_admitted
@@ -85,7 +84,7 @@ impl AdmissionVerifier {
         let now = Instant::now();
         let state = AdmissionState {
             queues: Queues::new(validator_count),
-            throttle: Throttle::new(CapacityEstimator::new(thread_count), now),
+            throttle: Throttle::new(CapacityEstimator::new(thread_count), validator_count, now),
             usage: AccountUsage::new(now),
             next_batch_at: now,
             is_accumulating: false,
@@ -108,6 +107,9 @@ impl AdmissionVerifier {
     pub(crate) fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
         let mut state = self.state.lock();
         state.update_throttle(Instant::now());
+        if state.throttle.get_rate_limit().is_none() {
+            return vec![true; transactions.len()];
+        }
         let cached = self.verifier.find_cached(transactions);
         transactions.iter().zip(cached).map(|(item, is_cached)| is_cached || state.take_token(item)).collect()
     }

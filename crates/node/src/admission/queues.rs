@@ -47,15 +47,23 @@ struct JobQueue {
     jobs: VecDeque<Job>,
     byte_count: usize,
     transaction_count: usize,
-    /// Since the last `take_traffic`.
-    arrived_count: usize,
+    flow: Flow,
 }
 
-/// What arrived in one sampling interval.
+/// The transactions that entered and left one queue since the last `take_traffic`.
+#[derive(Clone, Copy, Default)]
+pub struct Flow {
+    pub arrived_count: usize,
+    pub served_count: usize,
+}
+
+/// Transaction counts of one sampling interval.
+#[derive(Default)]
 pub struct Traffic {
-    /// Transactions from the origins that are not flooding.
-    pub gossip_count: usize,
-    pub validator_count: usize,
+    /// From clients and from the origins that are not flooding.
+    pub arrived_count: usize,
+    pub submitted_count: usize,
+    pub origins: Vec<Flow>,
 }
 
 pub struct Queues {
@@ -84,7 +92,7 @@ impl JobQueue {
     fn push_job(&mut self, job: Job, is_urgent: bool) {
         self.byte_count += job.byte_count;
         self.transaction_count += job.transactions.len();
-        self.arrived_count += job.transactions.len();
+        self.flow.arrived_count += job.transactions.len();
         if is_urgent { &mut self.urgent_jobs } else { &mut self.jobs }.push_back(job);
     }
 
@@ -92,6 +100,7 @@ impl JobQueue {
         let job = self.urgent_jobs.pop_front().or_else(|| self.jobs.pop_front())?;
         self.byte_count -= job.byte_count;
         self.transaction_count -= job.transactions.len();
+        self.flow.served_count += job.transactions.len();
         Some(job)
     }
 
@@ -208,18 +217,24 @@ impl Queues {
     /// refusals by flooding. If more are late, this node is the slow one.
     fn iter_counted_queues(&self, now: Instant) -> impl Iterator<Item = &JobQueue> {
         let is_slow = 3 * self.gossip.iter().filter(|queue| queue.is_late(now)).count() > self.gossip.len();
-        self.gossip.iter().filter(move |queue| is_slow || !queue.is_late(now))
+        self.gossip.iter().filter(move |queue| is_slow || !queue.is_late(now)).chain([&self.submissions])
     }
 
     pub fn count_backlog(&self, now: Instant) -> usize {
-        self.iter_counted_queues(now).chain([&self.submissions]).map(|queue| queue.transaction_count).sum()
+        self.iter_counted_queues(now).map(|queue| queue.transaction_count).sum()
     }
 
     /// Returns the traffic since the last call.
     pub fn take_traffic(&mut self, now: Instant) -> Traffic {
-        let gossip_count = self.iter_counted_queues(now).map(|queue| queue.arrived_count).sum();
-        self.gossip.iter_mut().for_each(|queue| queue.arrived_count = 0);
-        Traffic { gossip_count, validator_count: self.gossip.len() }
+        let traffic = Traffic {
+            arrived_count: self.iter_counted_queues(now).map(|queue| queue.flow.arrived_count).sum(),
+            submitted_count: self.submissions.flow.arrived_count,
+            origins: self.gossip.iter().map(|queue| queue.flow).collect(),
+        };
+        for queue in self.gossip.iter_mut().chain([&mut self.submissions]) {
+            queue.flow = Flow::default();
+        }
+        traffic
     }
 }
 

@@ -4,17 +4,14 @@ use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 use foldhash::quality::RandomState;
-use jonquil_exchange::{Operation, classify_payload, decode_payload};
 use jonquil_types::{Address, Priority};
 
 /// Accounts that share a counter are ranked by their sum. The hash is keyed, so nobody can choose to.
 const COUNTER_COUNT: usize = 1 << 17;
 const HALF_LIFE: Duration = Duration::from_millis(500);
-/// A rank is the base-2 logarithm of the use, plus an offset unless it is a cancel's. A post-only order thus
-/// precedes the `Normal` transaction of an idle account until its own account sends about 85 per second, and
-/// a flood of orders or cancels starves nobody.
-const POST_ONLY_RANK_OFFSET: f64 = 3.0;
-const NORMAL_RANK_OFFSET: f64 = 9.0;
+/// A rank is the base-2 logarithm of the use. A `High` transaction thus precedes the `Normal` one of an idle
+/// account until its own account sends about 85 per second, and a flood of `High` ones starves nobody.
+const NORMAL_RANK_OFFSET: f64 = 6.0;
 /// Above every rank.
 const RANK_LIMIT: f64 = NORMAL_RANK_OFFSET + u16::BITS as f64 + 1.0;
 
@@ -48,15 +45,8 @@ impl AccountUsage {
     }
 
     /// Returns a number from 0, which is admitted first, to below 1.
-    pub fn compute_rank(&self, account: Address, payload: &[u8]) -> f64 {
-        let is_order = |item: &Operation| matches!(item, Operation::Place { .. } | Operation::Replace { .. });
-        let has_order =
-            || decode_payload(payload).is_ok_and(|view| view.operation.get_items().iter().any(is_order));
-        let offset = match classify_payload(payload) {
-            Priority::Normal => NORMAL_RANK_OFFSET,
-            Priority::High if has_order() => POST_ONLY_RANK_OFFSET,
-            Priority::High => 0.0,
-        };
+    pub fn compute_rank(&self, account: Address, priority: Priority) -> f64 {
+        let offset = if priority == Priority::High { 0.0 } else { NORMAL_RANK_OFFSET };
         (offset + (1.0 + f64::from(self.counters[self.get_counter_index(account)])).log2()) / RANK_LIMIT
     }
 }
