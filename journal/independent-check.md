@@ -256,3 +256,7 @@ were reported. An earlier run, before the two fixes, passed too.
 
 Before the fixes, `check_network.py` passed its 19 checks and reported its 83 falsified records on local validators without faults: 7 at 10,000 tx/s for
 30 s, and 100 at 1,000 tx/s for 60 s. On the 100 its final reads took 21 s.
+
+After the backfill and the revert of the standing limit, on `d4aba4e`, all seven scenarios passed their 22 checks again and reported all 808
+falsified records. On separate machines, with 100 validators at 20,000 tx/s for 50 s and 33 of them faulty, `check_network.py` passed its 19 checks
+on 10,936 calls, 275 blocks and 1,000,691 transactions, and reported its 83 falsified records. `jonquil check` passed on all four clients' histories.
