@@ -46,3 +46,5 @@ On an idle 32-core machine, alternating with the commit before the links; other 
 | Peak RSS, MB | 568, 565, 559 | 630, 636, 652 |
 
 So execution costs a fifth more, which the votes hide at 20,000 tx/s. It will lower the highest rate, which was not measured again.
+In `scenario overload`, with 16 validators on 26 saturated cores, three alternating pairs confirmed 86, 84 and 85% before, and 81, 83 and 77% after.
+One run of each build exceeded the limit on the commit gap.
