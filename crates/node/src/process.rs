@@ -2,6 +2,8 @@
 
 use std::io::{self, IsTerminal};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use jonquil_engine::{Engine, HaltReason};
@@ -9,6 +11,7 @@ use jonquil_state::ApplyError;
 use jonquil_types::testing::parse_network_seed;
 use jonquil_workers::WorkerError;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
 
 use crate::{Home, Node, Protocol, load_home, load_keyless_home};
@@ -40,7 +43,11 @@ fn run_process<Key>(home: &Home<Key>, start_node: impl FnOnce() -> Result<Node>)
     if parse_network_seed(&home.genesis.chain_name).is_some() {
         tracing::warn!("this is a test network: anyone can derive its keys from the public seed");
     }
-    start_node()?.run_until(wait_for_signal())
+    let is_started = Arc::new(AtomicBool::new(false));
+    let stop_signal = listen_for_signals(is_started.clone())?;
+    let node = start_node()?;
+    is_started.store(true, Ordering::SeqCst);
+    node.run_until(async { Ok(stop_signal.await?) })
 }
 
 /// Logs the error that stopped a node, and returns the exit code for it.
@@ -66,14 +73,26 @@ pub fn initialize_logging(is_json: bool) {
     };
 }
 
-async fn wait_for_signal() -> Result<()> {
+/// Returns a receiver of the first SIGTERM or SIGINT. Until `is_started` is set, such a signal exits the process
+/// at once: a start can replay blocks for long, and is safe to interrupt.
+fn listen_for_signals(is_started: Arc<AtomicBool>) -> Result<oneshot::Receiver<()>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let _context = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let signal_name = tokio::select! {
-        _ = terminate.recv() => "SIGTERM",
-        _ = interrupt.recv() => "SIGINT",
+    let (sender, receiver) = oneshot::channel();
+    let forward_signal = async move {
+        let signal_name = tokio::select! {
+            _ = terminate.recv() => "SIGTERM",
+            _ = interrupt.recv() => "SIGINT",
+        };
+        tracing::info!("stopping on {signal_name}");
+        if !is_started.load(Ordering::SeqCst) {
+            std::process::exit(0);
+        }
+        let _ = sender.send(());
     };
-    tracing::info!("stopping on {signal_name}");
-    Ok(())
+    std::thread::Builder::new().name("signals".into()).spawn(move || runtime.block_on(forward_signal))?;
+    Ok(receiver)
 }
 
 /// Covers the threads and tasks that libraries start, and that would otherwise end unnoticed.

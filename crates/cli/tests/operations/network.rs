@@ -75,7 +75,8 @@ impl Operator {
 
     pub fn stop_node(&mut self) {
         self.send_sigterm();
-        assert!(self.wait_for_exit().success());
+        let status = self.wait_for_exit();
+        assert!(status.success(), "{} ended with {status}", self.home);
     }
 
     /// Returns the status code and the body, or `None` while the port is closed.

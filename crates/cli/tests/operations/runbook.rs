@@ -27,6 +27,18 @@ fn replace_disk(network: &mut Network, index: usize) {
 }
 
 #[test]
+fn sigterm_during_the_start_is_a_clean_stop() {
+    let mut network = Network::create_homes();
+    // The start blocks when it opens this.
+    let state_path = network.workspace.get_path("v0/genesis.state");
+    fs::remove_file(&state_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(state_path).status().unwrap().success());
+    network.start_nodes([0]);
+    network.operators[0].wait_for_readiness("starting");
+    network.operators[0].stop_node();
+}
+
+#[test]
 fn chain_resumes_after_one_and_after_two_lost_disks() {
     let mut network = start_network();
     let height = network.send_payment()["height"].as_f64().unwrap();
