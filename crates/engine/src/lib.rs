@@ -3,6 +3,7 @@
 //! A driver passes [`Event`]s and the time to the [`Engine`], and performs the [`Action`]s that it
 //! returns. The node and the simulator are such drivers.
 
+mod backfill;
 mod block_budget;
 mod chain;
 mod complaints;
@@ -19,10 +20,9 @@ mod signer;
 mod verifier;
 mod vote_relay;
 
+pub use backfill::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PAGE_PART_BYTES};
 pub use config::*;
-pub use engine::{
-    Engine, FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_ACTIVE_LAG, PAGE_PART_BYTES, compute_stall_timeout,
-};
+pub use engine::{Engine, MAX_ACTIVE_LAG, compute_stall_timeout};
 pub use interface::*;
 pub use message::*;
 pub use peer_table::{MeshPeer, PeerTable};

@@ -1,7 +1,6 @@
 //! The engine's state, and the loop that turns one event into actions. Each submodule adds the
 //! methods of one part of the protocol.
 
-mod backfill;
 mod catch_up;
 mod epochs;
 mod liveness;
@@ -28,8 +27,6 @@ use jonquil_types::{
     SignedProposal, SignedVote, SigningKey, SigningState, ValidatorIndex,
 };
 
-use self::backfill::Backfill;
-pub use self::backfill::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PAGE_PART_BYTES};
 use self::catch_up::CatchUp;
 use self::epochs::{EpochComponents, PendingChange};
 use self::liveness::Liveness;
@@ -39,6 +36,7 @@ use self::snapshot::SnapshotSync;
 use self::speculation::Candidate;
 pub use self::status::{MAX_ACTIVE_LAG, compute_stall_timeout};
 use self::sync::BlockSync;
+use crate::backfill::Backfill;
 use crate::block_budget::BlockBudget;
 use crate::chain::Chain;
 use crate::complaints::Complaints;
@@ -53,8 +51,7 @@ use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message, PeerTab
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-const COUNTER_NAMES: [&str; 15] = [
-    "backfill_invalid_pages",
+const COUNTER_NAMES: [&str; 14] = [
     "discarded_overlays",
     "equivocations",
     "failed_rounds",
@@ -230,7 +227,7 @@ impl Engine {
             downloader,
             block_sync: BlockSync::default(),
             snapshot_sync: SnapshotSync::default(),
-            backfill: Backfill::default(),
+            backfill: Backfill::new(&config.sync),
             mempool,
             gossip,
             propagator,
@@ -284,7 +281,7 @@ impl Engine {
             }
             Event::RestoreSynced(height) => self.handle_restore_sync(height),
             Event::BackfillJobFinished { missing_height, verdict } => {
-                self.finish_backfill_job(missing_height, verdict)
+                self.backfill.finish_job(missing_height, verdict)
             }
         }
         self.run_tasks();

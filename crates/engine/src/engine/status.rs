@@ -39,9 +39,7 @@ impl Engine {
         let mut counters = self.collect_component_counters();
         counters.extend(self.counters.iter().map(|(name, count)| (name.to_string(), *count)));
         counters.insert("quarantined_peers".into(), self.peer_table.quarantined_peers.len() as u64);
-        // Until the scan has ended, any height may be missing.
-        let missing_height = self.backfill.get_missing_height().unwrap_or(self.executed_height + 1);
-        counters.insert("backfill_height".into(), missing_height.0);
+        self.backfill.add_counters(&mut counters, self.executed_height);
         EngineStatus {
             phase: self.get_phase(),
             height: self.executed_height,

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jonquil_consensus::Input;
-use jonquil_types::{CertifiedBlock, Height, ValidatorIndex};
+use jonquil_types::{CertifiedBlock, Height, NodePhase, ValidatorIndex};
 
-use super::backfill::BACKFILL_SERVING_LIMIT;
 use super::{Engine, Task};
+use crate::backfill::BACKFILL_SERVING_LIMIT;
 use crate::download::{REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use crate::{Action, Message, SyncRequest, SyncResponse};
 
@@ -76,12 +76,20 @@ impl Engine {
                     sync.pruned_peers.insert(from);
                 }
             }
-            SyncResponse::Page(part) => self.handle_page_part(from, part),
+            SyncResponse::Page(part) => self.backfill.handle_page_part(from, part, now, &mut self.actions),
             SyncResponse::ChangeProofs(proofs) => self.handle_change_proofs(proofs),
             SyncResponse::Manifest(manifest) => self.handle_manifest(from, manifest),
             SyncResponse::Chunk { height, index, bytes } => self.handle_chunk(from, height, index, bytes),
         }
         self.advance_sync();
+    }
+
+    pub(super) fn advance_backfill(&mut self) {
+        let is_caught_up = matches!(self.get_phase(), NodePhase::Active | NodePhase::Stalled)
+            && !self.is_state_stale()
+            && !self.snapshot_sync.is_restore_unsynced();
+        let (epoch, now) = (self.committee.epoch, self.now.monotonic);
+        self.backfill.handle_tick(is_caught_up, epoch, &mut self.peers, now, &mut self.actions);
     }
 
     /// Whether blocks are too many to execute, or an honest peer has deleted the next one.
