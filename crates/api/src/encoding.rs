@@ -8,6 +8,7 @@ use base64::Engine;
 use base64::engine::Simd;
 use base64::engine::general_purpose::PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_types::{Block, Receipts};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 static ENGINE: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
@@ -15,7 +16,7 @@ static ENGINE: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 /// Bytes as base64 text. Decoding is a separate step, so that one malformed item fails alone and an
 /// item that the receiver already has is never decoded. A clone copies a pointer.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Base64(Arc<str>);
+pub struct Base64(Arc<String>);
 
 /// The Borsh encoding of a `T`, as [`Base64`].
 pub struct Encoded<T>(Base64, PhantomData<fn() -> T>);
@@ -45,6 +46,13 @@ impl<T: BorshSerialize + BorshDeserialize> Encoded<T> {
 
     pub fn decode_value(&self) -> Result<T, DecodeError> {
         borsh::from_slice(&self.0.decode_bytes()?).map_err(|error| DecodeError::Borsh(error.to_string()))
+    }
+}
+
+impl Encoded<(Arc<Block>, Receipts)> {
+    /// As [`Self::from_value`], without a copy of `receipts`.
+    pub fn from_contents(block: &Block, receipts: &Receipts) -> Self {
+        Self(Base64::from_bytes(&jonquil_types::encode_value(&(block, receipts))), PhantomData)
     }
 }
 

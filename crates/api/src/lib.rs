@@ -20,6 +20,9 @@ pub use results::*;
 pub use streams::*;
 pub use validators::*;
 
+/// A connection with this name and value in the query of its URL gets no decoded receipts.
+pub const NO_OUTCOMES_QUERY: (&str, &str) = ("outcomes", "false");
+
 /// Method names.
 pub mod methods {
     pub const SEND_TRANSACTION: &str = "sendTransaction";
@@ -39,7 +42,7 @@ pub mod methods {
     pub const DISCOVER: &str = "rpc.discover";
 
     /// The three method names of one subscription.
-    #[derive(Clone, Copy, Debug)]
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
     pub struct SubscriptionMethods {
         pub subscribe: &'static str,
         pub notification: &'static str,

@@ -45,6 +45,10 @@ impl EventProver {
         self.fills.get_or_init(build_table).get(&address).map_or(&[], SmallVec::as_slice)
     }
 
+    pub fn get_event_size(&self, market: MarketId) -> usize {
+        self.output.receipts.events.get_events(market.into()).len()
+    }
+
     pub fn build_event_batch(&self, markets: &[MarketId], proof_only: bool) -> EventBatch {
         let events = &self.output.receipts.events;
         let tree = self.tree.get_or_init(|| events.build_tree());

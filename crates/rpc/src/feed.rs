@@ -6,7 +6,6 @@ use std::time::Duration;
 use jonquil_types::{BlockTimeline, Timestamp};
 
 use crate::CommittedBlock;
-use crate::connection::encode_notification;
 use crate::limits::{MAX_QUEUED_BLOCKS, MAX_TIMELINES};
 use crate::receipts::BlockReceipts;
 use crate::service::Service;
@@ -86,8 +85,7 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
     service.index.insert_block(block.summary.height, &block.ids, accounts);
     for (connection, indexes) in service.tracker.remove_committed(&block.ids) {
         if let Some(connection) = connection.upgrade() {
-            let message = encode_notification(&block.build_confirmations(&indexes));
-            connection.send_confirmations(&message);
+            connection.send_confirmations(&block.build_confirmations(&indexes));
         }
     }
     service.dispatched_height.send_replace(block.summary.height);

@@ -8,6 +8,8 @@ use jonquil_api::{ErrorKind, GetAccountHistoryParameters, HistoryResult, RpcErro
 use jonquil_exchange::{ListHeads, ListHeadsQuery, Position};
 use jonquil_types::{Address, Height};
 
+use crate::connection::Connection;
+use crate::memory::Json;
 use crate::limits::{HISTORY_PAGE_TIMEOUT, MAX_HISTORY_PAGE_BYTES};
 use crate::reads::wait_for_block_log;
 use crate::service::Service;
@@ -31,7 +33,8 @@ impl Service {
     pub async fn get_account_history(
         self: Arc<Self>,
         parameters: GetAccountHistoryParameters,
-    ) -> Result<HistoryResult, RpcError> {
+        connection: Arc<Connection>,
+    ) -> Result<Json, RpcError> {
         let GetAccountHistoryParameters { address, cursor, limit, proof_only, min_height, ref known_heights } =
             parameters;
         if limit == 0 {
@@ -49,13 +52,13 @@ impl Service {
         };
         let page = HistoryResult { height, heads, batches: Vec::new(), next_cursor };
         if next_cursor.is_none() {
-            return Ok(page);
+            return self.memory.encode_json(&page);
         }
-        wait_for_block_log(|| {
+        let read = wait_for_block_log(|| {
             let (parameters, page) = (parameters.clone(), page.clone());
-            self.read_disk(move |service| service.fill_page(&parameters, page))
-        })
-        .await
+            self.read_disk(move |service| service.memory.encode_json(&service.fill_page(&parameters, page)?))
+        });
+        connection.run_bulk_read(read).await
     }
 
     /// Adds the entries from `page.next_cursor` on: at least one. Blocks the thread.

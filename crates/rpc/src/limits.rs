@@ -5,30 +5,38 @@ use std::time::Duration;
 /// Refused connections that are being told so. Further ones are closed at once.
 pub const MAX_REFUSED_CONNECTIONS: usize = 256;
 /// Calls in one JSON-RPC batch. A larger batch is refused whole.
-pub const MAX_BATCH_CALLS: u32 = 256;
-/// Calls in progress on one WebSocket, and messages queued for it. The socket is then not read.
-pub const MAX_CONNECTION_BACKLOG: u32 = 2048;
+pub const MAX_BATCH_CALLS: usize = 256;
+/// Once the results of a batch exceed this, its further calls get `RateLimited`.
+pub const MAX_BATCH_RESPONSE_BYTES: usize = 64 << 20;
+/// Size of the headers of an HTTP request, and of the buffer that holds them. Larger ones get status 431.
+pub const MAX_HEADER_BYTES: usize = 16 << 10;
+/// A connection is closed if headers, a body or a WebSocket message take longer to arrive, or if its socket
+/// accepts no output for this long.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// Memory of the requests on one WebSocket whose responses are not yet sent. The socket is then not read.
+/// It exceeds the largest request.
+pub const INPUT_WINDOW_BYTES: usize = 16 << 20;
+/// The server holds one result or notification above this size at a time. Another call gets `RateLimited` with the
+/// retry delay, and a stream waits.
+pub const HUGE_VALUE_BYTES: usize = 32 << 20;
+pub const HUGE_VALUE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A connection that has not received its huge value within this time is closed when another one needs the room.
+pub const HUGE_VALUE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Subscriptions on one WebSocket. Further ones get the JSON-RPC error -32006.
-pub const MAX_CONNECTION_SUBSCRIPTIONS: u32 = 1024;
-/// Past this many queued messages a stream waits, and a subscriber of confirmations is disconnected.
-pub const MAX_SUBSCRIBER_BACKLOG: usize = 512;
+pub const MAX_CONNECTION_SUBSCRIPTIONS: usize = 1024;
 /// A subscriber of confirmations with more queued bytes than this is disconnected.
 pub const MAX_CONFIRMATION_BACKLOG_BYTES: usize = 64 << 20;
-/// A stream waits while its connection has more queued bytes than this.
-pub const MAX_STREAM_BACKLOG_BYTES: usize = 256 << 10;
+/// The reads and streams of a WebSocket wait while it has more unsent bytes of theirs than this.
+pub const MAX_READ_BACKLOG_BYTES: usize = 256 << 10;
 /// The connection of a stream that has waited this long is closed.
 pub const STREAM_BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 /// So is that of a waiting stream whose distance to the latest block has grown by this many blocks.
 pub const MAX_STREAM_LAG_GROWTH: u64 = 64;
-/// Time in which a slow subscriber can read its backlog and the reason for the disconnection.
-pub const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// A connection with this many unsent bytes of responses and stream notifications counts toward the next limit.
-pub const LARGE_UNSENT_BYTES: usize = 256 << 10;
-/// Of those connections together. Beyond it, the ones with the most are closed.
-pub const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// Encoded notifications that are kept for further subscribers. The lowest height is evicted.
-pub const MAX_SHARED_NOTIFICATION_BYTES: usize = 64 << 20;
+pub const MAX_SHARED_NOTIFICATION_BYTES: usize = 32 << 20;
 pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 8;
+/// A notification with more receipts or events than this is encoded on a disk thread.
+pub const MAX_INLINE_NOTIFICATION_BYTES: usize = 256 << 10;
 
 /// How long a call waits for a height before it gets `NodeBehind`.
 pub const HEIGHT_WAIT_TIMEOUT: Duration = Duration::from_millis(500);

@@ -28,6 +28,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(500);
 const MAX_REFUSED_SHARE: f64 = 0.3;
 /// The retry hint, as a multiple of the delay.
 const RETRY_DELAY_FACTOR: u32 = 10;
+/// The reads of one connection yield the thread after this time, so that it polls the sockets for submissions.
+const TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// Builds the runtime on which `RpcServer` should run.
 pub fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
@@ -37,6 +39,22 @@ pub fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
         .max_io_events_per_tick(MAX_SOCKET_EVENTS_PER_POLL)
         .enable_all()
         .build()
+}
+
+/// The time for which a task has run since it last yielded.
+pub struct TimeSlice(Instant);
+
+impl TimeSlice {
+    pub fn new() -> Self {
+        Self(Instant::now())
+    }
+
+    pub async fn yield_if_expired(&mut self) {
+        if self.0.elapsed() > TIME_SLICE {
+            tokio::task::yield_now().await;
+            *self = Self::new();
+        }
+    }
 }
 
 #[derive(Default)]

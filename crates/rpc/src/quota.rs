@@ -1,7 +1,7 @@
 //! Limits per client address.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -12,6 +12,8 @@ use jonquil_types::{Counters, TokenBucket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::memory::ByteLimit;
 
 /// A client that has been idle may use its rates for this long at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -26,8 +28,11 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 pub struct RpcLimits {
     /// Of all clients together. The open-file limit may reduce it.
     pub max_connections: NonZeroU32,
-    /// Only `max_connections` applies to these.
+    /// Requests, responses and notifications in memory, of all clients together.
+    pub max_buffered_bytes: NonZeroUsize,
+    /// These have no limit per client, except that `client_buffered_bytes` applies to each of their connections.
     pub exempt_addresses: Vec<IpAddr>,
+    pub client_buffered_bytes: NonZeroUsize,
     pub client_requests_per_second: Option<NonZeroU32>,
     pub client_transactions_per_second: Option<NonZeroU32>,
     pub client_connections: Option<NonZeroU32>,
@@ -71,6 +76,7 @@ struct ClientCounters {
 
 pub struct QuotaTable {
     allowance: Allowance,
+    client_buffered_bytes: usize,
     exempt_addresses: Vec<IpAddr>,
     connections: CountLimit,
     /// A client stays until it has no connection and no debt, so that reconnecting gains nothing.
@@ -83,12 +89,15 @@ pub struct ClientQuota {
     transactions: RateLimit,
     connections: CountLimit,
     subscriptions: CountLimit,
+    /// `None` for an exempt address.
+    buffered_bytes: Option<Arc<ByteLimit>>,
     counters: Arc<ClientCounters>,
 }
 
 /// Counts one connection for as long as it lives.
 pub struct ConnectionPermit {
     pub quota: Arc<ClientQuota>,
+    pub buffered_bytes: Arc<ByteLimit>,
     _permits: [OwnedSemaphorePermit; 2],
 }
 
@@ -108,6 +117,8 @@ impl Default for RpcLimits {
     fn default() -> Self {
         Self {
             max_connections: const { NonZeroU32::new(16_384).unwrap() },
+            max_buffered_bytes: const { NonZeroUsize::new(256 << 20).unwrap() },
+            client_buffered_bytes: const { NonZeroUsize::new(128 << 20).unwrap() },
             exempt_addresses: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
             client_requests_per_second: None,
             client_transactions_per_second: None,
@@ -216,6 +227,7 @@ impl QuotaTable {
                 connection_count: select_limit(limits.client_connections, default.connection_count),
                 subscription_count: select_limit(limits.client_subscriptions, default.subscription_count),
             },
+            client_buffered_bytes: limits.client_buffered_bytes.get(),
             exempt_addresses: limits.exempt_addresses.iter().map(IpAddr::to_canonical).collect(),
             connections: CountLimit::new(
                 "max_connections",
@@ -227,10 +239,10 @@ impl QuotaTable {
     }
 
     fn get_quota(&self, address: IpAddr) -> Arc<ClientQuota> {
-        let (key, allowance) = match address.to_canonical() {
-            address if self.exempt_addresses.contains(&address) => (address, EXEMPT_ALLOWANCE),
-            address => (get_client_key(address), self.allowance),
-        };
+        let address = address.to_canonical();
+        let is_exempt = self.exempt_addresses.contains(&address);
+        let (key, allowance) =
+            if is_exempt { (address, EXEMPT_ALLOWANCE) } else { (get_client_key(address), self.allowance) };
         let (mut clients, now) = (self.clients.lock(), Instant::now());
         if clients.len() == clients.capacity() {
             clients.retain(|_, quota| {
@@ -247,9 +259,14 @@ impl QuotaTable {
             transactions: RateLimit::new("client_transactions_per_second", allowance.transaction_rate),
             connections: CountLimit::new("client_connections", allowance.connection_count),
             subscriptions: CountLimit::new("client_subscriptions", allowance.subscription_count),
+            buffered_bytes: (!is_exempt).then(|| self.create_byte_limit()),
             counters: self.counters.clone(),
         };
         clients.entry(key).or_insert_with(|| Arc::new(build_quota())).clone()
+    }
+
+    fn create_byte_limit(&self) -> Arc<ByteLimit> {
+        Arc::new(ByteLimit::new(self.client_buffered_bytes))
     }
 
     pub fn add_connection(&self, address: IpAddr) -> Result<ConnectionPermit, RpcError> {
@@ -257,7 +274,8 @@ impl QuotaTable {
         let take_permits =
             || Ok::<_, RpcError>([quota.connections.take_permit()?, self.connections.take_permit()?]);
         let permits = take_permits().inspect_err(|_| quota.count_refusal())?;
-        Ok(ConnectionPermit { quota, _permits: permits })
+        let buffered_bytes = quota.buffered_bytes.clone().unwrap_or_else(|| self.create_byte_limit());
+        Ok(ConnectionPermit { quota, buffered_bytes, _permits: permits })
     }
 
     pub fn get_connection_count(&self) -> u64 {

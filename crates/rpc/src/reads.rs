@@ -16,8 +16,10 @@ use jonquil_exchange::{
 use jonquil_types::{BlockTimeline, Evidence, Height, Timestamp};
 use tokio::time::Instant;
 
+use crate::connection::Connection;
+use crate::memory::Json;
 use crate::limits::HEIGHT_WAIT_TIMEOUT;
-use crate::receipts::{BlockReceipts, build_summary};
+use crate::receipts::build_summary;
 use crate::service::{Service, report_disk_error};
 use crate::submission::build_confirmed_result;
 
@@ -144,7 +146,8 @@ impl Service {
     pub async fn get_block(
         self: Arc<Self>,
         GetBlockParameters { height, detail, min_height, known_heights }: GetBlockParameters,
-    ) -> Result<BlockResult, RpcError> {
+        connection: Arc<Connection>,
+    ) -> Result<Json, RpcError> {
         if height == Some(Height(0)) {
             return Err(
                 ErrorKind::InvalidParams.with_message("height 0 is the genesis state, which has no block")
@@ -153,34 +156,32 @@ impl Service {
         let latest_height =
             self.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
         let height = height.map_or_else(|| self.check_recency().map(|()| latest_height), Ok)?;
-        let mut result = wait_for_block_log(|| self.read_block_result(height, detail)).await?;
-        result.certified_header.take_if(|_| known_heights.contains(&height));
-        Ok(result)
+        let is_header_known = known_heights.contains(&height);
+        let encode_result = move |service: &Self, mut result: BlockResult| {
+            result.certified_header.take_if(|_| is_header_known);
+            service.memory.encode_json(&result)
+        };
+        let read = move |service: &Self| encode_result(service, service.read_block_result(height, detail)?);
+        let read = wait_for_block_log(|| self.read_disk(read));
+        match (detail, self.get_cached_block(height).map(|block| block.summary.clone())) {
+            (BlockDetail::Header, Some(summary)) => encode_result(&self, summary),
+            (BlockDetail::Header, None) => read.await,
+            _ => connection.run_bulk_read(read).await,
+        }
     }
 
-    async fn read_block_result(
-        self: &Arc<Self>,
-        height: Height,
-        detail: BlockDetail,
-    ) -> Result<BlockResult, RpcError> {
-        let list_ids = |block: Arc<BlockReceipts>| BlockResult {
-            transaction_ids: Some(block.ids.clone()),
-            ..block.summary.clone()
-        };
-        match (detail, self.get_cached_block(height)) {
-            (BlockDetail::Header, Some(block)) => Ok(block.summary.clone()),
-            (BlockDetail::Header, None) => self.read_disk(move |service| service.read_summary(height)).await,
-            (BlockDetail::TransactionIds, Some(block)) => Ok(list_ids(block)),
-            (BlockDetail::TransactionIds, None) => {
-                self.read_disk(move |service| service.load_block(height).map(list_ids)).await
+    /// Blocks the thread.
+    fn read_block_result(&self, height: Height, detail: BlockDetail) -> Result<BlockResult, RpcError> {
+        match detail {
+            BlockDetail::Header => self.read_summary(height),
+            BlockDetail::TransactionIds => {
+                let block = self.load_block(height)?;
+                Ok(BlockResult { transaction_ids: Some(block.ids.clone()), ..block.summary.clone() })
             }
-            (BlockDetail::Full, _) => {
-                let read = move |service: &Self| {
-                    let block = service.load_block(height)?;
-                    let contents = Encoded::from_value(&(block.block.clone(), block.output.receipts.clone()));
-                    Ok(BlockResult { contents: Some(contents), ..block.summary.clone() })
-                };
-                self.read_disk(read).await
+            BlockDetail::Full => {
+                let block = self.load_block(height)?;
+                let contents = Encoded::from_contents(&block.block, &block.output.receipts);
+                Ok(BlockResult { contents: Some(contents), ..block.summary.clone() })
             }
         }
     }

@@ -2,22 +2,26 @@
 
 use std::sync::{Arc, LazyLock};
 
+use foldhash::HashMap;
+use futures_util::FutureExt;
+use futures_util::future::{Abortable, BoxFuture};
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{ErrorKind, RpcError};
-use jsonrpsee::types::{ErrorObjectOwned, Params};
-use jsonrpsee::{Extensions, RpcModule};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Subscription};
+use crate::limits::MAX_CONNECTION_SUBSCRIPTIONS;
+use crate::memory::Json;
+use crate::outbox::Priority;
+use crate::request::{CallError, CallResult, TOO_MANY_SUBSCRIPTIONS};
 use crate::service::Service;
 use crate::streams::Stream;
 use crate::topics::StreamRequest;
 
-/// An error that quotes the caller's input is cut to this length.
-const MAX_MESSAGE_CHARACTERS: usize = 400;
+static ROUTES: LazyLock<RouteTable> = LazyLock::new(build_table);
 
 /// Parsed and encoded again, which removes the whitespace.
 static OPENRPC_DOCUMENT: LazyLock<Box<RawValue>> = LazyLock::new(|| {
@@ -25,132 +29,128 @@ static OPENRPC_DOCUMENT: LazyLock<Box<RawValue>> = LazyLock::new(|| {
     to_raw_value(&document.expect("a test parses the document")).expect("JSON has only string keys")
 });
 
+type CallFuture = BoxFuture<'static, Result<CallResult, CallError>>;
+
+/// Takes the text of the parameters, and fails if they are invalid.
+type StartCall = dyn Fn(Arc<Service>, Box<str>, Arc<Connection>) -> Result<CallFuture, RpcError> + Send + Sync;
+
+pub struct Route {
+    pub priority: Priority,
+    pub needs_websocket: bool,
+    pub start_call: Box<StartCall>,
+}
+
+#[derive(Default)]
+struct RouteTable(HashMap<&'static str, Route>);
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NoParameters {}
 
-fn convert_error(error: RpcError) -> ErrorObjectOwned {
-    let message: String = error.message.chars().take(MAX_MESSAGE_CHARACTERS).collect();
-    ErrorObjectOwned::owned(error.kind.get_code(), message, Some(error.to_data()))
+/// What a handler returns: a value, a value that it has encoded on another thread, or a subscription.
+trait HandlerOutput {
+    fn into_result(self, connection: &Connection) -> Result<CallResult, CallError>;
 }
 
-/// Charges the call to its client, and returns its parameters and its connection.
-fn begin_call<P: DeserializeOwned>(
-    parameters: &Params<'_>,
-    extensions: &Extensions,
-) -> Result<(P, Arc<Connection>), RpcError> {
-    let connection: &Arc<Connection> =
-        extensions.get().expect("the accept loop attaches a connection to each request");
-    connection.get_quota().charge_request()?;
-    let text = parameters.as_str().filter(|text| !["[]", "null"].contains(text)).unwrap_or("{}");
-    let parameters =
-        serde_json::from_str(text).map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
-    Ok((parameters, connection.clone()))
+impl<T: Serialize> HandlerOutput for Result<T, RpcError> {
+    fn into_result(self, connection: &Connection) -> Result<CallResult, CallError> {
+        connection.encode_json(&self?).into_result(connection)
+    }
 }
 
-fn add_method<P, R, F>(
-    module: &mut RpcModule<Service>,
-    name: &'static str,
-    handle: fn(Arc<Service>, P, Arc<Connection>) -> F,
-) where
-    P: DeserializeOwned + Send + 'static,
-    R: Serialize + 'static,
-    F: Future<Output = Result<R, RpcError>> + Send + 'static,
-{
-    let registration =
-        module.register_async_method(name, move |parameters, service, extensions| async move {
-            let (parameters, connection) = begin_call(&parameters, &extensions).map_err(convert_error)?;
-            let result =
-                handle(service.clone(), parameters, connection.clone()).await.map_err(convert_error)?;
-            let text = to_raw_value(&result).expect("results have only string keys");
-            service.charge_output(&connection, text.get().len());
-            Ok::<_, ErrorObjectOwned>(text)
+impl HandlerOutput for Result<Json, RpcError> {
+    fn into_result(self, _: &Connection) -> Result<CallResult, CallError> {
+        Ok(CallResult { json: self?, stream: None })
+    }
+}
+
+impl HandlerOutput for Result<CallResult, CallError> {
+    fn into_result(self, _: &Connection) -> Self {
+        self
+    }
+}
+
+impl RouteTable {
+    fn add_method<P: DeserializeOwned, F: Future<Output: HandlerOutput> + Send + 'static>(
+        &mut self,
+        name: &'static str,
+        handle: impl Fn(Arc<Service>, P, Arc<Connection>) -> F + Send + Sync + 'static,
+    ) -> &mut Route {
+        let start_call: Box<StartCall> = Box::new(move |service, text, connection| {
+            let parameters =
+                serde_json::from_str(&text).map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
+            let call = handle(service, parameters, connection.clone());
+            Ok(call.map(move |output| output.into_result(&connection)).boxed())
         });
-    registration.expect("method names are distinct");
+        let route = Route { priority: Priority::Normal, needs_websocket: false, start_call };
+        self.0.entry(name).insert_entry(route).into_mut()
+    }
+
+    fn add_subscription<P: DeserializeOwned, F: Future<Output: HandlerOutput> + Send + 'static>(
+        &mut self,
+        methods: SubscriptionMethods,
+        priority: Priority,
+        subscribe: impl Fn(Arc<Service>, P, Arc<Connection>) -> F + Send + Sync + 'static,
+    ) {
+        let configure_route = |route: &mut Route| (route.priority, route.needs_websocket) = (priority, true);
+        configure_route(self.add_method(methods.subscribe, subscribe));
+        configure_route(self.add_method(methods.unsubscribe, move |_, [id]: [u64; 1], connection| async move {
+            Ok::<_, RpcError>(connection.remove_subscription(Subscription { methods, id }))
+        }));
+    }
+
+    fn add_stream<P: DeserializeOwned + Send + 'static>(
+        &mut self,
+        methods: SubscriptionMethods,
+        build_request: fn(P) -> Result<StreamRequest, RpcError>,
+    ) {
+        self.add_subscription(methods, Priority::Normal, move |service, parameters, connection| async move {
+            let stream = Stream::new(service, connection.clone(), build_request(parameters)?).await?;
+            let (subscription, registration) = connection.add_stream(methods).ok_or_else(|| {
+                let message = format!("the connection already has {MAX_CONNECTION_SUBSCRIPTIONS} subscriptions");
+                CallError::new(TOO_MANY_SUBSCRIPTIONS, message)
+            })?;
+            let stream = Abortable::new(stream.send_notifications(subscription), registration).map(drop).boxed();
+            Ok::<_, CallError>(CallResult { json: connection.encode_json(&subscription.id)?, stream: Some(stream) })
+        });
+    }
 }
 
-fn add_confirmations(module: &mut RpcModule<Service>) {
-    let SubscriptionMethods { subscribe, notification, unsubscribe } = methods::CONFIRMATIONS;
-    let registration = module.register_subscription(
-        subscribe,
-        notification,
-        unsubscribe,
-        |parameters, pending, _, extensions| async move {
-            let connection = match begin_call(&parameters, &extensions) {
-                Ok((NoParameters {}, connection)) => connection,
-                Err(error) => return pending.reject(convert_error(error)).await,
-            };
-            let _guard = connection.subscription_lock.write().await;
-            if let Ok(sink) = pending.accept().await {
-                connection.set_confirmation_sink(sink);
-            }
-        },
-    );
-    registration.expect("method names are distinct");
+pub fn find_route(name: &str) -> Option<&'static Route> {
+    ROUTES.0.get(name)
 }
 
-fn add_stream<P: DeserializeOwned + Send + 'static>(
-    module: &mut RpcModule<Service>,
-    SubscriptionMethods { subscribe, notification, unsubscribe }: SubscriptionMethods,
-    build_request: fn(P) -> Result<StreamRequest, RpcError>,
-) {
-    let registration = module.register_subscription(
-        subscribe,
-        notification,
-        unsubscribe,
-        move |parameters, pending, service, extensions| async move {
-            let open_stream = async move {
-                let (parameters, connection) = begin_call(&parameters, &extensions)?;
-                Stream::new(service, connection, build_request(parameters)?).await
-            };
-            match Box::pin(open_stream).await {
-                Ok(stream) => {
-                    if let Ok(sink) = pending.accept().await {
-                        stream.run_until_closed(sink).await;
-                    }
-                }
-                Err(error) => pending.reject(convert_error(error)).await,
-            }
-        },
-    );
-    registration.expect("method names are distinct");
+pub fn list_method_names() -> Vec<&'static str> {
+    ROUTES.0.keys().copied().collect()
 }
 
 /// Each method must also be in `docs/openrpc.json`.
-pub fn build_module(service: Arc<Service>) -> RpcModule<Service> {
-    let mut module = RpcModule::from_arc(service);
-    let table = &mut module;
-    add_method(table, methods::SEND_TRANSACTION, Service::send_transaction);
-    add_method(table, methods::SEND_TRANSACTIONS, Service::send_transactions);
-    add_method(table, methods::GET_TRANSACTION, |service, parameters, _| service.get_transaction(parameters));
-    add_method(table, methods::GET_ACCOUNT, |service, parameters, _| service.get_account(parameters));
-    add_method(table, methods::GET_ACCOUNT_HISTORY, |service, parameters, _| {
-        service.get_account_history(parameters)
+fn build_table() -> RouteTable {
+    use methods::*;
+    let mut table = RouteTable::default();
+    table.add_method(SEND_TRANSACTION, Service::send_transaction).priority = Priority::High;
+    table.add_method(SEND_TRANSACTIONS, Service::send_transactions).priority = Priority::High;
+    table.add_method(GET_STATUS, async |service, NoParameters {}, _| Ok::<_, RpcError>(service.get_status())).priority = Priority::High;
+    table.add_subscription(CONFIRMATIONS, Priority::High, async |_, NoParameters {}, connection| {
+        Ok::<_, RpcError>(connection.subscribe_confirmations().id)
     });
-    add_method(table, methods::GET_ORDER_BOOK, |service, parameters, _| service.get_order_book(parameters));
-    add_method(table, methods::GET_OPEN_ORDERS, |service, parameters, _| service.get_open_orders(parameters));
-    add_method(table, methods::GET_TRADE_KEYS, |service, parameters, _| service.get_trade_keys(parameters));
-    add_method(table, methods::GET_BLOCK, |service, parameters, _| service.get_block(parameters));
-    add_method(
-        table,
-        methods::GET_STATUS,
-        |service, NoParameters {}, _| async move { Ok(service.get_status()) },
-    );
-    add_method(table, methods::GET_BLOCK_TIMELINES, |service, parameters, _| async move {
-        Ok(service.get_block_timelines(&parameters))
+    table.add_method(GET_TRANSACTION, |service, parameters, _| service.get_transaction(parameters));
+    table.add_method(GET_ACCOUNT, |service, parameters, _| service.get_account(parameters));
+    table.add_method(GET_ACCOUNT_HISTORY, Service::get_account_history);
+    table.add_method(GET_ORDER_BOOK, |service, parameters, _| service.get_order_book(parameters));
+    table.add_method(GET_OPEN_ORDERS, |service, parameters, _| service.get_open_orders(parameters));
+    table.add_method(GET_TRADE_KEYS, |service, parameters, _| service.get_trade_keys(parameters));
+    table.add_method(GET_BLOCK, Service::get_block);
+    table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {
+        Ok::<_, RpcError>(service.get_block_timelines(&parameters))
     });
-    add_method(table, methods::GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
-    add_method(table, methods::DISCOVER, |_, NoParameters {}, _| async { Ok(&**OPENRPC_DOCUMENT) });
-    add_method(table, methods::GET_VALIDATOR_CHANGES, |service, parameters, _| {
-        service.get_validator_changes(parameters)
-    });
-    add_method(table, methods::SEND_VALIDATOR_CHANGE, |service, parameters, _| {
-        service.send_validator_change(parameters)
-    });
-    add_confirmations(table);
-    add_stream(table, methods::BLOCKS, StreamRequest::for_blocks);
-    add_stream(table, methods::ACCOUNT, StreamRequest::for_account);
-    add_stream(table, methods::FILLS, StreamRequest::for_fills);
-    add_stream(table, methods::BOOK, StreamRequest::for_book);
-    module
+    table.add_method(GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
+    table.add_method(DISCOVER, async |_, NoParameters {}, _| Ok::<_, RpcError>(&**OPENRPC_DOCUMENT));
+    table.add_method(GET_VALIDATOR_CHANGES, |service, parameters, _| service.get_validator_changes(parameters));
+    table.add_method(SEND_VALIDATOR_CHANGE, |service, parameters, _| service.send_validator_change(parameters));
+    table.add_stream(BLOCKS, StreamRequest::for_blocks);
+    table.add_stream(ACCOUNT, StreamRequest::for_account);
+    table.add_stream(FILLS, StreamRequest::for_fills);
+    table.add_stream(BOOK, StreamRequest::for_book);
+    table
 }

@@ -1,7 +1,7 @@
 //! The state behind all methods, and the waits and lookups that several of them share.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{BlockTimeline, Height, NodePhase, Timestamp, TransactionId};
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::cache::BlockCache;
-use crate::connection::Connection;
+use crate::memory::MemoryPool;
 use crate::coverage::HistoryStart;
 use crate::events::EventProver;
 use crate::index::{Location, TransactionIndex};
@@ -41,7 +41,7 @@ pub struct Service {
     pub timelines: Mutex<VecDeque<BlockTimeline>>,
     /// The highest height whose confirmations have been sent. The state may be ahead of it.
     pub dispatched_height: watch::Sender<Height>,
-    connections: Mutex<Vec<Weak<Connection>>>,
+    pub memory: Arc<MemoryPool>,
     height_waiters: Semaphore,
     queued_disk_reads: Semaphore,
     running_disk_reads: Arc<Semaphore>,
@@ -77,6 +77,7 @@ impl Service {
     ) -> Self {
         Self {
             quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
+            memory: MemoryPool::new(config.limits.max_buffered_bytes.get()),
             shedder: ReadShedder::default(),
             config,
             backend,
@@ -90,27 +91,11 @@ impl Service {
             notifications: NotificationCache::default(),
             timelines: Mutex::default(),
             dispatched_height: watch::Sender::new(height),
-            connections: Mutex::default(),
             height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
             queued_disk_reads: Semaphore::new(MAX_QUEUED_DISK_READS),
             running_disk_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
             replay_lock: tokio::sync::Mutex::default(),
         }
-    }
-
-    pub fn add_connection(&self, connection: &Arc<Connection>) {
-        let mut connections = self.connections.lock();
-        if connections.len() == connections.capacity() {
-            connections.retain(|connection| connection.strong_count() > 0);
-            // The next sweep follows as many insertions as this one has kept entries.
-            let kept_count = connections.len();
-            connections.reserve(kept_count);
-        }
-        connections.push(Arc::downgrade(connection));
-    }
-
-    pub fn list_connections(&self) -> Vec<Arc<Connection>> {
-        self.connections.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Waits briefly until the node may answer for `min_height`, and returns the height that it has.

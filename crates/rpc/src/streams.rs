@@ -1,37 +1,32 @@
 //! The subscriptions that resume from a height.
 //!
-//! Each is a task with a cursor that pulls one height after another, from the cache or the block log.
+//! Each is a future with a cursor that pulls one height after another, from the cache or the block log.
 //! Replay and live delivery are the same loop, so no height can fall between them, and a commit
 //! costs the dispatch thread one wake-up per subscriber.
 
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
-use jonquil_api::{GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError};
+use jonquil_api::{ErrorKind, GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError};
 use jonquil_exchange::MAX_QUERY_LIMIT;
 use jonquil_types::Height;
-use jsonrpsee::server::SubscriptionSink;
-use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 use crate::activity::ActivitySearch;
-use crate::connection::{Connection, encode_notification};
-use crate::limits::{MAX_STREAM_BACKLOG_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
+use crate::connection::{Connection, Subscription};
+use crate::limits::{HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
+use crate::memory::Json;
+use crate::outbox::Priority;
 use crate::reads::wait_for_block_log;
 use crate::service::Service;
 use crate::topics::{EventFilter, StreamRequest, Topic};
 
-/// The queue of a connection does not signal that it has shrunk, so a blocked stream polls it.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
 pub struct Stream {
     service: Arc<Service>,
-    connection: Weak<Connection>,
+    connection: Arc<Connection>,
     topic: Topic,
     next_height: Height,
-    snapshot: Option<Box<RawValue>>,
+    snapshot: Option<Json>,
     search: Option<Box<ActivitySearch>>,
     /// The least number of blocks by which the stream has been behind the node.
     min_lag: u64,
@@ -53,9 +48,8 @@ impl Stream {
             let parameters = GetOrderBookParameters { market, depth, proof_only, min_height, known_heights };
             let book = service.clone().get_order_book(parameters).await?;
             next_height = book.height + 1;
-            snapshot = Some(encode_notification(&Notification::Snapshot(book)));
+            snapshot = Some(connection.encode_json(&Notification::Snapshot(book))?);
         }
-        let connection = Arc::downgrade(&connection);
         Ok(Self {
             service,
             connection,
@@ -68,22 +62,16 @@ impl Stream {
         })
     }
 
-    pub async fn run_until_closed(mut self, sink: SubscriptionSink) {
-        let mut sender = sink.clone();
-        let result = tokio::select! {
-            biased;
-            () = sink.closed() => return,
-            result = self.send_heights(&mut sender) => result,
-        };
-        if let Err(error) = result {
-            let _ = sender.try_send(encode_notification(&Notification::Error(error)));
+    pub async fn send_notifications(mut self, subscription: Subscription) {
+        if let Err(error) = self.send_heights(subscription).await {
+            self.connection.end_subscription(subscription, error);
         }
     }
 
     /// Returns `Ok` once the connection is closing.
-    async fn send_heights(&mut self, sink: &mut SubscriptionSink) -> Result<(), RpcError> {
+    async fn send_heights(&mut self, subscription: Subscription) -> Result<(), RpcError> {
         if let Some(snapshot) = self.snapshot.take()
-            && !self.send_message(sink, &snapshot).await
+            && !self.send_message(subscription, snapshot).await
         {
             return Ok(());
         }
@@ -97,7 +85,7 @@ impl Stream {
                     None => self.pass_idle_height(last_sent_at.elapsed() >= PROGRESS_INTERVAL).await?,
                 };
             if let Some(message) = message {
-                if !self.send_message(sink, &message).await {
+                if !self.send_message(subscription, message).await {
                     return Ok(());
                 }
                 last_sent_at = Instant::now();
@@ -111,7 +99,7 @@ impl Stream {
     async fn pass_idle_height(
         &mut self,
         is_progress_due: bool,
-    ) -> Result<(Option<Arc<RawValue>>, Height), RpcError> {
+    ) -> Result<(Option<Json>, Height), RpcError> {
         let (service, height) = (&self.service, self.next_height);
         let is_replay = service.recent_blocks.get_block(height).is_none();
         let Some((address, list)) = self.topic.get_account_list().filter(|_| is_replay || is_progress_due)
@@ -122,7 +110,7 @@ impl Stream {
         let head = heads.get_head(list);
         if head.height < height {
             let next_height = result.height + 1;
-            return Ok((Some(encode_notification(&Notification::Idle(result)).into()), next_height));
+            return Ok((Some(self.connection.encode_json(&Notification::Idle(result))?), next_height));
         }
         if !is_replay {
             return Ok((None, height + 1));
@@ -133,46 +121,60 @@ impl Stream {
     }
 
     /// Waits for room in the queue of the connection. Returns false if the connection is closing.
-    async fn send_message(&mut self, sink: &mut SubscriptionSink, message: &RawValue) -> bool {
-        let (started_at, mut poll_interval) = (Instant::now(), MIN_POLL_INTERVAL);
-        // Before the wait, during which this stream may hold the only copy of `message`.
-        self.connection.upgrade().inspect(|it| self.service.charge_output(it, message.get().len()));
-        while let Some(connection) = self.connection.upgrade() {
-            let lag = self.service.dispatched_height.borrow().0.saturating_sub(self.next_height.0);
-            self.min_lag = self.min_lag.min(lag);
-            if connection.queue_notification(sink, message, MAX_STREAM_BACKLOG_BYTES) {
-                return true;
-            }
-            if started_at.elapsed() > STREAM_BLOCKED_TIMEOUT || lag - self.min_lag > MAX_STREAM_LAG_GROWTH {
-                connection.disconnect_subscriber(sink, &format!("resume from height {}", self.next_height));
-                break;
-            }
-            sleep(poll_interval).await;
-            poll_interval = MAX_POLL_INTERVAL.min(poll_interval * 2);
+    async fn send_message(&mut self, subscription: Subscription, json: Json) -> bool {
+        // Built before the wait, during which this stream may hold the only reference to `json`.
+        let message = self.connection.build_notification(subscription, json);
+        let mut dispatched_height = self.service.dispatched_height.subscribe();
+        self.min_lag = self.min_lag.min(dispatched_height.borrow().0.saturating_sub(self.next_height.0));
+        let max_height = self.next_height + self.min_lag + MAX_STREAM_LAG_GROWTH;
+        let has_capacity = tokio::select! {
+            biased;
+            () = self.connection.outbox.wait_for_capacity() => true,
+            _ = dispatched_height.wait_for(|height| *height > max_height) => false,
+            () = sleep(STREAM_BLOCKED_TIMEOUT) => false,
+        };
+        if has_capacity {
+            self.connection.outbox.push_message(Priority::Normal, message);
+        } else {
+            let detail = format!("resume from height {}", self.next_height);
+            self.connection.disconnect_subscriber(subscription, &detail);
         }
-        false
+        !self.connection.outbox.is_closed()
     }
 }
 
 impl Service {
     /// Returns `None` if the block at `height` has nothing for `topic`.
-    async fn get_notification(
-        self: &Arc<Self>,
+    async fn get_notification(self: &Arc<Self>, topic: Topic, height: Height) -> Result<Option<Json>, RpcError> {
+        if let Some(json) = self.notifications.get_notification(topic, height) {
+            return Ok(Some(json));
+        }
+        if let Some(block) = self.get_cached_block(height)
+            && topic.estimate_size(&block) <= MAX_INLINE_NOTIFICATION_BYTES
+        {
+            return self.share_notification(topic, height, topic.build_notification(&block));
+        }
+        // Another subscriber may have encoded it during the wait for the disk thread.
+        let read = move |service: &Self| match service.notifications.get_notification(topic, height) {
+            Some(json) => Ok(Some(json)),
+            None => service.share_notification(topic, height, topic.read_notification(service, height)?),
+        };
+        loop {
+            // Boxed, so that its state does not enlarge the future of every subscriber.
+            match Box::pin(wait_for_block_log(|| self.read_replay(read))).await {
+                Err(error) if error.kind == ErrorKind::RateLimited => sleep(HUGE_VALUE_RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    }
+
+    fn share_notification(
+        &self,
         topic: Topic,
         height: Height,
-    ) -> Result<Option<Arc<RawValue>>, RpcError> {
-        if let Some(message) = self.notifications.get_notification(topic, height) {
-            return Ok(Some(message));
-        }
-        let notification = match self.get_cached_block(height) {
-            Some(block) => topic.build_notification(&block),
-            None => {
-                let read = move |service: &Self| topic.read_notification(service, height);
-                // Boxed, so that its state does not enlarge the task of every subscriber.
-                Box::pin(wait_for_block_log(|| self.read_replay(read))).await?
-            }
-        };
-        Ok(notification
-            .map(|notification| self.notifications.insert_notification(topic, height, &notification)))
+        notification: Option<Notification>,
+    ) -> Result<Option<Json>, RpcError> {
+        let json = notification.map(|notification| self.memory.encode_json(&notification)).transpose()?;
+        Ok(json.inspect(|json| self.notifications.insert_notification(topic, height, json)))
     }
 }

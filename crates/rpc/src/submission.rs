@@ -127,8 +127,7 @@ impl Service {
         sequence: Option<u64>,
         connection: &Arc<Connection>,
     ) -> Vec<ItemResult> {
-        drop(connection.subscription_lock.read().await);
-        let subscriber = connection.has_confirmation_sink().then(|| Arc::downgrade(connection));
+        let subscriber = connection.has_confirmation_subscription().then(|| Arc::downgrade(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
         let encoded = match connection.get_quota().charge_transactions(encoded.len()) {
             Ok(()) => encoded,

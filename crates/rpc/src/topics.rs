@@ -1,7 +1,6 @@
 //! What a stream sends for one block, encoded once for all of its subscribers.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use foldhash::HashMap;
 use jonquil_api::{
@@ -11,9 +10,8 @@ use jonquil_api::{
 use jonquil_exchange::{AccountList, MarketId};
 use jonquil_types::{Address, Height};
 use parking_lot::Mutex;
-use serde_json::value::RawValue;
 
-use crate::connection::encode_notification;
+use crate::memory::Json;
 use crate::events::EventProver;
 use crate::limits::{MAX_SHARED_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS};
 use crate::receipts::BlockReceipts;
@@ -46,7 +44,7 @@ pub struct NotificationCache(Mutex<CachedNotifications>);
 
 #[derive(Default)]
 struct CachedNotifications {
-    heights: BTreeMap<Height, HashMap<Topic, Arc<RawValue>>>,
+    heights: BTreeMap<Height, HashMap<Topic, Json>>,
     byte_count: usize,
 }
 
@@ -102,6 +100,19 @@ impl Topic {
         matches!(self, Self::Account { proof_only: true, .. } | Self::Events { proof_only: true, .. })
     }
 
+    /// Returns the bytes of `block` that its notification has to encode.
+    pub fn estimate_size(self, block: &BlockReceipts) -> usize {
+        match self {
+            Self::Blocks => 0,
+            Self::Account { address, .. } => {
+                block.get_accounts().iter_indexes(address).map(|index| block.get_entry_size(index)).sum()
+            }
+            Self::Events { filter, .. } => {
+                filter.list_markets(&block.events).into_iter().map(|it| block.events.get_event_size(it)).sum()
+            }
+        }
+    }
+
     /// Returns `None` if `block` has nothing for the account of the topic.
     pub fn build_notification(self, block: &BlockReceipts) -> Option<Notification> {
         match self {
@@ -122,6 +133,9 @@ impl Topic {
         service: &Service,
         height: Height,
     ) -> Result<Option<Notification>, RpcError> {
+        if let Some(block) = service.get_cached_block(height) {
+            return Ok(self.build_notification(&block));
+        }
         Ok(match self {
             Self::Blocks => Some(Notification::Block(service.read_summary(height)?)),
             Self::Account { .. } => self.build_notification(&*service.load_block(height)?),
@@ -133,36 +147,37 @@ impl Topic {
 }
 
 impl EventFilter {
-    fn build_notification(self, events: &EventProver, proof_only: bool) -> Option<Notification> {
-        let markets = match self {
+    fn list_markets(self, events: &EventProver) -> Vec<MarketId> {
+        match self {
             Self::Market(market) => vec![market],
             Self::Trader(address) => events.list_fill_entries(address).iter().map(|entry| entry.0).collect(),
-        };
+        }
+    }
+
+    fn build_notification(self, events: &EventProver, proof_only: bool) -> Option<Notification> {
+        let markets = self.list_markets(events);
         (!markets.is_empty()).then(|| Notification::Events(events.build_event_batch(&markets, proof_only)))
     }
 }
 
 impl NotificationCache {
-    pub fn get_notification(&self, topic: Topic, height: Height) -> Option<Arc<RawValue>> {
+    pub fn get_notification(&self, topic: Topic, height: Height) -> Option<Json> {
         self.0.lock().heights.get(&height)?.get(&topic).cloned()
     }
 
-    pub fn insert_notification(
-        &self,
-        topic: Topic,
-        height: Height,
-        notification: &Notification,
-    ) -> Arc<RawValue> {
-        let message: Arc<RawValue> = encode_notification(notification).into();
+    pub fn insert_notification(&self, topic: Topic, height: Height, message: &Json) {
+        // A huge value must end with its delivery, because it excludes all others.
+        if message.is_huge() {
+            return;
+        }
         let CachedNotifications { heights, byte_count } = &mut *self.0.lock();
         if heights.entry(height).or_default().insert(topic, message.clone()).is_none() {
-            *byte_count += message.get().len();
+            *byte_count += message.get_size();
         }
         while (*byte_count > MAX_SHARED_NOTIFICATION_BYTES || heights.len() > MAX_SHARED_NOTIFICATION_HEIGHTS)
             && let Some((_, evicted)) = heights.pop_first()
         {
-            *byte_count -= evicted.values().map(|message| message.get().len()).sum::<usize>();
+            *byte_count -= evicted.values().map(Json::get_size).sum::<usize>();
         }
-        message
     }
 }

@@ -168,7 +168,7 @@ impl Fixture {
 async fn the_document_has_the_methods_parameters_and_errors_of_the_server() {
     let fixture = Fixture::new().await;
     let documented: BTreeSet<_> = list_elements(&fixture.document["methods"]).iter().map(get_name).collect();
-    assert_eq!(documented, fixture.node.server.get_method_names().iter().copied().collect());
+    assert_eq!(documented, jonquil_rpc::list_method_names().into_iter().collect());
     assert_eq!(fixture.document["info"]["version"], env!("CARGO_PKG_VERSION"));
     let mut connection = RawConnection::connect_to(&fixture.node.get_endpoint()).await;
     for method in fixture.iter_named_methods() {

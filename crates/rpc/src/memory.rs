@@ -1,0 +1,336 @@
+//! Accounts for the requests, responses and notifications that the server buffers.
+//!
+//! Each byte is charged to its connection, to the client of that connection and to one total. Nothing waits for
+//! either limit, because a client that holds memory could then lock the others out. Instead, the largest
+//! connection of the largest client is closed.
+
+use std::collections::BinaryHeap;
+use std::io;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use jonquil_api::{ErrorKind, RpcError};
+use jonquil_types::Counters;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::limits::{HUGE_VALUE_BYTES, HUGE_VALUE_RETRY_DELAY, HUGE_VALUE_TIMEOUT};
+
+/// An eviction frees this fraction of the limit, because it visits every connection.
+const EVICTION_DIVISOR: usize = 16;
+
+pub struct MemoryPool {
+    total: ByteLimit,
+    accounts: Mutex<Vec<Weak<MemoryAccount>>>,
+    /// A committed block can exceed any sensible limit, so one huge value at a time is exempt from the limits.
+    /// This is the time at which the present one was encoded.
+    huge_value_time: Mutex<Option<Instant>>,
+    eviction_count: AtomicU64,
+}
+
+pub struct ByteLimit {
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+/// The buffered bytes of one connection.
+pub struct MemoryAccount {
+    pool: Arc<MemoryPool>,
+    client: Arc<ByteLimit>,
+    used_bytes: AtomicUsize,
+    huge_value_count: AtomicUsize,
+    /// Cancelling it ends the connection, which drops all of its charges.
+    pub close_signal: CancellationToken,
+}
+
+/// Bytes that count toward the limits until this is dropped.
+pub struct Charge {
+    account: Arc<MemoryAccount>,
+    owned_bytes: usize,
+    /// The size of the [`Json`] values that it refers to. The total counts each once, whoever shares it.
+    shared_bytes: usize,
+    huge_value_count: usize,
+}
+
+/// An encoded value that counts toward the total until its last clone is dropped.
+#[derive(Clone)]
+pub struct Json(Bytes);
+
+struct JsonBuffer {
+    pool: Arc<MemoryPool>,
+    bytes: Vec<u8>,
+    charged_bytes: usize,
+    is_huge: bool,
+}
+
+impl ByteLimit {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { max_bytes, used_bytes: 0.into() }
+    }
+
+    /// Returns how many bytes an eviction must free, if the limit is exceeded.
+    fn get_excess(&self) -> Option<usize> {
+        let used_bytes = self.used_bytes.load(Relaxed);
+        (used_bytes > self.max_bytes).then(|| used_bytes - self.max_bytes + self.max_bytes / EVICTION_DIVISOR)
+    }
+}
+
+impl MemoryPool {
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            total: ByteLimit::new(max_bytes),
+            accounts: Mutex::default(),
+            huge_value_time: Mutex::default(),
+            eviction_count: 0.into(),
+        })
+    }
+
+    pub fn open_account(
+        self: &Arc<Self>,
+        client: Arc<ByteLimit>,
+        close_signal: CancellationToken,
+    ) -> Arc<MemoryAccount> {
+        let (pool, used_bytes, huge_value_count) = (self.clone(), 0.into(), 0.into());
+        let account = Arc::new(MemoryAccount { pool, client, used_bytes, huge_value_count, close_signal });
+        let mut accounts = self.accounts.lock();
+        if accounts.len() == accounts.capacity() {
+            accounts.retain(|account| account.strong_count() > 0);
+            // The next sweep follows as many insertions as this one has kept entries.
+            let kept_count = accounts.len();
+            accounts.reserve(kept_count);
+        }
+        accounts.push(Arc::downgrade(&account));
+        account
+    }
+
+    /// Fails with `RateLimited` if `value` is huge and another huge value exists.
+    pub fn encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
+        let bytes = Vec::with_capacity(2048);
+        let mut buffer = JsonBuffer { pool: self.clone(), bytes, charged_bytes: 0, is_huge: false };
+        serde_json::to_writer(&mut buffer, value).map_err(|error| {
+            ErrorKind::RateLimited.with_message(error).with_retry_after(HUGE_VALUE_RETRY_DELAY)
+        })?;
+        if !buffer.is_huge {
+            buffer.charged_bytes = buffer.bytes.capacity();
+            self.total.used_bytes.fetch_add(buffer.charged_bytes, Relaxed);
+        }
+        Ok(Json(Bytes::from_owner(buffer)))
+    }
+
+    #[cold]
+    fn admit_huge_value(&self) -> io::Result<()> {
+        let mut huge_value_time = self.huge_value_time.lock();
+        let Some(time) = *huge_value_time else {
+            *huge_value_time = Some(Instant::now());
+            return Ok(());
+        };
+        if time.elapsed() > HUGE_VALUE_TIMEOUT {
+            let accounts = self.accounts.lock();
+            let holders = accounts.iter().filter_map(Weak::upgrade);
+            holders.filter(|it| it.huge_value_count.load(Relaxed) > 0).for_each(|it| it.evict_connection());
+        }
+        Err(io::Error::other(format!("another message of over {HUGE_VALUE_BYTES} bytes is being sent")))
+    }
+
+    /// Closes connections, of `client` or else of all clients, that together hold `excess_bytes`.
+    #[cold]
+    fn evict_connections(&self, mut excess_bytes: usize, client: Option<&Arc<ByteLimit>>) {
+        let accounts = self.accounts.lock();
+        let mut clients: HashMap<_, Vec<_>> = HashMap::default();
+        let is_selected = |it: &Arc<MemoryAccount>| client.is_none_or(|client| Arc::ptr_eq(client, &it.client));
+        for account in accounts.iter().filter_map(Weak::upgrade).filter(is_selected) {
+            let byte_count = account.used_bytes.load(Relaxed);
+            if account.close_signal.is_cancelled() {
+                excess_bytes = excess_bytes.saturating_sub(byte_count);
+            } else if byte_count > 0 {
+                clients.entry(Arc::as_ptr(&account.client)).or_default().push((byte_count, account));
+            }
+        }
+        let mut clients: Vec<_> = clients.into_values().collect();
+        clients.iter_mut().for_each(|connections| connections.sort_unstable_by_key(|entry| entry.0));
+        let totals = clients.iter().map(|connections| connections.iter().map(|entry| entry.0).sum::<usize>());
+        let mut totals: BinaryHeap<_> = totals.zip(0usize..).collect();
+        while excess_bytes > 0
+            && let Some((total_bytes, index)) = totals.pop()
+            && let Some((byte_count, account)) = clients[index].pop()
+        {
+            account.evict_connection();
+            excess_bytes = excess_bytes.saturating_sub(byte_count);
+            totals.push((total_bytes - byte_count, index));
+        }
+    }
+
+    pub fn add_counters(&self, counters: &mut Counters) {
+        counters.insert("rpc_buffered_bytes".into(), self.total.used_bytes.load(Relaxed) as u64);
+        counters.insert("rpc_evicted_connections".into(), self.eviction_count.load(Relaxed));
+    }
+}
+
+impl MemoryAccount {
+    pub fn get_pool(&self) -> &Arc<MemoryPool> {
+        &self.pool
+    }
+
+    pub fn create_charge(self: &Arc<Self>) -> Charge {
+        Charge { account: self.clone(), owned_bytes: 0, shared_bytes: 0, huge_value_count: 0 }
+    }
+
+    fn add_bytes(&self, byte_count: usize) {
+        self.used_bytes.fetch_add(byte_count, Relaxed);
+        self.client.used_bytes.fetch_add(byte_count, Relaxed);
+        if let Some(excess_bytes) = self.client.get_excess() {
+            self.pool.evict_connections(excess_bytes, Some(&self.client));
+        }
+        if let Some(excess_bytes) = self.pool.total.get_excess() {
+            self.pool.evict_connections(excess_bytes, None);
+        }
+    }
+
+    fn evict_connection(&self) {
+        if !self.close_signal.is_cancelled() {
+            tracing::debug!(byte_count = self.used_bytes.load(Relaxed), "closing a connection to free memory");
+            self.pool.eviction_count.fetch_add(1, Relaxed);
+            self.close_signal.cancel();
+        }
+    }
+}
+
+impl Charge {
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.owned_bytes += byte_count;
+        self.account.pool.total.used_bytes.fetch_add(byte_count, Relaxed);
+        self.account.add_bytes(byte_count);
+    }
+
+    pub fn add_json(&mut self, json: &Json) {
+        if json.is_huge() {
+            self.huge_value_count += 1;
+            self.account.huge_value_count.fetch_add(1, Relaxed);
+        } else {
+            self.shared_bytes += json.get_size();
+            self.account.add_bytes(json.get_size());
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let MemoryAccount { pool, client, used_bytes, huge_value_count, .. } = &*self.account;
+        pool.total.used_bytes.fetch_sub(self.owned_bytes, Relaxed);
+        client.used_bytes.fetch_sub(self.owned_bytes + self.shared_bytes, Relaxed);
+        used_bytes.fetch_sub(self.owned_bytes + self.shared_bytes, Relaxed);
+        huge_value_count.fetch_sub(self.huge_value_count, Relaxed);
+    }
+}
+
+impl Json {
+    pub fn get_size(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_huge(&self) -> bool {
+        self.get_size() > HUGE_VALUE_BYTES
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        self.0
+    }
+}
+
+impl io::Write for JsonBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.bytes.len() + bytes.len() > HUGE_VALUE_BYTES && !self.is_huge {
+            self.pool.admit_huge_value()?;
+            self.is_huge = true;
+        }
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl AsRef<[u8]> for JsonBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for JsonBuffer {
+    fn drop(&mut self) {
+        self.pool.total.used_bytes.fetch_sub(self.charged_bytes, Relaxed);
+        if self.is_huge {
+            *self.pool.huge_value_time.lock() = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn charge_connection(pool: &Arc<MemoryPool>, client: &Arc<ByteLimit>, byte_count: usize) -> Charge {
+        let mut charge = pool.open_account(client.clone(), CancellationToken::new()).create_charge();
+        charge.add_bytes(byte_count);
+        charge
+    }
+
+    fn is_closed(charge: &Charge) -> bool {
+        charge.account.close_signal.is_cancelled()
+    }
+
+    #[test]
+    fn the_total_limit_closes_the_largest_connection_of_the_largest_client() {
+        let pool = MemoryPool::new(1600);
+        let [many, single, new] = [(); 3].map(|()| Arc::new(ByteLimit::new(1600)));
+        let charges = [(&many, 300), (&many, 400), (&many, 300), (&single, 550), (&new, 100), (&new, 10)]
+            .map(|(client, byte_count)| charge_connection(&pool, client, byte_count));
+        assert_eq!(charges.each_ref().map(is_closed), [false, true, false, false, false, false]);
+        drop(charges);
+        assert_eq!((pool.total.used_bytes.load(Relaxed), many.used_bytes.load(Relaxed)), (0, 0));
+    }
+
+    #[test]
+    fn the_client_limit_closes_no_connection_of_another_client() {
+        let pool = MemoryPool::new(1600);
+        let [large, small] = [1000, 160].map(|max_bytes| Arc::new(ByteLimit::new(max_bytes)));
+        let charges = [(&large, 900), (&small, 100), (&small, 70)]
+            .map(|(client, byte_count)| charge_connection(&pool, client, byte_count));
+        assert_eq!(charges.each_ref().map(is_closed), [false, true, false]);
+    }
+
+    #[test]
+    fn a_shared_value_counts_once_toward_the_total() {
+        let pool = MemoryPool::new(10_000);
+        let json = pool.encode_json(&"a".repeat(1000)).unwrap();
+        let mut charges = [(); 100].map(|()| charge_connection(&pool, &Arc::new(ByteLimit::new(2000)), 0));
+        charges.iter_mut().for_each(|charge| charge.add_json(&json));
+        assert!(!charges.iter().any(is_closed));
+        charges[0].add_json(&json);
+        assert!(is_closed(&charges[0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_huge_value_exists_at_a_time_and_its_holder_times_out() {
+        let (pool, text) = (MemoryPool::new(1600), "a".repeat(HUGE_VALUE_BYTES));
+        let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
+        let json = pool.encode_json(&text).unwrap();
+        charge.add_json(&json);
+        assert!(pool.encode_json(&text).is_err() && !is_closed(&charge));
+        tokio::time::advance(HUGE_VALUE_TIMEOUT * 2).await;
+        assert!(pool.encode_json(&text).is_err() && is_closed(&charge));
+        drop(json);
+        assert!(pool.encode_json(&text).is_ok());
+    }
+}

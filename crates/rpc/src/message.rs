@@ -1,0 +1,65 @@
+//! Buffers whose memory is charged to a connection: one for each direction.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::memory::{Charge, Json};
+
+/// A request that is being received. It is charged as its bytes arrive, whatever length it announces.
+pub struct InputBuffer {
+    bytes: Vec<u8>,
+    charge: Charge,
+}
+
+/// A response or a notification. It refers to encoded values, so that connections share them.
+pub struct Message {
+    parts: SmallVec<[Bytes; 3]>,
+    charge: Charge,
+    /// The room that its request takes in the input window of a WebSocket.
+    pub window_permit: Option<OwnedSemaphorePermit>,
+}
+
+impl InputBuffer {
+    pub fn new(charge: Charge) -> Self {
+        Self { bytes: Vec::new(), charge }
+    }
+
+    /// Returns the bytes, with spare capacity for at least `byte_count` more.
+    pub fn reserve_bytes(&mut self, byte_count: usize) -> &mut Vec<u8> {
+        let old_capacity = self.bytes.capacity();
+        self.bytes.reserve(byte_count);
+        self.charge.add_bytes(self.bytes.capacity() - old_capacity);
+        &mut self.bytes
+    }
+
+    pub fn get_bytes(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+impl Message {
+    pub fn new(mut charge: Charge) -> Self {
+        charge.add_bytes(2 * size_of::<Self>());
+        Self { parts: SmallVec::new(), charge, window_permit: None }
+    }
+
+    pub fn push_bytes(&mut self, bytes: impl Into<Bytes>) {
+        let bytes = bytes.into();
+        self.charge.add_bytes(bytes.len());
+        self.parts.push(bytes);
+    }
+
+    pub fn push_json(&mut self, json: Json) {
+        self.charge.add_json(&json);
+        self.parts.push(json.into_bytes());
+    }
+
+    pub fn get_parts(&self) -> &[Bytes] {
+        &self.parts
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+}

@@ -1,0 +1,213 @@
+//! The JSON-RPC 2.0 envelope: a request is one call or a batch, and gets one response.
+//!
+//! No method is useful as a notification, since a submission can be refused. So a call without an `id` is
+//! executed, and answered as if its `id` were null.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use jonquil_api::limits::MAX_REQUEST_BYTES;
+use jonquil_api::{ErrorKind, RpcError};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::connection::Connection;
+use crate::limits::{MAX_BATCH_CALLS, MAX_BATCH_RESPONSE_BYTES};
+use crate::memory::{Charge, Json};
+use crate::message::Message;
+use crate::outbox::Priority;
+use crate::overload::TimeSlice;
+use crate::routes::{Route, find_route};
+use crate::service::Service;
+
+/// An error that quotes the caller's input is cut to this length.
+const MAX_MESSAGE_BYTES: usize = 400;
+/// The memory of a call in progress beside its text: its future and its parsed parameters.
+const CALL_OVERHEAD_BYTES: usize = 2048;
+
+const PARSE_ERROR: i32 = -32700;
+pub const INVALID_REQUEST: i32 = -32600;
+const METHOD_NOT_FOUND: i32 = -32601;
+pub const TOO_MANY_SUBSCRIPTIONS: i32 = -32006;
+const OVERSIZED_REQUEST: i32 = -32007;
+const OVERSIZED_BATCH: i32 = -32010;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Transport {
+    Http,
+    WebSocket,
+}
+
+pub struct Request {
+    calls: Vec<Call>,
+    is_batch: bool,
+    byte_count: usize,
+    _charge: Charge,
+}
+
+struct Call {
+    id: Option<Box<RawValue>>,
+    /// The method and the text of its parameters.
+    target: Result<(&'static Route, Box<str>), CallError>,
+}
+
+#[derive(Deserialize)]
+struct Envelope<'a> {
+    #[serde(borrow, default)]
+    jsonrpc: Cow<'a, str>,
+    id: Option<Box<RawValue>>,
+    #[serde(borrow, default)]
+    method: Cow<'a, str>,
+    #[serde(borrow)]
+    params: Option<&'a RawValue>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum CallError {
+    /// An error of the envelope, which has no `data`.
+    Protocol { code: i32, message: String },
+    Method(RpcError),
+}
+
+/// Sends the notifications of a subscription. It must start after the response is queued.
+pub type StreamTask = BoxFuture<'static, ()>;
+
+pub struct CallResult {
+    pub json: Json,
+    pub stream: Option<StreamTask>,
+}
+
+impl CallError {
+    pub fn new(code: i32, message: impl ToString) -> Self {
+        Self::Protocol { code, message: message.to_string() }
+    }
+
+    pub fn for_oversized_request() -> Self {
+        Self::new(OVERSIZED_REQUEST, format!("the request exceeds {MAX_REQUEST_BYTES} bytes"))
+    }
+
+    fn encode_object(mut self) -> String {
+        let (Self::Protocol { message, .. } | Self::Method(RpcError { message, .. })) = &mut self;
+        message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        serde_json::to_string(&self).expect("an error has only string keys")
+    }
+
+    /// Returns the response to a request that was not read.
+    pub fn encode_response(self) -> String {
+        format!(r#"{{"jsonrpc":"2.0","id":null,"error":{}}}"#, self.encode_object())
+    }
+}
+
+impl From<RpcError> for CallError {
+    fn from(error: RpcError) -> Self {
+        Self::Method(error)
+    }
+}
+
+impl From<serde_json::Error> for CallError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::new(if error.is_data() { INVALID_REQUEST } else { PARSE_ERROR }, error)
+    }
+}
+
+impl From<CallError> for Call {
+    fn from(error: CallError) -> Self {
+        Self { id: None, target: Err(error) }
+    }
+}
+
+fn parse_call(text: &str, transport: Transport) -> Result<Call, CallError> {
+    let Envelope { jsonrpc, id, method, params } = serde_json::from_str(text)?;
+    if !text.starts_with('{') || id.as_ref().is_some_and(|id| id.get().starts_with(['{', '[', 't', 'f'])) {
+        return Err(CallError::new(INVALID_REQUEST, "expected an object whose id is a string or a number"));
+    }
+    let target = match find_route(&method) {
+        _ if jsonrpc != "2.0" || method.is_empty() => {
+            Err(CallError::new(INVALID_REQUEST, r#"expected "jsonrpc": "2.0" and a method"#))
+        }
+        None => Err(CallError::new(METHOD_NOT_FOUND, format!("unknown method {method}"))),
+        Some(route) if route.needs_websocket && transport != Transport::WebSocket => {
+            Err(CallError::new(METHOD_NOT_FOUND, format!("{method} needs a WebSocket")))
+        }
+        Some(route) => {
+            let is_empty_array = |text: &str| text.strip_prefix('[').is_some_and(|rest| rest.trim() == "]");
+            Ok((route, params.map(RawValue::get).filter(|text| !is_empty_array(text)).unwrap_or("{}").into()))
+        }
+    };
+    Ok(Call { id, target })
+}
+
+/// Also returns whether the calls are a batch.
+fn parse_calls(bytes: &[u8], transport: Transport) -> Result<(Vec<Call>, bool), CallError> {
+    let text = str::from_utf8(bytes.trim_ascii()).map_err(|error| CallError::new(PARSE_ERROR, error))?;
+    if !text.starts_with('[') {
+        return Ok((vec![parse_call(text, transport)?], false));
+    }
+    let items: Vec<&RawValue> = serde_json::from_str(text)?;
+    if !(1..=MAX_BATCH_CALLS).contains(&items.len()) {
+        let message = format!("expected 1 to {MAX_BATCH_CALLS} calls in a batch, found {}", items.len());
+        return Err(CallError::new(if items.is_empty() { INVALID_REQUEST } else { OVERSIZED_BATCH }, message));
+    }
+    Ok((items.iter().map(|item| parse_call(item.get(), transport).unwrap_or_else(Call::from)).collect(), true))
+}
+
+impl Request {
+    /// A malformed or oversized `input` becomes a request whose response is the error.
+    pub fn new(input: Result<&[u8], CallError>, transport: Transport, connection: &Connection) -> Self {
+        let text_bytes = input.as_ref().map_or(0, |bytes| bytes.len());
+        let parsed = input.and_then(|bytes| parse_calls(bytes, transport));
+        let (calls, is_batch) = parsed.unwrap_or_else(|error| (vec![error.into()], false));
+        let (byte_count, mut charge) =
+            (text_bytes + calls.len() * CALL_OVERHEAD_BYTES, connection.memory.create_charge());
+        charge.add_bytes(byte_count);
+        Self { calls, is_batch, byte_count, _charge: charge }
+    }
+
+    /// Returns the bytes that are charged for the request until it is answered.
+    pub fn get_size(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        let mut targets = self.calls.iter().flat_map(|call| &call.target);
+        if targets.any(|(route, _)| route.priority == Priority::High) { Priority::High } else { Priority::Normal }
+    }
+
+    /// Runs the calls one after another.
+    pub async fn run_calls(
+        self,
+        service: &Arc<Service>,
+        connection: &Arc<Connection>,
+    ) -> (Message, Vec<StreamTask>) {
+        let (mut response, mut streams) = (connection.create_message(), Vec::new());
+        let (mut separator, suffix) = if self.is_batch { ("[", "}]") } else { ("", "}") };
+        let mut time_slice = TimeSlice::new();
+        for Call { id, target } in self.calls {
+            time_slice.yield_if_expired().await;
+            let result = async {
+                connection.get_quota().charge_request()?;
+                let (route, parameters) = target?;
+                if response.get_size() > MAX_BATCH_RESPONSE_BYTES {
+                    let message = format!("the results of this batch exceed {MAX_BATCH_RESPONSE_BYTES} bytes");
+                    return Err(ErrorKind::RateLimited.with_message(message).into());
+                }
+                (route.start_call)(service.clone(), parameters, connection.clone())?.await
+            };
+            let (result, id) = (result.await, id.as_deref().map_or("null", RawValue::get));
+            let member = if result.is_ok() { "result" } else { "error" };
+            response.push_bytes([separator, r#"{"jsonrpc":"2.0","id":"#, id, ",\"", member, "\":"].concat());
+            match result {
+                Ok(CallResult { json, stream }) => {
+                    response.push_json(json);
+                    streams.extend(stream);
+                }
+                Err(error) => response.push_bytes(error.encode_object()),
+            }
+            separator = "},";
+        }
+        response.push_bytes(suffix);
+        (response, streams)
+    }
+}

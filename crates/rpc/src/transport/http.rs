@@ -1,0 +1,126 @@
+//! HTTP/1.1: one JSON-RPC request for each POST, and the WebSocket handshake.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Body, Frame, Incoming};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper::{Method, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use jonquil_api::NO_OUTCOMES_QUERY;
+use jonquil_api::limits::MAX_REQUEST_BYTES;
+use parking_lot::Mutex;
+use soketto::handshake::http::{Server, is_upgrade_request};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+
+use crate::connection::Connection;
+use crate::limits::{MAX_HEADER_BYTES, TRANSFER_TIMEOUT};
+use crate::message::{InputBuffer, Message};
+use crate::request::{CallError, INVALID_REQUEST, Request, Transport};
+use crate::service::Service;
+
+type HttpRequest = hyper::Request<Incoming>;
+type HttpResponse = hyper::Response<StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>>;
+type Refusal = (StatusCode, CallError);
+
+/// Keeps the whole message charged until the socket has taken this part of it.
+struct MessagePart(Arc<Message>, usize);
+
+impl AsRef<[u8]> for MessagePart {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.get_parts()[self.1]
+    }
+}
+
+/// Returns the socket if the last request has opened a WebSocket.
+pub async fn serve_requests(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    service: &Arc<Service>,
+    connection: &Arc<Connection>,
+) -> Option<TokioIo<Upgraded>> {
+    let upgrade = Mutex::new(None);
+    let handle_request = |request: HttpRequest| async {
+        let (name, value) = NO_OUTCOMES_QUERY;
+        let mut options = request.uri().query().unwrap_or_default().split('&');
+        connection.set_outcomes(!options.any(|option| option.split_once('=') == Some((name, value))));
+        let result = if is_upgrade_request(&request) {
+            accept_websocket(request, &upgrade)
+        } else {
+            answer_post(request, service, connection).await
+        };
+        io::Result::Ok(result.unwrap_or_else(|(status, error)| {
+            let mut message = connection.create_message();
+            message.push_bytes(error.encode_response());
+            build_response(status, message)
+        }))
+    };
+    let served = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(TRANSFER_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES)
+        .writev(true)
+        .serve_connection(TokioIo::new(socket), service_fn(handle_request));
+    served.with_upgrades().await.ok()?;
+    upgrade.into_inner()?.await.ok().map(TokioIo::new)
+}
+
+fn build_refusal(status: StatusCode, message: impl ToString) -> Refusal {
+    (status, CallError::new(INVALID_REQUEST, message))
+}
+
+fn accept_websocket(request: HttpRequest, upgrade: &Mutex<Option<OnUpgrade>>) -> Result<HttpResponse, Refusal> {
+    let response = Server::new().receive_request(&request);
+    let response = response.map_err(|error| build_refusal(StatusCode::BAD_REQUEST, error))?;
+    *upgrade.lock() = Some(hyper::upgrade::on(request));
+    Ok(response.map(|()| StreamBody::new(stream::empty().boxed())))
+}
+
+async fn answer_post(
+    request: HttpRequest,
+    service: &Arc<Service>,
+    connection: &Arc<Connection>,
+) -> Result<HttpResponse, Refusal> {
+    let is_json = |value: &HeaderValue| value.as_bytes().to_ascii_lowercase().starts_with(b"application/json");
+    if request.method() != Method::POST {
+        return Err(build_refusal(StatusCode::METHOD_NOT_ALLOWED, "expected POST or a WebSocket handshake"));
+    } else if !request.headers().get(CONTENT_TYPE).is_some_and(is_json) {
+        return Err(build_refusal(StatusCode::UNSUPPORTED_MEDIA_TYPE, "expected Content-Type: application/json"));
+    }
+    let request = timeout(TRANSFER_TIMEOUT, read_request(request.into_body(), connection)).await;
+    let request = request.map_err(|_| {
+        build_refusal(StatusCode::REQUEST_TIMEOUT, format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
+    })??;
+    Ok(build_response(StatusCode::OK, request.run_calls(service, connection).await.0))
+}
+
+async fn read_request(mut body: Incoming, connection: &Connection) -> Result<Request, Refusal> {
+    let mut input = InputBuffer::new(connection.memory.create_charge());
+    loop {
+        if body.size_hint().lower().saturating_add(input.get_bytes().len() as u64) > MAX_REQUEST_BYTES.into() {
+            return Err((StatusCode::PAYLOAD_TOO_LARGE, CallError::for_oversized_request()));
+        }
+        let Some(frame) = body.frame().await else {
+            return Ok(Request::new(Ok(input.get_bytes()), Transport::Http, connection));
+        };
+        if let Some(bytes) = frame.map_err(|error| build_refusal(StatusCode::BAD_REQUEST, error))?.data_ref() {
+            input.reserve_bytes(bytes.len()).extend_from_slice(bytes);
+        }
+    }
+}
+
+fn build_response(status: StatusCode, message: Message) -> HttpResponse {
+    let (byte_count, part_count, message) = (message.get_size(), message.get_parts().len(), Arc::new(message));
+    let build_frame = move |index| Ok(Frame::data(Bytes::from_owner(MessagePart(message.clone(), index))));
+    let mut response = HttpResponse::new(StreamBody::new(stream::iter((0..part_count).map(build_frame)).boxed()));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json; charset=utf-8"));
+    response.headers_mut().insert(CONTENT_LENGTH, byte_count.into());
+    response
+}

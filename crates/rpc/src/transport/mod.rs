@@ -1,0 +1,103 @@
+//! Accepts connections and serves HTTP/1.1 and WebSocket on them. There is no HTTP/2, whose streams would evade
+//! the limits on connections.
+
+mod frames;
+mod http;
+mod websocket;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_api::RpcError;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_io_timeout::TimeoutWriter;
+use tokio_util::sync::CancellationToken;
+
+use crate::connection::Connection;
+use crate::limits::{MAX_REFUSED_CONNECTIONS, TRANSFER_TIMEOUT};
+use crate::request::CallError;
+use crate::service::Service;
+
+/// `accept` fails while the process is out of file descriptors.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The subscribers of a failed node all connect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+/// Between TCP keepalive probes. A connection whose client has vanished must not count against its address forever.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// Input is discarded for this long after the last write. To close a socket with unread input resets the
+/// connection, which may discard the response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    // A backlog then stays in the outbox, where it is charged and confirmations can pass it. Sandboxed kernels
+    // lack the option.
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_notsent_lowat(128 << 10);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL))?;
+    stream.set_nodelay(true)
+}
+
+/// Answers HTTP 429 without parsing the request.
+async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: OwnedSemaphorePermit) {
+    let retry_seconds = error.retry_after.unwrap_or_default().as_secs();
+    let body = CallError::from(error).encode_response();
+    let response = format!(
+        "HTTP/1.1 429 Too Many Requests\r\nRetry-After: {retry_seconds}\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{body}",
+        body.len()
+    );
+    let respond = async {
+        stream.write_all(response.as_bytes()).await?;
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(LINGER_TIMEOUT, respond).await;
+}
+
+/// Never returns. Dropping the future closes every connection.
+pub async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
+    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    let stop_signal = CancellationToken::new();
+    let _stop_guard = stop_signal.clone().drop_guard();
+    loop {
+        let Ok((stream, peer_address)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        let permit = match service.quotas.add_connection(peer_address.ip()) {
+            Ok(permit) => permit,
+            Err(error) => {
+                if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
+                    tokio::spawn(refuse_connection(stream, error, permit));
+                }
+                continue;
+            }
+        };
+        let close_signal = stop_signal.child_token();
+        let memory = service.memory.open_account(permit.buffered_bytes.clone(), close_signal.clone());
+        let connection = Arc::new(Connection::new(memory, permit));
+        tokio::spawn(close_signal.run_until_cancelled_owned(serve_connection(stream, service.clone(), connection)));
+    }
+}
+
+async fn serve_connection(stream: TcpStream, service: Arc<Service>, connection: Arc<Connection>) {
+    let Ok(()) = configure_stream(&stream) else { return };
+    let mut socket = TimeoutWriter::new(stream);
+    socket.set_timeout(Some(TRANSFER_TIMEOUT));
+    if let Some(socket) = Box::pin(http::serve_requests(Box::pin(socket), &service, &connection)).await {
+        websocket::serve_messages(socket, service, connection).await;
+    }
+}

@@ -1,0 +1,112 @@
+//! One WebSocket, served by two tasks.
+//!
+//! The first owns the socket and runs the submissions as they arrive. The second runs the reads and the streams, in
+//! time slices and only as fast as the client receives their output. No write is delayed: messages that become
+//! ready together share one.
+
+use std::io;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use futures_util::stream::{self, Stream, StreamExt};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::LINGER_TIMEOUT;
+use super::frames::{CLOSE_FRAME, read_request, write_frames};
+use crate::connection::Connection;
+use crate::limits::{INPUT_WINDOW_BYTES, TRANSFER_TIMEOUT};
+use crate::overload::TimeSlice;
+use crate::request::Request;
+use crate::service::Service;
+
+/// Every connection has this buffer. A larger payload is read past it.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+
+/// The permits of the input window bound the queues of requests.
+type QueuedRequest = (Request, OwnedSemaphorePermit);
+
+pub async fn serve_messages(
+    socket: impl AsyncRead + AsyncWrite,
+    service: Arc<Service>,
+    connection: Arc<Connection>,
+) {
+    let (reader, writer) = tokio::io::split(socket);
+    let ((submission_sender, mut submissions), (read_sender, reads)) = (unbounded_channel(), unbounded_channel());
+    let _read_task =
+        AbortOnDropHandle::new(tokio::spawn(run_requests(pace_reads(reads, connection.clone()), service.clone(), connection.clone())));
+    let submissions = stream::poll_fn(move |context| submissions.poll_recv(context));
+    // In this order, one poll carries a call that needs no wait from the socket back to the socket.
+    tokio::select! {
+        biased;
+        _ = receive_requests(reader, &connection, [submission_sender, read_sender]) => {}
+        () = run_requests(submissions, service, connection.clone()) => {}
+        _ = send_messages(writer, &connection) => {}
+    }
+}
+
+/// `queues` is indexed by priority.
+async fn receive_requests(
+    reader: impl AsyncRead + Unpin,
+    connection: &Connection,
+    queues: [UnboundedSender<QueuedRequest>; 2],
+) -> io::Result<()> {
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+    let window = Arc::new(Semaphore::new(INPUT_WINDOW_BYTES));
+    // A connection may be idle between messages, so the timeout starts at the first byte of one.
+    while !reader.fill_buf().await?.is_empty() {
+        let request = timeout(TRANSFER_TIMEOUT, read_request(&mut reader, connection)).await??;
+        if let Some(request) = request.filter(|_| !connection.outbox.is_closed()) {
+            let permit = window.clone().acquire_many_owned(request.get_size() as u32).await;
+            let queue = &queues[request.get_priority() as usize];
+            queue.send((request, permit.map_err(io::Error::other)?)).map_err(io::Error::other)?;
+        }
+    }
+    Ok(())
+}
+
+fn pace_reads(
+    reads: UnboundedReceiver<QueuedRequest>,
+    connection: Arc<Connection>,
+) -> impl Stream<Item = QueuedRequest> {
+    stream::unfold((reads, connection, TimeSlice::new()), |(mut reads, connection, mut time_slice)| async move {
+        let was_idle = reads.is_empty();
+        let read = reads.recv().await?;
+        if was_idle {
+            time_slice = TimeSlice::new();
+        }
+        time_slice.yield_if_expired().await;
+        connection.outbox.wait_for_capacity().await;
+        Some((read, (reads, connection, time_slice)))
+    })
+}
+
+/// Starts `requests` in order, and runs them and the streams that they open concurrently.
+async fn run_requests(
+    requests: impl Stream<Item = QueuedRequest>,
+    service: Arc<Service>,
+    connection: Arc<Connection>,
+) {
+    let (service, connection) = (&service, &connection);
+    let run_request = |(request, permit): QueuedRequest| async move {
+        let priority = request.get_priority();
+        let (mut response, streams) = request.run_calls(service, connection).await;
+        response.window_permit = Some(permit);
+        connection.outbox.push_message(priority, response);
+        join_all(streams).await;
+    };
+    requests.for_each_concurrent(None, run_request).await;
+}
+
+async fn send_messages(mut writer: impl AsyncWrite + Unpin, connection: &Connection) -> io::Result<()> {
+    while let Some(frames) = connection.outbox.take_frames().await {
+        write_frames(&mut writer, &frames).await?;
+    }
+    writer.write_all(&CLOSE_FRAME).await?;
+    writer.shutdown().await?;
+    sleep(LINGER_TIMEOUT).await;
+    Ok(())
+}
