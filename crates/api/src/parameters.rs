@@ -67,6 +67,11 @@ define_read_parameters!(GetAccountParameters {
     pub proof_only: bool,
 });
 
+define_read_parameters!(GetParametersParameters {
+    #[serde(default)]
+    pub proof_only: bool,
+});
+
 define_read_parameters!(GetAccountHistoryParameters {
     pub address: Address,
     /// The newest entry of the page: `next_cursor` of the previous page.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use jonquil_exchange::Receipt;
 use jonquil_state::RangeProof;
 use jonquil_types::{
     Block, BlockId, CertifiedHeader, ChainId, EngineStatus, Evidence, Hash, Height, Receipts, Round,
@@ -31,6 +32,16 @@ pub struct ConfirmedTransaction {
     pub index: u32,
     pub id: TransactionId,
     pub receipt: Base64,
+    /// `receipt` decoded, for callers that trust the node. A verifying client never reads it.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Box<Receipt>>,
+}
+
+/// One transaction of a block, with its decoded receipt.
+#[derive(Clone, Debug, Serialize)]
+pub struct TransactionOutcome {
+    pub id: TransactionId,
+    pub outcome: Receipt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +104,9 @@ pub struct BlockResult {
     pub transaction_ids: Option<Vec<TransactionId>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub contents: Option<Encoded<(Arc<Block>, Receipts)>>,
+    /// The receipts of `contents` decoded, for callers that trust the node.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub outcomes: Option<Vec<TransactionOutcome>>,
 }
 
 /// The result of `getStatus`. None of it is certified.
@@ -139,6 +153,7 @@ impl BlockResult {
             certified_header: None,
             transaction_ids: None,
             contents: None,
+            outcomes: None,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, hash_value};
@@ -47,6 +47,7 @@ pub(crate) struct Context {
 pub(crate) struct ChainCache {
     pub verifier: Verifier,
     pub id_lists: IdListCache,
+    pub market_count: OnceLock<u16>,
 }
 
 static CHAIN_CACHES: Mutex<BTreeMap<Hash, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
@@ -60,6 +61,7 @@ fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
         let cache = Arc::new(ChainCache {
             verifier: Verifier::from_checkpoint(trusted),
             id_lists: IdListCache::default(),
+            market_count: OnceLock::new(),
         });
         *entry = Arc::downgrade(&cache);
         cache

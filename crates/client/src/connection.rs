@@ -57,11 +57,13 @@ impl Connection {
         let counter = received_bytes.clone();
         let count_bytes = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let stream = InspectReader::new(wrap_stream(stream, Arc::new(true.into())), count_bytes);
+        let mut url = url.clone();
+        url.query_pairs_mut().extend_pairs([jonquil_api::NO_OUTCOMES_QUERY]);
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
         let (sender, receiver) = WsTransportClientBuilder::default()
             .max_request_size(MAX_REQUEST_BYTES)
             .max_response_size(MAX_RESPONSE_BYTES)
-            .build_with_stream(url.clone(), stream)
+            .build_with_stream(url, stream)
             .await?;
         let client = json_rpc::Client::builder()
             .request_timeout(config.request_timeout)

@@ -1,6 +1,7 @@
 //! Why a call or a submission failed.
 
 use jonquil_api::RpcError;
+use jonquil_exchange::MarketId;
 
 use crate::VerificationError;
 
@@ -24,6 +25,9 @@ pub enum ClientError {
     Rpc { endpoint: String, error: RpcError },
     #[error("the answer of {endpoint} failed verification: {error}")]
     Verification { endpoint: String, error: VerificationError },
+    /// Verified against the certified parameters of the chain.
+    #[error("market {market} does not exist: expected a market below {market_count}")]
+    UnknownMarket { market: MarketId, market_count: u16 },
     #[error("neither inclusion nor expiry could be verified within expiry_timeout")]
     ExpiryTimeout,
     #[error("the change was not committed within change_timeout; it may still be")]

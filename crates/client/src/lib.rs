@@ -14,6 +14,7 @@ mod error;
 mod expiry;
 mod history;
 mod links;
+mod markets;
 mod reads;
 mod recency;
 mod resend_timer;

@@ -59,7 +59,7 @@ impl Client {
     }
 
     /// `build_parameters` takes `minHeight` and `knownHeights`.
-    async fn read_state<Q: Query, P: Serialize + Send + Sync>(
+    pub(crate) async fn read_state<Q: Query, P: Serialize + Send + Sync>(
         &self,
         method: &str,
         query: Q,
@@ -117,7 +117,17 @@ impl Client {
             min_height,
             known_heights,
         };
-        self.read_state(methods::GET_ORDER_BOOK, OrderBookQuery { market, depth }, build_parameters).await
+        let result = self
+            .read_state(methods::GET_ORDER_BOOK, OrderBookQuery { market, depth }, build_parameters)
+            .await;
+        let may_be_unknown = match &result {
+            Ok(book) => book.value.bids.is_empty() && book.value.asks.is_empty(),
+            Err(error) => error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::InvalidParams),
+        };
+        if may_be_unknown {
+            Box::pin(self.check_market(market)).await?;
+        }
+        result
     }
 
     /// Returns up to `limit` open orders with IDs above `after_order_id`, in ascending order.

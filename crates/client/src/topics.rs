@@ -206,6 +206,7 @@ impl Client {
         market: MarketId,
         from_height: Option<Height>,
     ) -> Result<Stream<Vec<Trade>>, ClientError> {
+        self.check_market(market).await?;
         self.open_stream(build_market_topic(methods::FILLS, market, |events| events.trades), from_height)
             .await
     }
@@ -216,6 +217,7 @@ impl Client {
         market: MarketId,
         from_height: Option<Height>,
     ) -> Result<Stream<Vec<LevelChange>>, ClientError> {
+        self.check_market(market).await?;
         self.open_stream(
             build_market_topic(methods::BOOK, market, |events| events.level_changes),
             from_height,

@@ -80,7 +80,7 @@ pub struct AccountQuery {
     pub address: Address,
 }
 
-/// The best `depth` price levels of each side. An unknown market has an empty book.
+/// The best `depth` price levels of each side. The caller checks that `market` exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderBookQuery {
     pub market: MarketId,

@@ -34,7 +34,10 @@ impl ToPython for ClientError {
     fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         let message = self.to_string();
         let (class_name, endpoint) = match self {
-            Self::InvalidEndpoint { .. } | Self::NoEndpoints | Self::ForeignCheckpoint => {
+            Self::InvalidEndpoint { .. }
+            | Self::NoEndpoints
+            | Self::ForeignCheckpoint
+            | Self::UnknownMarket { .. } => {
                 return Err(build_value_error(message));
             }
             Self::ExpiryTimeout | Self::ChangeTimeout => {

@@ -85,7 +85,7 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
     service.index.insert_block(block.summary.height, &block.ids, accounts);
     for (connection, indexes) in service.tracker.remove_committed(&block.ids) {
         if let Some(connection) = connection.upgrade() {
-            connection.send_confirmations(&block.build_confirmations(&indexes));
+            connection.send_confirmations(&block.build_confirmations(&indexes, connection.has_outcomes()));
         }
     }
     service.dispatched_height.send_replace(block.summary.height);

@@ -9,8 +9,8 @@ use jonquil_exchange::{ListHeads, ListHeadsQuery, Position};
 use jonquil_types::{Address, Height};
 
 use crate::connection::Connection;
-use crate::memory::Json;
 use crate::limits::{HISTORY_PAGE_TIMEOUT, MAX_HISTORY_PAGE_BYTES};
+use crate::memory::Json;
 use crate::reads::wait_for_block_log;
 use crate::service::Service;
 

@@ -141,7 +141,8 @@ impl MemoryPool {
     fn evict_connections(&self, mut excess_bytes: usize, client: Option<&Arc<ByteLimit>>) {
         let accounts = self.accounts.lock();
         let mut clients: HashMap<_, Vec<_>> = HashMap::default();
-        let is_selected = |it: &Arc<MemoryAccount>| client.is_none_or(|client| Arc::ptr_eq(client, &it.client));
+        let is_selected =
+            |it: &Arc<MemoryAccount>| client.is_none_or(|client| Arc::ptr_eq(client, &it.client));
         for account in accounts.iter().filter_map(Weak::upgrade).filter(is_selected) {
             let byte_count = account.used_bytes.load(Relaxed);
             if account.close_signal.is_cancelled() {
@@ -192,7 +193,10 @@ impl MemoryAccount {
 
     fn evict_connection(&self) {
         if !self.close_signal.is_cancelled() {
-            tracing::debug!(byte_count = self.used_bytes.load(Relaxed), "closing a connection to free memory");
+            tracing::debug!(
+                byte_count = self.used_bytes.load(Relaxed),
+                "closing a connection to free memory"
+            );
             self.pool.eviction_count.fetch_add(1, Relaxed);
             self.close_signal.cancel();
         }

@@ -6,19 +6,19 @@ use std::time::Duration;
 use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
 use jonquil_api::{
     BlockDetail, BlockResult, Encoded, ErrorKind, EvidenceResult, GetAccountParameters, GetBlockParameters,
-    GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
-    NodeStatus, RpcError, StateResult, TransactionResult, TransactionStatus,
+    GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetParametersParameters,
+    GetTransactionParameters, NodeStatus, RpcError, StateResult, TransactionResult, TransactionStatus,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Query, TradeKeys,
-    TradeKeysQuery,
+    Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Parameters,
+    ParametersQuery, Query, TradeKeys, TradeKeysQuery,
 };
 use jonquil_types::{BlockTimeline, Evidence, Height, Timestamp};
 use tokio::time::Instant;
 
 use crate::connection::Connection;
-use crate::memory::Json;
 use crate::limits::HEIGHT_WAIT_TIMEOUT;
+use crate::memory::Json;
 use crate::receipts::build_summary;
 use crate::service::{Service, report_disk_error};
 use crate::submission::build_confirmed_result;
@@ -98,12 +98,39 @@ impl Service {
         self.answer_query(TradeKeysQuery { address }, min_height, &known_heights, proof_only).await
     }
 
+    pub async fn get_parameters(
+        self: Arc<Self>,
+        GetParametersParameters { proof_only, min_height, known_heights }: GetParametersParameters,
+    ) -> Result<StateResult<Parameters>, RpcError> {
+        self.answer_query(ParametersQuery, min_height, &known_heights, proof_only).await
+    }
+
+    pub fn check_market(&self, market: MarketId) -> Result<(), RpcError> {
+        if self.market_count.get().is_none() {
+            self.backend.visit_state(&mut |state, _| {
+                if let Ok(parameters) = ParametersQuery.read_state(state) {
+                    self.market_count.get_or_init(|| parameters.market_count);
+                }
+            });
+        }
+        match self.market_count.get() {
+            Some(&market_count) if market < market_count => Ok(()),
+            Some(market_count) => Err(ErrorKind::InvalidParams.with_message(format!(
+                "market {market} does not exist: expected a market below {market_count}"
+            ))),
+            None => Err(ErrorKind::NodeBehind.with_message("this node has no certified state")),
+        }
+    }
+
     pub async fn get_order_book(
         self: Arc<Self>,
         parameters: GetOrderBookParameters,
     ) -> Result<StateResult<OrderBook>, RpcError> {
         let GetOrderBookParameters { market, depth, proof_only, min_height, known_heights } = parameters;
-        self.answer_query(OrderBookQuery { market, depth }, min_height, &known_heights, proof_only).await
+        let result = self
+            .answer_query(OrderBookQuery { market, depth }, min_height, &known_heights, proof_only)
+            .await?;
+        self.check_market(market).map(|()| result)
     }
 
     pub async fn get_open_orders(
@@ -119,6 +146,7 @@ impl Service {
     pub async fn get_transaction(
         self: Arc<Self>,
         GetTransactionParameters { id, valid_from, min_height, known_heights }: GetTransactionParameters,
+        connection: Arc<Connection>,
     ) -> Result<TransactionResult, RpcError> {
         let height = self.begin_read(min_height, &known_heights).await?;
         // The tracker is read first, because a commit enters the index before it leaves the tracker.
@@ -129,7 +157,12 @@ impl Service {
         match self.find_inclusions(vec![id], height).await.remove(0) {
             Ok(Some(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
-                return Ok(build_confirmed_result(&inclusion, height, needs_header));
+                return Ok(build_confirmed_result(
+                    &inclusion,
+                    height,
+                    needs_header,
+                    connection.has_outcomes(),
+                ));
             }
             // Only an acceptance by the own engine rules out a commit without the index.
             Err(error) if status != TransactionStatus::Pending || self.backend.is_forwarding() => {
@@ -156,12 +189,14 @@ impl Service {
         let latest_height =
             self.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
         let height = height.map_or_else(|| self.check_recency().map(|()| latest_height), Ok)?;
-        let is_header_known = known_heights.contains(&height);
+        let (is_header_known, has_outcomes) = (known_heights.contains(&height), connection.has_outcomes());
         let encode_result = move |service: &Self, mut result: BlockResult| {
             result.certified_header.take_if(|_| is_header_known);
             service.memory.encode_json(&result)
         };
-        let read = move |service: &Self| encode_result(service, service.read_block_result(height, detail)?);
+        let read = move |service: &Self| {
+            encode_result(service, service.read_block_result(height, detail, has_outcomes)?)
+        };
         let read = wait_for_block_log(|| self.read_disk(read));
         match (detail, self.get_cached_block(height).map(|block| block.summary.clone())) {
             (BlockDetail::Header, Some(summary)) => encode_result(&self, summary),
@@ -171,7 +206,12 @@ impl Service {
     }
 
     /// Blocks the thread.
-    fn read_block_result(&self, height: Height, detail: BlockDetail) -> Result<BlockResult, RpcError> {
+    fn read_block_result(
+        &self,
+        height: Height,
+        detail: BlockDetail,
+        has_outcomes: bool,
+    ) -> Result<BlockResult, RpcError> {
         match detail {
             BlockDetail::Header => self.read_summary(height),
             BlockDetail::TransactionIds => {
@@ -181,7 +221,8 @@ impl Service {
             BlockDetail::Full => {
                 let block = self.load_block(height)?;
                 let contents = Encoded::from_contents(&block.block, &block.output.receipts);
-                Ok(BlockResult { contents: Some(contents), ..block.summary.clone() })
+                let outcomes = if has_outcomes { block.list_outcomes() } else { None };
+                Ok(BlockResult { contents: Some(contents), outcomes, ..block.summary.clone() })
             }
         }
     }
@@ -205,6 +246,7 @@ impl Service {
         let (cpu_seconds, peak_rss_bytes) = crate::process::read_resource_usage();
         let mut engine = self.backend.get_status();
         self.quotas.add_counters(&mut engine.counters);
+        self.memory.add_counters(&mut engine.counters);
         engine.counters.insert("rpc_shed_reads".into(), self.shedder.get_refused_count());
         let (validator_index, history) =
             (self.backend.get_validator_index(), self.backend.get_validator_history());

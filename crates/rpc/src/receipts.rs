@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{
     AccountBatch, Base64, BlockResult, ConfirmationBatch, ConfirmedTransaction, DecodedTransaction, Encoded,
+    TransactionOutcome,
 };
 use jonquil_exchange::{Link, LinkedReceipt, Receipt};
 use jonquil_types::merkle::MerkleTree;
@@ -60,12 +61,23 @@ impl BlockReceipts {
         self.output.receipts.get_receipt(index).unwrap_or_default()
     }
 
+    fn decode_receipt(&self, index: usize) -> Option<Receipt> {
+        Receipt::from_bytes(self.get_receipt(index)).ok()
+    }
+
+    pub fn list_outcomes(&self) -> Option<Vec<TransactionOutcome>> {
+        let decode_outcome =
+            |(index, &id)| Some(TransactionOutcome { id, outcome: self.decode_receipt(index)? });
+        self.ids.iter().enumerate().map(decode_outcome).collect()
+    }
+
     /// Proves the transactions at `indexes`, which must be non-empty, ascending and in range.
-    pub fn build_confirmations(&self, indexes: &[usize]) -> ConfirmationBatch {
+    pub fn build_confirmations(&self, indexes: &[usize], has_outcomes: bool) -> ConfirmationBatch {
         let build_item = |&index: &usize| ConfirmedTransaction {
             index: index as u32,
             id: self.ids[index],
             receipt: Base64::from_bytes(self.get_receipt(index)),
+            outcome: if has_outcomes { self.decode_receipt(index).map(Box::new) } else { None },
         };
         ConfirmationBatch {
             height: self.summary.height,
@@ -91,14 +103,10 @@ impl BlockReceipts {
     /// As [`Self::build_confirmations`], with the transactions.
     pub fn build_account_batch(&self, indexes: &[usize], proof_only: bool) -> AccountBatch {
         let transactions = self.block.get_transactions();
-        let decode_entry = |&index: &usize| {
-            Some(DecodedTransaction::new(
-                &transactions[index],
-                Receipt::from_bytes(self.get_receipt(index)).ok()?,
-            ))
-        };
+        let decode_entry =
+            |&index: &usize| Some(DecodedTransaction::new(&transactions[index], self.decode_receipt(index)?));
         AccountBatch {
-            confirmations: self.build_confirmations(indexes),
+            confirmations: self.build_confirmations(indexes, !proof_only),
             transactions: indexes
                 .iter()
                 .map(|&index| Base64::from_bytes(transactions[index].as_bytes()))

@@ -67,7 +67,10 @@ struct Envelope<'a> {
 #[serde(untagged)]
 pub enum CallError {
     /// An error of the envelope, which has no `data`.
-    Protocol { code: i32, message: String },
+    Protocol {
+        code: i32,
+        message: String,
+    },
     Method(RpcError),
 }
 
@@ -148,9 +151,15 @@ fn parse_calls(bytes: &[u8], transport: Transport) -> Result<(Vec<Call>, bool), 
     let items: Vec<&RawValue> = serde_json::from_str(text)?;
     if !(1..=MAX_BATCH_CALLS).contains(&items.len()) {
         let message = format!("expected 1 to {MAX_BATCH_CALLS} calls in a batch, found {}", items.len());
-        return Err(CallError::new(if items.is_empty() { INVALID_REQUEST } else { OVERSIZED_BATCH }, message));
+        return Err(CallError::new(
+            if items.is_empty() { INVALID_REQUEST } else { OVERSIZED_BATCH },
+            message,
+        ));
     }
-    Ok((items.iter().map(|item| parse_call(item.get(), transport).unwrap_or_else(Call::from)).collect(), true))
+    Ok((
+        items.iter().map(|item| parse_call(item.get(), transport).unwrap_or_else(Call::from)).collect(),
+        true,
+    ))
 }
 
 impl Request {
@@ -172,7 +181,11 @@ impl Request {
 
     pub fn get_priority(&self) -> Priority {
         let mut targets = self.calls.iter().flat_map(|call| &call.target);
-        if targets.any(|(route, _)| route.priority == Priority::High) { Priority::High } else { Priority::Normal }
+        if targets.any(|(route, _)| route.priority == Priority::High) {
+            Priority::High
+        } else {
+            Priority::Normal
+        }
     }
 
     /// Runs the calls one after another.
@@ -190,7 +203,8 @@ impl Request {
                 connection.get_quota().charge_request()?;
                 let (route, parameters) = target?;
                 if response.get_size() > MAX_BATCH_RESPONSE_BYTES {
-                    let message = format!("the results of this batch exceed {MAX_BATCH_RESPONSE_BYTES} bytes");
+                    let message =
+                        format!("the results of this batch exceed {MAX_BATCH_RESPONSE_BYTES} bytes");
                     return Err(ErrorKind::RateLimited.with_message(message).into());
                 }
                 (route.start_call)(service.clone(), parameters, connection.clone())?.await

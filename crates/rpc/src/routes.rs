@@ -32,7 +32,8 @@ static OPENRPC_DOCUMENT: LazyLock<Box<RawValue>> = LazyLock::new(|| {
 type CallFuture = BoxFuture<'static, Result<CallResult, CallError>>;
 
 /// Takes the text of the parameters, and fails if they are invalid.
-type StartCall = dyn Fn(Arc<Service>, Box<str>, Arc<Connection>) -> Result<CallFuture, RpcError> + Send + Sync;
+type StartCall =
+    dyn Fn(Arc<Service>, Box<str>, Arc<Connection>) -> Result<CallFuture, RpcError> + Send + Sync;
 
 pub struct Route {
     pub priority: Priority,
@@ -94,9 +95,12 @@ impl RouteTable {
     ) {
         let configure_route = |route: &mut Route| (route.priority, route.needs_websocket) = (priority, true);
         configure_route(self.add_method(methods.subscribe, subscribe));
-        configure_route(self.add_method(methods.unsubscribe, move |_, [id]: [u64; 1], connection| async move {
-            Ok::<_, RpcError>(connection.remove_subscription(Subscription { methods, id }))
-        }));
+        configure_route(self.add_method(
+            methods.unsubscribe,
+            move |_, [id]: [u64; 1], connection| async move {
+                Ok::<_, RpcError>(connection.remove_subscription(Subscription { methods, id }))
+            },
+        ));
     }
 
     fn add_stream<P: DeserializeOwned + Send + 'static>(
@@ -107,11 +111,16 @@ impl RouteTable {
         self.add_subscription(methods, Priority::Normal, move |service, parameters, connection| async move {
             let stream = Stream::new(service, connection.clone(), build_request(parameters)?).await?;
             let (subscription, registration) = connection.add_stream(methods).ok_or_else(|| {
-                let message = format!("the connection already has {MAX_CONNECTION_SUBSCRIPTIONS} subscriptions");
+                let message =
+                    format!("the connection already has {MAX_CONNECTION_SUBSCRIPTIONS} subscriptions");
                 CallError::new(TOO_MANY_SUBSCRIPTIONS, message)
             })?;
-            let stream = Abortable::new(stream.send_notifications(subscription), registration).map(drop).boxed();
-            Ok::<_, CallError>(CallResult { json: connection.encode_json(&subscription.id)?, stream: Some(stream) })
+            let stream =
+                Abortable::new(stream.send_notifications(subscription), registration).map(drop).boxed();
+            Ok::<_, CallError>(CallResult {
+                json: connection.encode_json(&subscription.id)?,
+                stream: Some(stream),
+            })
         });
     }
 }
@@ -130,24 +139,31 @@ fn build_table() -> RouteTable {
     let mut table = RouteTable::default();
     table.add_method(SEND_TRANSACTION, Service::send_transaction).priority = Priority::High;
     table.add_method(SEND_TRANSACTIONS, Service::send_transactions).priority = Priority::High;
-    table.add_method(GET_STATUS, async |service, NoParameters {}, _| Ok::<_, RpcError>(service.get_status())).priority = Priority::High;
+    table
+        .add_method(GET_STATUS, async |service, NoParameters {}, _| Ok::<_, RpcError>(service.get_status()))
+        .priority = Priority::High;
     table.add_subscription(CONFIRMATIONS, Priority::High, async |_, NoParameters {}, connection| {
         Ok::<_, RpcError>(connection.subscribe_confirmations().id)
     });
-    table.add_method(GET_TRANSACTION, |service, parameters, _| service.get_transaction(parameters));
+    table.add_method(GET_TRANSACTION, Service::get_transaction);
     table.add_method(GET_ACCOUNT, |service, parameters, _| service.get_account(parameters));
     table.add_method(GET_ACCOUNT_HISTORY, Service::get_account_history);
     table.add_method(GET_ORDER_BOOK, |service, parameters, _| service.get_order_book(parameters));
     table.add_method(GET_OPEN_ORDERS, |service, parameters, _| service.get_open_orders(parameters));
     table.add_method(GET_TRADE_KEYS, |service, parameters, _| service.get_trade_keys(parameters));
+    table.add_method(GET_PARAMETERS, |service, parameters, _| service.get_parameters(parameters));
     table.add_method(GET_BLOCK, Service::get_block);
     table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {
         Ok::<_, RpcError>(service.get_block_timelines(&parameters))
     });
     table.add_method(GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
     table.add_method(DISCOVER, async |_, NoParameters {}, _| Ok::<_, RpcError>(&**OPENRPC_DOCUMENT));
-    table.add_method(GET_VALIDATOR_CHANGES, |service, parameters, _| service.get_validator_changes(parameters));
-    table.add_method(SEND_VALIDATOR_CHANGE, |service, parameters, _| service.send_validator_change(parameters));
+    table.add_method(GET_VALIDATOR_CHANGES, |service, parameters, _| {
+        service.get_validator_changes(parameters)
+    });
+    table.add_method(SEND_VALIDATOR_CHANGE, |service, parameters, _| {
+        service.send_validator_change(parameters)
+    });
     table.add_stream(BLOCKS, StreamRequest::for_blocks);
     table.add_stream(ACCOUNT, StreamRequest::for_account);
     table.add_stream(FILLS, StreamRequest::for_fills);

@@ -1,7 +1,7 @@
 //! The state behind all methods, and the waits and lookups that several of them share.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{BlockTimeline, Height, NodePhase, Timestamp, TransactionId};
@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::cache::BlockCache;
-use crate::memory::MemoryPool;
 use crate::coverage::HistoryStart;
 use crate::events::EventProver;
 use crate::index::{Location, TransactionIndex};
@@ -17,6 +16,7 @@ use crate::limits::{
     HEIGHT_WAIT_TIMEOUT, MAX_BLOCK_LOADS_PER_CALL, MAX_HEIGHT_WAITERS, MAX_QUEUED_DISK_READS,
     MAX_RUNNING_DISK_READS,
 };
+use crate::memory::MemoryPool;
 use crate::overload::ReadShedder;
 use crate::quota::QuotaTable;
 use crate::receipts::BlockReceipts;
@@ -29,6 +29,7 @@ pub struct Service {
     pub backend: Arc<dyn Backend>,
     pub started_at: Timestamp,
     pub index: Arc<TransactionIndex>,
+    pub market_count: OnceLock<u16>,
     pub tracker: Tracker,
     pub history_start: Mutex<HistoryStart>,
     /// Filled by the feed. Reads of old blocks use a cache of their own, so they evict nothing here.
@@ -83,6 +84,7 @@ impl Service {
             backend,
             started_at: Timestamp::read_system_clock(),
             index,
+            market_count: OnceLock::new(),
             tracker: Tracker::default(),
             history_start: Mutex::default(),
             recent_blocks: BlockCache::new(),

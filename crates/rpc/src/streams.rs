@@ -14,7 +14,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::activity::ActivitySearch;
 use crate::connection::{Connection, Subscription};
-use crate::limits::{HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
+use crate::limits::{
+    HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT,
+};
 use crate::memory::Json;
 use crate::outbox::Priority;
 use crate::reads::wait_for_block_log;
@@ -42,6 +44,9 @@ impl Stream {
         let permit = connection.get_quota().add_subscription()?;
         let latest_height =
             service.wait_for_height(from_height.map_or(Height(0), |height| height - 1)).await?;
+        if let Topic::Events { filter: EventFilter::Market(market), .. } = topic {
+            service.check_market(market)?;
+        }
         let (mut next_height, mut snapshot) = (from_height.unwrap_or(latest_height + 1), None);
         if needs_snapshot && let Topic::Events { filter: EventFilter::Market(market), proof_only } = topic {
             let (depth, min_height, known_heights) = (MAX_QUERY_LIMIT, latest_height, Vec::new());
@@ -96,10 +101,7 @@ impl Stream {
 
     /// The account has no entry at `next_height`. Returns the proof, if one is due, that it has no later one
     /// either, and the height at which to continue.
-    async fn pass_idle_height(
-        &mut self,
-        is_progress_due: bool,
-    ) -> Result<(Option<Json>, Height), RpcError> {
+    async fn pass_idle_height(&mut self, is_progress_due: bool) -> Result<(Option<Json>, Height), RpcError> {
         let (service, height) = (&self.service, self.next_height);
         let is_replay = service.recent_blocks.get_block(height).is_none();
         let Some((address, list)) = self.topic.get_account_list().filter(|_| is_replay || is_progress_due)
@@ -145,7 +147,11 @@ impl Stream {
 
 impl Service {
     /// Returns `None` if the block at `height` has nothing for `topic`.
-    async fn get_notification(self: &Arc<Self>, topic: Topic, height: Height) -> Result<Option<Json>, RpcError> {
+    async fn get_notification(
+        self: &Arc<Self>,
+        topic: Topic,
+        height: Height,
+    ) -> Result<Option<Json>, RpcError> {
         if let Some(json) = self.notifications.get_notification(topic, height) {
             return Ok(Some(json));
         }

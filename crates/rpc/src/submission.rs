@@ -83,8 +83,9 @@ pub fn build_confirmed_result(
     (block, index): &Inclusion,
     height: Height,
     needs_header: bool,
+    has_outcomes: bool,
 ) -> TransactionResult {
-    let mut confirmation = block.build_confirmations(&[*index]);
+    let mut confirmation = block.build_confirmations(&[*index], has_outcomes);
     confirmation.certified_header.take_if(|_| !needs_header);
     TransactionResult {
         id: block.ids[*index],
@@ -148,7 +149,7 @@ impl Service {
             }
         }
         if let Some(admission) = self.request_admission(transactions, sequence, connection).await {
-            self.record_admission(admission, candidates, &mut results).await;
+            self.record_admission(admission, candidates, &mut results, connection.has_outcomes()).await;
         }
         let build_overflow_error = || Err(ErrorKind::RateLimited.with_message("the admission queue is full"));
         results.into_iter().map(|result| result.unwrap_or_else(build_overflow_error)).collect()
@@ -213,6 +214,7 @@ impl Service {
         Admission { height, results: decisions }: Admission,
         candidates: Vec<Candidate<'_>>,
         results: &mut [Option<ItemResult>],
+        has_outcomes: bool,
     ) {
         let mut possible_resends = Vec::new();
         let is_forwarding = self.backend.is_forwarding();
@@ -241,7 +243,7 @@ impl Service {
             }
         }
         if !possible_resends.is_empty() {
-            self.resolve_resends(height, possible_resends, results).await;
+            self.resolve_resends(height, possible_resends, results, has_outcomes).await;
         }
     }
 
@@ -251,6 +253,7 @@ impl Service {
         height: Height,
         resends: Vec<PossibleResend>,
         results: &mut [Option<ItemResult>],
+        has_outcomes: bool,
     ) {
         if height == Height(0) {
             return;
@@ -283,6 +286,7 @@ impl Service {
                         &inclusion,
                         height,
                         sent_heights.insert(inclusion.0.summary.height),
+                        has_outcomes,
                     ))
                 }
                 // A final refusal is given only when the lookup has ruled out a commit.

@@ -11,9 +11,9 @@ use jonquil_exchange::{AccountList, MarketId};
 use jonquil_types::{Address, Height};
 use parking_lot::Mutex;
 
-use crate::memory::Json;
 use crate::events::EventProver;
 use crate::limits::{MAX_SHARED_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS};
+use crate::memory::Json;
 use crate::receipts::BlockReceipts;
 use crate::service::Service;
 

@@ -75,7 +75,10 @@ fn build_refusal(status: StatusCode, message: impl ToString) -> Refusal {
     (status, CallError::new(INVALID_REQUEST, message))
 }
 
-fn accept_websocket(request: HttpRequest, upgrade: &Mutex<Option<OnUpgrade>>) -> Result<HttpResponse, Refusal> {
+fn accept_websocket(
+    request: HttpRequest,
+    upgrade: &Mutex<Option<OnUpgrade>>,
+) -> Result<HttpResponse, Refusal> {
     let response = Server::new().receive_request(&request);
     let response = response.map_err(|error| build_refusal(StatusCode::BAD_REQUEST, error))?;
     *upgrade.lock() = Some(hyper::upgrade::on(request));
@@ -87,15 +90,22 @@ async fn answer_post(
     service: &Arc<Service>,
     connection: &Arc<Connection>,
 ) -> Result<HttpResponse, Refusal> {
-    let is_json = |value: &HeaderValue| value.as_bytes().to_ascii_lowercase().starts_with(b"application/json");
+    let is_json =
+        |value: &HeaderValue| value.as_bytes().to_ascii_lowercase().starts_with(b"application/json");
     if request.method() != Method::POST {
         return Err(build_refusal(StatusCode::METHOD_NOT_ALLOWED, "expected POST or a WebSocket handshake"));
     } else if !request.headers().get(CONTENT_TYPE).is_some_and(is_json) {
-        return Err(build_refusal(StatusCode::UNSUPPORTED_MEDIA_TYPE, "expected Content-Type: application/json"));
+        return Err(build_refusal(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "expected Content-Type: application/json",
+        ));
     }
     let request = timeout(TRANSFER_TIMEOUT, read_request(request.into_body(), connection)).await;
     let request = request.map_err(|_| {
-        build_refusal(StatusCode::REQUEST_TIMEOUT, format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"))
+        build_refusal(
+            StatusCode::REQUEST_TIMEOUT,
+            format!("the body did not arrive within {TRANSFER_TIMEOUT:?}"),
+        )
     })??;
     Ok(build_response(StatusCode::OK, request.run_calls(service, connection).await.0))
 }
@@ -103,22 +113,26 @@ async fn answer_post(
 async fn read_request(mut body: Incoming, connection: &Connection) -> Result<Request, Refusal> {
     let mut input = InputBuffer::new(connection.memory.create_charge());
     loop {
-        if body.size_hint().lower().saturating_add(input.get_bytes().len() as u64) > MAX_REQUEST_BYTES.into() {
+        if body.size_hint().lower().saturating_add(input.get_bytes().len() as u64) > MAX_REQUEST_BYTES.into()
+        {
             return Err((StatusCode::PAYLOAD_TOO_LARGE, CallError::for_oversized_request()));
         }
         let Some(frame) = body.frame().await else {
             return Ok(Request::new(Ok(input.get_bytes()), Transport::Http, connection));
         };
-        if let Some(bytes) = frame.map_err(|error| build_refusal(StatusCode::BAD_REQUEST, error))?.data_ref() {
+        if let Some(bytes) = frame.map_err(|error| build_refusal(StatusCode::BAD_REQUEST, error))?.data_ref()
+        {
             input.reserve_bytes(bytes.len()).extend_from_slice(bytes);
         }
     }
 }
 
 fn build_response(status: StatusCode, message: Message) -> HttpResponse {
-    let (byte_count, part_count, message) = (message.get_size(), message.get_parts().len(), Arc::new(message));
+    let (byte_count, part_count, message) =
+        (message.get_size(), message.get_parts().len(), Arc::new(message));
     let build_frame = move |index| Ok(Frame::data(Bytes::from_owner(MessagePart(message.clone(), index))));
-    let mut response = HttpResponse::new(StreamBody::new(stream::iter((0..part_count).map(build_frame)).boxed()));
+    let mut response =
+        HttpResponse::new(StreamBody::new(stream::iter((0..part_count).map(build_frame)).boxed()));
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json; charset=utf-8"));
     response.headers_mut().insert(CONTENT_LENGTH, byte_count.into());

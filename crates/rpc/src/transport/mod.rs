@@ -46,7 +46,9 @@ fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     // lack the option.
     #[cfg(target_os = "linux")]
     let _ = socket.set_tcp_notsent_lowat(128 << 10);
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
+    )?;
     stream.set_nodelay(true)
 }
 
@@ -89,7 +91,11 @@ pub async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         let close_signal = stop_signal.child_token();
         let memory = service.memory.open_account(permit.buffered_bytes.clone(), close_signal.clone());
         let connection = Arc::new(Connection::new(memory, permit));
-        tokio::spawn(close_signal.run_until_cancelled_owned(serve_connection(stream, service.clone(), connection)));
+        tokio::spawn(close_signal.run_until_cancelled_owned(serve_connection(
+            stream,
+            service.clone(),
+            connection,
+        )));
     }
 }
 

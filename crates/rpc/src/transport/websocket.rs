@@ -35,9 +35,13 @@ pub async fn serve_messages(
     connection: Arc<Connection>,
 ) {
     let (reader, writer) = tokio::io::split(socket);
-    let ((submission_sender, mut submissions), (read_sender, reads)) = (unbounded_channel(), unbounded_channel());
-    let _read_task =
-        AbortOnDropHandle::new(tokio::spawn(run_requests(pace_reads(reads, connection.clone()), service.clone(), connection.clone())));
+    let ((submission_sender, mut submissions), (read_sender, reads)) =
+        (unbounded_channel(), unbounded_channel());
+    let _read_task = AbortOnDropHandle::new(tokio::spawn(run_requests(
+        pace_reads(reads, connection.clone()),
+        service.clone(),
+        connection.clone(),
+    )));
     let submissions = stream::poll_fn(move |context| submissions.poll_recv(context));
     // In this order, one poll carries a call that needs no wait from the socket back to the socket.
     tokio::select! {
@@ -72,16 +76,19 @@ fn pace_reads(
     reads: UnboundedReceiver<QueuedRequest>,
     connection: Arc<Connection>,
 ) -> impl Stream<Item = QueuedRequest> {
-    stream::unfold((reads, connection, TimeSlice::new()), |(mut reads, connection, mut time_slice)| async move {
-        let was_idle = reads.is_empty();
-        let read = reads.recv().await?;
-        if was_idle {
-            time_slice = TimeSlice::new();
-        }
-        time_slice.yield_if_expired().await;
-        connection.outbox.wait_for_capacity().await;
-        Some((read, (reads, connection, time_slice)))
-    })
+    stream::unfold(
+        (reads, connection, TimeSlice::new()),
+        |(mut reads, connection, mut time_slice)| async move {
+            let was_idle = reads.is_empty();
+            let read = reads.recv().await?;
+            if was_idle {
+                time_slice = TimeSlice::new();
+            }
+            time_slice.yield_if_expired().await;
+            connection.outbox.wait_for_capacity().await;
+            Some((read, (reads, connection, time_slice)))
+        },
+    )
 }
 
 /// Starts `requests` in order, and runs them and the streams that they open concurrently.

@@ -69,7 +69,12 @@ fn prove_entry(chain: &Chain, index: usize) -> Value {
     let confirmations = ConfirmationBatch {
         height: Height(2),
         certified_header: None,
-        transactions: vec![ConfirmedTransaction { index: index as u32, id: transaction.get_id(), receipt }],
+        transactions: vec![ConfirmedTransaction {
+            index: index as u32,
+            id: transaction.get_id(),
+            receipt,
+            outcome: None,
+        }],
         proof: Encoded::from_value(&committed.receipt_tree.build_proof(&[index]).unwrap()),
     };
     let transactions = vec![Base64::from_bytes(transaction.as_bytes())];

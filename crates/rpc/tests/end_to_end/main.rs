@@ -3,11 +3,15 @@
 mod account_history;
 mod account_streams;
 mod backfill;
+mod envelopes;
 mod failover;
 mod history;
 mod lying_nodes;
+mod markets;
+mod memory_limits;
 mod mock_chain;
 mod openrpc;
+mod outcomes;
 mod outdated_nodes;
 mod protocol;
 mod proxy;

@@ -1,0 +1,120 @@
+//! JSON-RPC envelopes and WebSocket frames.
+
+use futures_util::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
+
+use crate::mock_chain::*;
+use crate::protocol::{encode_transaction, post_request};
+use crate::proxy::RawConnection;
+
+#[tokio::test]
+async fn a_call_without_an_id_is_executed_and_answered() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let build_call = || {
+        let parameters = json!({"transaction": encode_transaction(&chain.sign_transfer(1))});
+        json!({"jsonrpc": "2.0", "method": "sendTransaction", "params": parameters})
+    };
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    for pointer in ["", "/0"] {
+        let build_request = || if pointer.is_empty() { build_call() } else { json!([build_call()]) };
+        let body = build_request().to_string();
+        let text = post_request(&node.get_endpoint(), &body, body.len()).await;
+        connection.send_json(build_request()).await;
+        for response in
+            [text.split_once("\r\n\r\n").unwrap().1.parse().unwrap(), connection.receive_json().await]
+        {
+            let response = response.pointer(pointer).unwrap();
+            assert_eq!(
+                (response.get("id"), &response["result"]["status"]),
+                (Some(&Value::Null), &json!("pending"))
+            );
+        }
+    }
+    assert_eq!(node.backend.submitted_ids.lock().len(), 4);
+}
+
+#[tokio::test]
+async fn each_malformed_request_gets_an_error_and_the_connection_continues() {
+    let node = Chain::new(4).start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    for (text, expected_code, expected_id) in [
+        ("{", -32700, Value::Null),
+        ("1", -32600, Value::Null),
+        ("[]", -32600, Value::Null),
+        (r#"{"id": 7, "method": "getStatus"}"#, -32600, json!(7)),
+        (r#"{"jsonrpc": "2.0", "id": [], "method": "getStatus"}"#, -32600, Value::Null),
+        (r#" {"jsonrpc": "2.0", "id": "\"", "method": "getNothing"}"#, -32601, json!("\"")),
+        (r#"{"jsonrpc": "2.0", "id": 7, "method": "getStatus", "params": 1}"#, -32602, json!(7)),
+        (&json!(vec![0; 257]).to_string(), -32010, Value::Null),
+        (&" ".repeat(3 << 20), -32007, Value::Null),
+    ] {
+        connection.0.send(Message::text(text)).await.unwrap();
+        let response = connection.receive_json().await;
+        assert_eq!((&response["error"]["code"], &response["id"]), (&json!(expected_code), &expected_id));
+    }
+    let body = r#"{"jsonrpc": "2.0", "id": 1, "method": "subscribeBlocks"}"#;
+    assert!(post_request(&node.get_endpoint(), body, body.len()).await.contains("needs a WebSocket"));
+}
+
+#[tokio::test]
+async fn fragments_pings_and_the_close_handshake_are_served() {
+    let node = Chain::new(4).start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    for message in [
+        Message::Frame(Frame::message(r#"{"jsonrpc": "2.0", "i"#, OpCode::Data(Data::Text), false)),
+        Message::Ping("probe".into()),
+        Message::Frame(Frame::message(
+            r#"d": 1, "method": "getStatus"}"#,
+            OpCode::Data(Data::Continue),
+            true,
+        )),
+    ] {
+        connection.0.send(message).await.unwrap();
+    }
+    assert_eq!(connection.0.next().await.unwrap().unwrap(), Message::Pong("probe".into()));
+    assert_eq!(connection.receive_json().await["result"]["phase"], "active");
+    connection.0.close(None).await.unwrap();
+    assert!(connection.0.next().await.unwrap().unwrap().is_close());
+}
+
+#[tokio::test]
+async fn http2_is_refused() {
+    let node = Chain::new(4).start_node().await;
+    let (mut stream, mut response) = (TcpStream::connect(node.get_endpoint()).await.unwrap(), Vec::new());
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    stream.read_to_end(&mut response).await.unwrap();
+    assert_eq!(response, b"");
+}
+
+#[tokio::test]
+async fn a_submission_and_its_confirmation_pass_the_reads_of_their_connection() {
+    const READ_COUNT: usize = 3000;
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    connection.call_method("subscribeConfirmations", json!([])).await;
+    for id in 0..READ_COUNT {
+        connection.send_json(json!({"jsonrpc": "2.0", "id": id, "method": "rpc.discover"})).await;
+    }
+    let parameters = json!({"transaction": encode_transaction(&chain.sign_transfer(1))});
+    connection
+        .send_json(json!({"jsonrpc": "2.0", "id": "", "method": "sendTransaction", "params": parameters}))
+        .await;
+    wait_until(async || !node.backend.submitted_ids.lock().is_empty()).await;
+    let height = chain.commit_block(Vec::new());
+    RawConnection::connect_to(&node.get_endpoint())
+        .await
+        .call_method("getBlock", json!({"height": height}))
+        .await;
+    let mut earlier_count = 0;
+    while connection.receive_json().await["method"] != "confirmations" {
+        earlier_count += 1;
+    }
+    assert!(earlier_count < READ_COUNT / 2, "{earlier_count} responses preceded the confirmation");
+}
