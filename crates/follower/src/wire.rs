@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
+use bytes::{Buf, Bytes};
+use futures_util::StreamExt;
 use jonquil_engine::{SyncRequest, SyncResponse};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{Block, Certificate, ChainId, NodePhase, Transaction, encode_value};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 pub const FEED_VERSION: u16 = 1;
 /// Above the largest batch of a forwarder. A longer frame closes the connection.
@@ -57,7 +58,8 @@ pub enum Reply {
 
 pub struct FrameReader(FramedRead<OwnedReadHalf, LengthDelimitedCodec>);
 
-pub struct FrameWriter(FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>);
+/// It has no buffer, so that all connections share one copy of a block.
+pub struct FrameWriter(OwnedWriteHalf);
 
 /// Exchanges `Hello` frames. The reader refuses frames above `max_read_bytes`.
 pub async fn open_connection(
@@ -67,9 +69,9 @@ pub async fn open_connection(
 ) -> Result<(FrameReader, FrameWriter)> {
     stream.set_nodelay(true)?;
     let (read_half, write_half) = stream.into_split();
-    let build_codec = |max_bytes| LengthDelimitedCodec::builder().max_frame_length(max_bytes).new_codec();
-    let mut reader = FrameReader(FramedRead::new(read_half, build_codec(max_read_bytes)));
-    let mut writer = FrameWriter(FramedWrite::new(write_half, build_codec(MAX_MESSAGE_BYTES)));
+    let codec = LengthDelimitedCodec::builder().max_frame_length(max_read_bytes).new_codec();
+    let mut reader = FrameReader(FramedRead::new(read_half, codec));
+    let mut writer = FrameWriter(write_half);
     let expected = Hello { version: FEED_VERSION, chain_id };
     writer.write_message(&expected).await?;
     let actual: Hello = reader.read_message().await.context("no greeting of a Jonquil feed")?;
@@ -96,7 +98,9 @@ impl FrameWriter {
     }
 
     pub(crate) async fn write_frame(&mut self, frame: Bytes) -> Result<()> {
-        let result = timeout(FRAME_TIMEOUT, self.0.send(frame)).await;
+        anyhow::ensure!(frame.len() <= MAX_MESSAGE_BYTES, "a frame exceeds {MAX_MESSAGE_BYTES} bytes");
+        let prefix = (frame.len() as u32).to_be_bytes();
+        let result = timeout(FRAME_TIMEOUT, self.0.write_all_buf(&mut prefix.chain(frame))).await;
         Ok(result.with_context(|| format!("the peer read no frame within {FRAME_TIMEOUT:?}"))??)
     }
 }

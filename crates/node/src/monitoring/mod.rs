@@ -6,6 +6,7 @@ mod metrics;
 mod status_collector;
 mod timed_disk;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,7 +29,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use self::health::Health;
 pub(crate) use self::metrics::Metrics;
@@ -36,8 +37,10 @@ use self::status_collector::StatusCollector;
 use self::timed_disk::TimedDisk;
 use crate::Home;
 
-/// Further connections wait in the kernel's backlog.
+/// A further connection closes the oldest, so that idle ones cannot keep a health check out.
 const MAX_CONNECTIONS: usize = 64;
+/// Larger request headers get status 431.
+const MAX_HEADER_BYTES: usize = 16 << 10;
 /// A connection serves one request, within this time.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// `accept` fails while the process is out of file descriptors.
@@ -141,19 +144,21 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
 }
 
 async fn accept_connections(listener: TcpListener, router: Router) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    let mut tasks: VecDeque<JoinHandle<_>> = VecDeque::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
         let connection = hyper::server::conn::http1::Builder::new()
             .keep_alive(false)
+            .max_buf_size(MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
-        tokio::spawn(async move {
-            let _ = tokio::time::timeout(REQUEST_TIMEOUT, connection).await;
-            drop(permit);
-        });
+        tasks.retain(|task| !task.is_finished());
+        tasks.push_back(tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, connection)));
+        tasks.drain(..tasks.len().saturating_sub(MAX_CONNECTIONS)).for_each(|task| task.abort());
+        // A burst of connections must not close one whose request has arrived.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -168,5 +173,30 @@ fn format_check(result: Result<(), String>) -> (StatusCode, String) {
     match result {
         Ok(()) => (StatusCode::OK, "ok\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_connections_do_not_delay_a_request() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, mut streams) = (listener.local_addr().unwrap(), Vec::new());
+        tokio::spawn(accept_connections(listener, Router::new().route("/", get(async || "ok"))));
+        for _ in 0..=MAX_CONNECTIONS {
+            streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        // The second one would have timed out by now, had the first one waited for a slot.
+        for mut stream in streams.drain(MAX_CONNECTIONS - 1..).rev() {
+            let mut response = String::new();
+            stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            stream.read_to_string(&mut response).await.unwrap();
+            assert!(response.ends_with("ok"), "{response}");
+        }
     }
 }
