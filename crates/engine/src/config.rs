@@ -4,7 +4,8 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_consensus::Step;
-use jonquil_mempool::{GossipConfig, MempoolConfig};
+use jonquil_gossip::GossipConfig;
+use jonquil_mempool::MempoolConfig;
 use jonquil_propagation::PropagationConfig;
 use jonquil_types::{Height, Round};
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_mempool::GossipMessage;
+use jonquil_gossip::GossipMessage;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
     Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header, Height, Round,

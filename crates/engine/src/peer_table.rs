@@ -127,6 +127,11 @@ impl PeerTable {
         Some(self.peers.get(index.to_usize())?.mesh_index)
     }
 
+    /// Returns the index in this table of the peer that has `index` in `old_table`.
+    pub(crate) fn convert_index(&self, old_table: &Self, index: ValidatorIndex) -> Option<ValidatorIndex> {
+        self.find_index(old_table.get_mesh_index(index)?)
+    }
+
     pub fn find_index(&self, mesh_index: ValidatorIndex) -> Option<ValidatorIndex> {
         self.indexes.get(&mesh_index).copied()
     }

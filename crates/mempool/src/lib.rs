@@ -1,11 +1,9 @@
-//! Pending transactions: the pool with its selection and replay protection, and the gossip that fills it.
+//! Pending transactions: the pool with its selection and replay protection.
 //!
-//! Both components are deterministic and free of I/O. `docs/gossip.md` describes their behaviour.
+//! It is deterministic and free of I/O. `docs/gossip.md` describes its behaviour.
 
-mod gossip;
 mod pool;
 
-pub use gossip::{Batch, BatchNumber, Gossip, GossipAction, GossipConfig, GossipMessage};
 pub use pool::{
     AdmissionError, BlockValidityError, Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, MissReport,
     SelectionRequest,

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{
-    BlockId, Counters, MonotonicTime, PeerRateLimiter, Topology, ValidatorIndex, hash_value,
-};
+use jonquil_types::{BlockId, MonotonicTime, PeerRateLimiter, Topology, ValidatorIndex, hash_value};
 
 use crate::serving::SERVING_LIMIT;
 use crate::{BlockKey, Context, PropagationConfig};
@@ -34,18 +32,19 @@ pub(crate) struct Environment {
     holdings: BTreeMap<ValidatorIndex, (BlockKey, MonotonicTime)>,
 }
 
-#[derive(Default)]
-pub(crate) struct Statistics {
-    pub proposals_sent: usize,
-    pub proposer_bytes: usize,
-    pub repaired_txs: usize,
-    pub repaired_txs_from_proposer: usize,
-    pub fragment_broadcast_txs: usize,
-    pub short_id_collisions: usize,
-    pub announcement_pulls: usize,
-    pub repair_timeouts: usize,
-    pub rejected_copies: usize,
-    pub rate_limited_requests: usize,
+jonquil_types::define_counters! {
+    pub(crate) struct Statistics {
+        proposals_sent,
+        proposer_bytes,
+        repaired_txs,
+        repaired_txs_from_proposer,
+        fragment_broadcast_txs,
+        short_id_collisions,
+        announcement_pulls,
+        repair_timeouts,
+        rejected_copies,
+        rate_limited_requests,
+    }
 }
 
 impl Environment {
@@ -140,24 +139,4 @@ impl Environment {
 /// Spreads the fragments of a block evenly over any list of validators, from a start that varies by block.
 pub(crate) fn compute_rotation_offset(block_id: BlockId, fragment_index: usize) -> usize {
     usize::from(u16::from_le_bytes([block_id.0[0], block_id.0[1]])) + fragment_index
-}
-
-impl Statistics {
-    pub fn add_counters(&self, counters: &mut Counters) {
-        let values = [
-            ("proposals_sent", self.proposals_sent),
-            ("proposer_bytes", self.proposer_bytes),
-            ("repaired_txs", self.repaired_txs),
-            ("repaired_txs_from_proposer", self.repaired_txs_from_proposer),
-            ("fragment_broadcast_txs", self.fragment_broadcast_txs),
-            ("short_id_collisions", self.short_id_collisions),
-            ("announcement_pulls", self.announcement_pulls),
-            ("repair_timeouts", self.repair_timeouts),
-            ("rejected_copies", self.rejected_copies),
-            ("rate_limited_requests", self.rate_limited_requests),
-        ];
-        for (name, value) in values {
-            *counters.entry(name.to_owned()).or_default() += value as u64;
-        }
-    }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{
-    Block, BlockId, Channel, Hash, Height, Round, SignedProposal, Transaction, TransactionId,
+    Block, BlockId, Channel, Hash, Height, Round, SignedProposal, Transaction, TransactionId, Vote,
 };
 
 /// Fragments in the largest block, and so in one message. A message with more is dropped.
@@ -137,6 +137,11 @@ impl PropagationMessage {
 impl BlockKey {
     pub fn from_proposal(signed: &SignedProposal) -> Self {
         Self { height: signed.proposal.height, block_id: signed.proposal.block_id }
+    }
+
+    /// Returns `None` for a nil vote.
+    pub fn from_vote(vote: &Vote) -> Option<Self> {
+        Some(Self { height: vote.height, block_id: vote.ballot.get_block_id()? })
     }
 
     pub fn from_block(block: &Block) -> Self {

@@ -220,7 +220,7 @@ impl Propagator {
             context.send_message(requester, PropagationMessage::AnnouncementReply { key, proposal, payload });
         self.environment.limiter.charge_bytes(requester, sent_bytes, now);
         if is_own_block {
-            self.environment.statistics.proposer_bytes += sent_bytes;
+            self.environment.statistics.proposer_bytes += sent_bytes as u64;
         }
     }
 
@@ -358,7 +358,7 @@ impl Propagator {
     pub fn retain_proposals(
         &mut self,
         keep_proposal: impl Fn(&Proposal) -> bool,
-        keep_block: impl Fn(BlockId) -> bool,
+        keep_block: impl Fn(BlockKey) -> bool,
     ) {
         self.puller.retain_pulls(|key| {
             let proposal = key.round.and_then(|round| self.store.find_round_proposal(key.block, round));

@@ -52,7 +52,7 @@ impl EncodedAnnouncement {
             for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
                 let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
                 let message = PropagationMessage::Shards { proposal, bundle };
-                environment.statistics.proposer_bytes += context.send_message(*recipient, message);
+                environment.statistics.proposer_bytes += context.send_message(*recipient, message) as u64;
             }
         }
     }
@@ -128,7 +128,7 @@ impl ProposalState {
             return ShardProgress::Collected;
         };
         let payload = code.decode_payload(&commitment, shards);
-        environment.statistics.rejected_copies += usize::from(payload.is_none());
+        environment.statistics.rejected_copies += (usize::from(payload.is_none())) as u64;
         payload.map_or(ShardProgress::Unchanged, ShardProgress::Decoded)
     }
 
@@ -156,7 +156,7 @@ impl ProposalState {
         for (holder, fragments) in fragments_by_holder {
             for fragments in split_by_size(fragments, |fragment| fragment.bytes.len()) {
                 let message = PropagationMessage::Fragments { proposal: self.signed, fragments };
-                environment.statistics.proposer_bytes += context.send_message(holder, message);
+                environment.statistics.proposer_bytes += context.send_message(holder, message) as u64;
             }
         }
     }

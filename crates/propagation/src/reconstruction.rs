@@ -142,9 +142,9 @@ impl Reconstruction {
             let (index, is_deferred) = (reply.index.into(), reply.is_deferred);
             let outcome = assembly.accept_reply(reply, context.mempool);
             let statistics = &mut environment.statistics;
-            statistics.repaired_txs += outcome.accepted_count;
+            statistics.repaired_txs += outcome.accepted_count as u64;
             if self.schedule.proposer == Some(from) {
-                statistics.repaired_txs_from_proposer += outcome.accepted_count;
+                statistics.repaired_txs_from_proposer += outcome.accepted_count as u64;
             }
             if outcome.is_rejected {
                 statistics.rejected_copies += 1;
@@ -215,7 +215,7 @@ impl Reconstruction {
             Content::Assembling(_) | Content::Oversized => return Some(Outcome::Invalid),
         };
         let changes = assembly.take_changes();
-        environment.statistics.short_id_collisions += changes.collision_count;
+        environment.statistics.short_id_collisions += changes.collision_count as u64;
         if changes.has_new_content {
             self.last_progress = Some(context.now.monotonic);
             for (requester, requests) in &mut self.deferred_requests {
@@ -269,8 +269,8 @@ fn apply_broadcast_fragment(
     let slot_mask = build_slot_mask(transactions.len());
     let reply = FragmentReply { slot_mask, transactions, ..FragmentReply::new_empty(fragment.index) };
     let outcome = assembly.accept_reply(reply, context.mempool);
-    environment.statistics.fragment_broadcast_txs += outcome.accepted_count;
-    environment.statistics.rejected_copies += usize::from(outcome.is_rejected);
+    environment.statistics.fragment_broadcast_txs += outcome.accepted_count as u64;
+    environment.statistics.rejected_copies += u64::from(outcome.is_rejected);
 }
 
 fn serve_deferred_requests(

@@ -149,7 +149,7 @@ impl HeldBlock {
         let sent_bytes = send_replies(requester, BlockKey::from_block(&self.block), true, replies, context);
         if let Some(budget) = &mut self.budget {
             *budget.served_bytes.entry(requester).or_default() += served_bytes;
-            environment.statistics.proposer_bytes += sent_bytes;
+            environment.statistics.proposer_bytes += sent_bytes as u64;
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use jonquil_types::{Block, BlockId, Height, Proposal, Round, SignedProposal};
+use jonquil_types::{Block, Height, Proposal, Round, SignedProposal};
 
 use crate::BlockKey;
 use crate::proposal::ProposalState;
@@ -103,11 +103,11 @@ impl Store {
     pub fn retain_proposals(
         &mut self,
         keep_proposal: impl Fn(&Proposal) -> bool,
-        keep_block: impl Fn(BlockId) -> bool,
+        keep_block: impl Fn(BlockKey) -> bool,
     ) {
         self.proposals.retain(|state| keep_proposal(&state.signed.proposal));
         self.blocks.retain(|key, state| {
-            is_committed(state) || is_named_by(&self.proposals, *key) || keep_block(key.block_id)
+            is_committed(state) || is_named_by(&self.proposals, *key) || keep_block(*key)
         });
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_engine::{Message, Progress, SyncRequest, SyncResponse};
-use jonquil_mempool::{Batch, BatchNumber, GossipMessage};
+use jonquil_gossip::{Batch, BatchNumber, GossipMessage};
 use jonquil_propagation::{
     BlockKey, EncodedFragment, FragmentReply, FragmentRequest, PropagationMessage, Shard, ShardBundle,
 };

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::{Action, Event, Message, SubmissionError};
-use jonquil_mempool::{AdmissionError, Batch, GossipMessage, Inserted, MAX_PREFIX_CANDIDATES};
+use jonquil_gossip::{Batch, GossipMessage};
+use jonquil_mempool::{AdmissionError, Inserted, MAX_PREFIX_CANDIDATES};
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, verify_transactions};
 use rand::RngExt;
 

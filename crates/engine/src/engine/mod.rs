@@ -1,171 +1,47 @@
-//! The engine's state, and the loop that turns one event into actions. Each submodule adds the
-//! methods of one part of the protocol.
+//! Routes each event to the part that it concerns, and then lets the parts advance until none can.
+//!
+//! [`Ingress`] depends on no other part, [`BlockPipeline`] only on the mempool, and [`Consensus`] and [`Sync`]
+//! on the pipeline. What concerns several parts at once, a commit or a new epoch, is coordinated here.
 
-mod catch_up;
 mod epochs;
-mod liveness;
-mod misbehavior;
-mod proposals;
-mod proposing;
-mod recovery;
-mod snapshot;
-mod speculation;
 mod status;
-mod sync;
-mod transactions;
-mod voting;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_consensus::{Input, RoundMachine, Schedule, Step};
-use jonquil_mempool::{Gossip, Mempool};
-use jonquil_propagation::{PropagationAction, Propagator};
+use jonquil_consensus::Schedule;
+use jonquil_propagation::BlockKey;
 use jonquil_types::{
-    Block, BlockId, BlockRecord, Certificate, Committee, Counters, Genesis, Height, MonotonicTime, Now,
-    SignedProposal, SignedVote, SigningKey, SigningState, ValidatorIndex,
+    Block, BlockId, CertifiedBlock, ChangeProof, Counters, ExecutionOutput, Genesis, Height, MonotonicTime,
+    NodePhase, Now, SignedVote, SigningKey, ValidatorIndex, VerifiedTransaction,
 };
 
-use self::catch_up::CatchUp;
-use self::epochs::{EpochComponents, PendingChange};
-use self::liveness::Liveness;
-use self::misbehavior::MisbehaviorState;
-use self::recovery::Recovery;
-use self::snapshot::SnapshotSync;
-use self::speculation::Candidate;
 pub use self::status::{MAX_ACTIVE_LAG, compute_stall_timeout};
-use self::sync::BlockSync;
-use crate::backfill::Backfill;
-use crate::block_budget::BlockBudget;
-use crate::chain::Chain;
-use crate::complaints::Complaints;
-use crate::download::Downloader;
-use crate::future_messages::FutureMessages;
-use crate::peers::Peers;
-use crate::signer::Signer;
-use crate::vote_relay::VoteRelay;
-use crate::{Action, BootState, EngineConfig, Event, HaltReason, Message, PeerTable};
+use crate::consensus::{Consensus, Parts};
+use crate::context::Context;
+use crate::ingress::Ingress;
+use crate::pipeline::{BlockPipeline, Commit};
+use crate::sync::{self, Sync, is_far_behind};
+use crate::{
+    Action, BootState, EngineConfig, Event, Message, PeerTable, SubmissionError, SyncResponse,
+    TransactionSource,
+};
 
 /// Period of the checks that need no precise timer: silence, retransmission, sync and recovery.
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
-const REMOVAL_STEP_COUNT: usize = 1024;
-const COUNTER_NAMES: [&str; 14] = [
-    "discarded_overlays",
-    "equivocations",
-    "failed_rounds",
-    "handshake_ms",
-    "invalid_blocks",
-    "invalid_messages",
-    "quarantines",
-    "restored_snapshots",
-    "rollbacks_detected",
-    "sync_disk_wait_ms",
-    "sync_download_wait_ms",
-    "synced_blocks",
-    "validator_changes",
-    "vote_relay_fallbacks",
-];
-
-/// Work that one component produced for another while an event is handled.
-enum Task {
-    Input(Input),
-    Propagation(PropagationAction),
-    Replay(ValidatorIndex, Message),
-    InsertBlock(Arc<Block>),
-}
-
-/// What belongs to the height in progress, and ends with it.
-struct HeightState {
-    machine: RoundMachine,
-    started_at: MonotonicTime,
-    /// When the parent's proposal arrived. Pacing counts from it.
-    parent_arrived_at: MonotonicTime,
-    /// The timeouts of the current round.
-    deadlines: BTreeMap<Step, MonotonicTime>,
-    /// The propose timeout of the current round, before it is shortened or extended.
-    propose_deadline: MonotonicTime,
-    /// When the engine next considers proposing.
-    proposal_due_at: Option<MonotonicTime>,
-    decided_at: Option<MonotonicTime>,
-    /// The first block that this validator precommitted: the parent of its early proposal.
-    precommitted_block_id: Option<BlockId>,
-    /// One piece of evidence per validator and height is enough.
-    equivocators: BTreeSet<ValidatorIndex>,
-}
-
-/// Sequence numbers of the block log writes.
-#[derive(Default)]
-struct BlockLogProgress {
-    written: u64,
-    synced: u64,
-    last_commit: u64,
-}
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Engine {
-    config: EngineConfig,
-    peer_table: Arc<PeerTable>,
-    /// Of the latest known epoch.
-    committee: Arc<Committee>,
-    pending_change: Option<PendingChange>,
-    seed: u64,
-    block_interval: Duration,
-    own_index: ValidatorIndex,
-    now: Now,
+    context: Context,
+    ingress: Ingress,
+    pipeline: BlockPipeline,
+    consensus: Consensus,
+    sync: Sync,
     next_tick_at: MonotonicTime,
-    tasks: VecDeque<Task>,
-    actions: Vec<Action>,
-    is_halted: bool,
-
-    chain: Chain,
-    /// The height of the application state. It is below the chain's only during a snapshot restore.
-    executed_height: Height,
-    last_commit_at: Option<MonotonicTime>,
-    highest_certificate: Option<Certificate>,
-    current: HeightState,
-    /// The admitted proposals of this height and the next, in order of arrival.
-    proposals: Vec<SignedProposal>,
-    candidates: BTreeMap<(Height, BlockId), Candidate>,
-    block_log: BlockLogProgress,
-    block_budget: BlockBudget,
-    complaints: Complaints,
-    signer: Signer,
-    last_vote_height: Height,
-
-    peers: Peers,
-    future_messages: FutureMessages,
-    liveness: Liveness,
-    misbehavior: MisbehaviorState,
-    vote_relay: VoteRelay,
-    recovery: Recovery,
-    catch_up: CatchUp,
-    downloader: Downloader,
-    block_sync: BlockSync,
-    snapshot_sync: SnapshotSync,
-    backfill: Backfill,
-    mempool: Mempool,
-    gossip: Gossip,
-    propagator: Propagator,
-    counters: BTreeMap<&'static str, u64>,
-    /// Of the components of earlier epochs.
+    /// The messages that arrived before the height that has now begun.
+    due_messages: VecDeque<(ValidatorIndex, Message)>,
+    /// The counters of the components of earlier epochs.
     past_counters: Counters,
-}
-
-impl HeightState {
-    fn new(machine: RoundMachine, parent_arrived_at: MonotonicTime, now: MonotonicTime) -> Self {
-        Self {
-            machine,
-            started_at: now,
-            parent_arrived_at,
-            deadlines: BTreeMap::new(),
-            propose_deadline: now,
-            proposal_due_at: None,
-            decided_at: None,
-            precommitted_block_id: None,
-            equivocators: BTreeSet::new(),
-        }
-    }
 }
 
 impl Engine {
@@ -179,266 +55,294 @@ impl Engine {
         seed: u64,
         now: Now,
     ) -> Self {
-        let peer_table = Arc::new(boot.build_peer_table(key.get_public_key()));
-        let (committee, own_index) = (peer_table.get_committee().clone(), peer_table.get_own_index());
-        let EpochComponents { complaints, peers, vote_relay, downloader, gossip, mut propagator } =
-            EpochComponents::new(&config, &peer_table, seed, now);
-        let BootState { history, signing_state, recent_blocks, undecided_blocks, mut mempool } = boot;
-        mempool.set_local_origin(own_index, config.gossip.tick);
-        let recovery = Recovery::new(seed, now.monotonic);
-        let signing_state =
-            signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });
-        let signer = Signer::new(key, own_index, &history, signing_state);
-        recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
+        let peer_table = boot.build_peer_table(key.get_public_key());
+        let mut context = Context::new(config, genesis.block_interval, peer_table, seed, now);
+        let BootState { history, signing_state, recent_blocks, undecided_blocks, mempool } = boot;
         let certificates = (history.get_proofs().iter().map(|proof| &proof.certificate))
             .chain(recent_blocks.iter().map(|certified| &certified.certificate));
-        let highest_certificate = certificates.max_by_key(|certificate| certificate.vote.height).cloned();
-        let chain = Chain::new(&committee, recent_blocks);
-        let machine = RoundMachine::new(chain.get_next_height(), &committee.validators, signer.get_state());
+        certificates.for_each(|certificate| _ = context.record_commit_certificate(certificate));
+        let pipeline = BlockPipeline::new(recent_blocks, &context);
         let mut engine = Self {
-            block_interval: genesis.block_interval,
-            own_index,
-            now,
+            ingress: Ingress::new(mempool, &context),
+            consensus: Consensus::new(key, signing_state, pipeline.get_next_height(), &context),
+            sync: Sync::new(&context),
+            pipeline,
+            context,
             next_tick_at: now.monotonic,
-            tasks: VecDeque::new(),
-            actions: Vec::new(),
-            is_halted: false,
-            executed_height: chain.get_committed_height(),
-            chain,
-            last_commit_at: None,
-            highest_certificate,
-            current: HeightState::new(machine, now.monotonic, now.monotonic),
-            proposals: Vec::new(),
-            candidates: BTreeMap::new(),
-            block_log: BlockLogProgress::default(),
-            block_budget: BlockBudget::new(
-                config.consensus.block_work_limit.max(genesis.block_interval * 3 / 4),
-            ),
-            complaints,
-            signer,
-            last_vote_height: Height(0),
-            peers,
-            future_messages: FutureMessages::default(),
-            liveness: Liveness::default(),
-            misbehavior: MisbehaviorState::new(config.consensus.quarantine_duration),
-            vote_relay,
-            recovery,
-            catch_up: CatchUp::default(),
-            downloader,
-            block_sync: BlockSync::default(),
-            snapshot_sync: SnapshotSync::default(),
-            backfill: Backfill::new(&config.sync),
-            mempool,
-            gossip,
-            propagator,
-            counters: COUNTER_NAMES.map(|name| (name, 0)).into(),
+            due_messages: VecDeque::new(),
             past_counters: Counters::new(),
-            peer_table,
-            committee,
-            pending_change: None,
-            seed,
-            config,
         };
-        engine.resume_height();
-        undecided_blocks.into_iter().for_each(|block| engine.restore_undecided_block(block));
+        engine.call_consensus(Consensus::resume_height);
+        for block in undecided_blocks {
+            if engine.consensus.needs_block(BlockKey::from_block(&block)) {
+                engine.pipeline.insert_block(block, engine.ingress.get_mempool_mut(), &mut engine.context);
+            }
+        }
         engine
     }
 
+    fn call_consensus<R>(&mut self, call: impl FnOnce(&mut Consensus, &mut Parts) -> R) -> R {
+        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
+        let mode = sync.get_mode(pipeline, context);
+        call(consensus, &mut Parts { context, pipeline, mempool: ingress.get_mempool_mut(), mode })
+    }
+
     pub fn handle_event(&mut self, event: Event, now: Now) {
-        if self.is_halted {
+        if self.context.is_halted() {
             return;
         }
-        self.now = now;
+        self.context.now = now;
+        self.route_event(event);
+        while !self.context.is_halted() && self.advance_parts() {}
+    }
+
+    fn route_event(&mut self, event: Event) {
+        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
+        let now = context.now;
         match event {
             Event::Timeout => self.handle_timeout(),
             Event::PeerConnected(peer) => self.handle_connection(peer),
             Event::PeerDisconnected(peer) => {
-                self.peers.set_connected(peer, false, now.monotonic);
-                self.check_round_timeouts();
+                context.peers.set_connected(peer, false, now.monotonic);
+                self.call_consensus(Consensus::check_round_timeouts);
             }
             // Its session is being closed.
-            Event::Message { from, .. } if self.is_quarantined(from) => {}
+            Event::Message { from, .. } if context.is_quarantined(from) => {}
             Event::Message { from, message } => {
-                self.peers.record_message(from, now.monotonic);
-                if message.is_verified_under(self.get_history())
+                context.peers.record_message(from, now.monotonic);
+                if message.is_verified_under(context.get_history())
                     && self.accepts_message(from, message.as_message())
                 {
-                    self.handle_message(from, message.into_message());
+                    self.route_message(from, message.into_message());
                 }
             }
-            Event::InvalidMessage { from, signed_at } => self.handle_invalid_message(from, signed_at),
+            Event::InvalidMessage { from, signed_at } => {
+                consensus.handle_invalid_message(from, signed_at, context)
+            }
             Event::Submit { token, transactions } => self.admit_submissions(token, transactions),
             Event::SubmitChange(signed) => self.submit_change(signed),
-            Event::TransactionsVerified { source, results } => {
-                self.handle_verified_transactions(source, results)
+            Event::TransactionsVerified { source: TransactionSource::Gossip { origin }, results } => {
+                ingress.handle_verified_gossip(origin, results, context)
             }
-            Event::CertificateVerified { block_id, is_valid } => self.finish_validation(block_id, is_valid),
-            Event::VoteLogSynced(sequence) => self.signer.record_sync(sequence),
-            Event::BlockLogSynced(sequence) => self.handle_block_log_sync(sequence),
-            Event::Executed { block_id, output } => self.handle_execution(block_id, output),
+            Event::TransactionsVerified { source: TransactionSource::Repair { block_id }, results } => {
+                pipeline.handle_verified_transactions(block_id, results, ingress.get_mempool_mut(), context)
+            }
+            Event::CertificateVerified { block_id, is_valid } => {
+                pipeline.finish_validation(block_id, is_valid, context)
+            }
+            Event::VoteLogSynced(sequence) => consensus.handle_vote_log_sync(sequence),
+            Event::BlockLogSynced(sequence) => {
+                pipeline.handle_block_log_sync(sequence, now);
+                sync.send_requests(pipeline, context);
+            }
+            Event::Executed { block_id, output } => pipeline.handle_execution(block_id, output, now),
             Event::ChunkRestored { height, index, is_valid } => {
-                self.handle_restored_chunk(height, index, is_valid)
+                sync.handle_restored_chunk(height, index, is_valid, context);
+                sync.send_requests(pipeline, context);
             }
-            Event::RestoreSynced(height) => self.handle_restore_sync(height),
+            Event::RestoreSynced(height) => sync.handle_restore_sync(height),
             Event::BackfillJobFinished { missing_height, verdict } => {
-                self.backfill.finish_job(missing_height, verdict)
-            }
-        }
-        self.run_tasks();
-    }
-
-    /// A commit starts a new height, so it happens only when no task of the old height is left.
-    fn run_tasks(&mut self) {
-        while !self.is_halted {
-            if let Some(task) = self.tasks.pop_front() {
-                match task {
-                    Task::Input(input) => self.apply_input(input),
-                    Task::Propagation(action) => self.handle_propagation_action(action),
-                    Task::InsertBlock(block) => self.insert_block(block),
-                    Task::Replay(from, message) => self.handle_message(from, message),
-                }
-            } else if let Some(write) = self.signer.pop_write(self.block_log.synced) {
-                self.actions.push(write);
-            } else if let Some(message) = self.signer.pop_durable_message() {
-                self.send_signed_message(message);
-            } else if !(self.try_commit() || self.try_finish_restore() || self.try_propose()) {
-                return;
+                sync.get_backfill_mut().finish_job(missing_height, verdict)
             }
         }
     }
 
-    fn handle_message(&mut self, from: ValidatorIndex, message: Message) {
+    fn route_message(&mut self, from: ValidatorIndex, message: Message) {
+        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
         match message {
-            Message::Votes(votes) => {
-                self.check_received_evidence(&votes);
-                votes.into_iter().for_each(|vote| self.handle_vote(from, vote));
-            }
+            Message::Votes(votes) => self.call_consensus(|it, parts| it.handle_votes(from, votes, parts)),
             Message::RelayVote(vote) => {
-                if vote.signer == from && self.is_in_epoch(vote.vote.height) {
-                    self.relay_vote(vote);
-                }
-                self.handle_vote(from, vote);
+                self.call_consensus(|it, parts| it.handle_relay_vote(from, vote, parts))
             }
-            Message::Certificate(certificate) => self.handle_certificate(certificate),
-            Message::CatchingUp => self.peers.set_catching_up(from, true, self.now.monotonic),
+            Message::Certificate(certificate) => {
+                self.call_consensus(|it, parts| it.handle_certificate(certificate, parts));
+                self.sync.send_requests(&self.pipeline, &mut self.context);
+            }
+            Message::CatchingUp => context.peers.set_catching_up(from, true, context.now.monotonic),
             Message::Status(progress) => {
-                self.peers.set_catching_up(from, false, self.now.monotonic);
-                self.peers.get_peer_mut(from).progress = progress;
+                context.peers.set_catching_up(from, false, context.now.monotonic);
+                context.peers.get_peer_mut(from).progress = progress;
                 self.serve_change_proofs(from, progress.epoch);
             }
             Message::ValidatorChange(signed) => self.set_pending_change(signed),
-            Message::CatchUpRequest(progress) => self.answer_catch_up_request(from, progress),
-            Message::Challenge(challenge) => self.answer_challenge(from, challenge),
-            Message::ChallengeAnswer(answer) => self.handle_challenge_answer(from, *answer),
-            Message::SyncRequest(request) => self.serve_sync_request(from, request),
-            Message::SyncResponse(response) => self.handle_sync_response(from, response),
-            Message::Gossip(message) => self.handle_gossip_message(from, message),
-            Message::Propagation(message) => self.handle_propagation_message(from, message),
+            Message::CatchUpRequest(progress) => {
+                if !self.serve_change_proofs(from, progress.epoch) {
+                    self.consensus.answer_catch_up_request(from, progress, &mut self.context);
+                }
+            }
+            Message::Challenge(challenge) => consensus.answer_challenge(from, challenge, context),
+            Message::ChallengeAnswer(answer) => {
+                sync.record_challenge_answer(from, answer.challenge);
+                self.call_consensus(|it, parts| it.handle_challenge_answer(*answer, parts));
+                self.advance_sync();
+            }
+            Message::SyncRequest(request) => sync::serve_request(from, request, context),
+            Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) => self.handle_change_proofs(proofs),
+            Message::SyncResponse(response) => {
+                sync.handle_response(from, response, pipeline, context);
+                sync.send_requests(pipeline, context);
+            }
+            Message::Gossip(message) => {
+                ingress.handle_gossip_message(from, message, is_far_behind(pipeline, context), context)
+            }
+            Message::Propagation(message) => {
+                self.call_consensus(|it, parts| it.handle_propagation_message(from, message, parts))
+            }
         }
+    }
+
+    /// Performs the most urgent step that needs no further event, and returns whether there was one. Each
+    /// step is derived from the present state, so their order affects only latency.
+    fn advance_parts(&mut self) -> bool {
+        if self.call_consensus(Consensus::advance_voting) {
+            return true;
+        }
+        let Self { context, ingress, pipeline, sync, .. } = self;
+        if let Some((from, message)) = self.due_messages.pop_front() {
+            self.route_message(from, message);
+        } else if let Some(commit) = pipeline.commit_next_block(context) {
+            self.finish_height(commit);
+        } else if let Some(certified) = sync.take_next_block(pipeline, context) {
+            pipeline.insert_decided_block(&certified, ingress.get_mempool_mut(), context);
+            self.call_consensus(|it, parts| it.handle_certificate(certified.certificate, parts));
+        } else if let Some(certified) = sync.take_history_block(pipeline, context) {
+            self.call_consensus(Consensus::abandon_height);
+            self.append_block(certified, None);
+            self.sync.send_requests(&self.pipeline, &mut self.context);
+        } else if sync.try_finish_restore(pipeline, context) {
+            self.start_height(self.context.now.monotonic);
+        } else {
+            return !context.is_halted() && self.call_consensus(Consensus::try_propose);
+        }
+        true
+    }
+
+    fn finish_height(&mut self, commit: Commit) {
+        let is_active = self.get_phase() == NodePhase::Active;
+        let precommits = self.call_consensus(|it, parts| it.review_commit(&commit, is_active, parts));
+        self.append_block(commit.certified, Some(commit.output));
+        precommits.into_iter().for_each(|signed| self.pipeline.add_late_precommit(signed));
+        self.start_height(commit.arrived_at);
+    }
+
+    fn append_block(&mut self, certified: CertifiedBlock, output: Option<Arc<ExecutionOutput>>) {
+        self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
+        self.ingress.get_mempool_mut().begin_commit(certified.block.clone());
+        self.pipeline.append_block(certified, output, &mut self.context);
+        self.sync.record_appended_block(&self.context);
+    }
+
+    fn start_height(&mut self, parent_arrived_at: MonotonicTime) {
+        let due_messages = self.call_consensus(|it, parts| it.start_height(parent_arrived_at, parts));
+        self.due_messages.extend(due_messages);
+        self.sync.send_requests(&self.pipeline, &mut self.context);
+    }
+
+    fn advance_sync(&mut self) {
+        if self.sync.advance_handshake(self.consensus.is_rolled_back(), &mut self.context) {
+            self.consensus.finish_handshake(&mut self.context);
+        }
+        self.sync.send_requests(&self.pipeline, &mut self.context);
+    }
+
+    fn admit_submissions(&mut self, token: u64, transactions: Vec<VerifiedTransaction>) {
+        let results = match self.get_phase() {
+            NodePhase::Active => self.ingress.insert_submissions(transactions, &self.context),
+            NodePhase::Stalled => vec![Err(SubmissionError::ChainStalled); transactions.len()],
+            NodePhase::Recovering | NodePhase::Syncing => {
+                vec![Err(SubmissionError::NodeBehind); transactions.len()]
+            }
+        };
+        self.context.push_action(Action::Admitted {
+            token,
+            height: self.pipeline.get_executed_height(),
+            results,
+        });
+    }
+
+    fn send_status(&mut self, to: Vec<ValidatorIndex>) {
+        let progress = self.consensus.get_progress(&self.context);
+        let message = if self.sync.is_shedding() { Message::CatchingUp } else { Message::Status(progress) };
+        self.context.send_message(to, message);
+    }
+
+    fn handle_connection(&mut self, peer: ValidatorIndex) {
+        self.context.peers.set_connected(peer, true, self.context.now.monotonic);
+        self.send_status(vec![peer]);
+        self.consensus.resend_own_votes(vec![peer], &mut self.context);
+        self.sync.handle_connection(peer, &mut self.context);
     }
 
     fn handle_timeout(&mut self) {
-        let now = self.now.monotonic;
-        let is_due = |deadline: Option<MonotonicTime>| deadline.is_some_and(|deadline| deadline <= now);
-        self.mempool.remove_committed(REMOVAL_STEP_COUNT);
-        if is_due(self.gossip.get_next_deadline()) {
-            self.handle_gossip_timeout();
+        let Self { context, ingress, pipeline, consensus, .. } = self;
+        ingress.handle_timeout(is_far_behind(pipeline, context), context);
+        pipeline.handle_timeout(ingress.get_mempool_mut(), context);
+        consensus.forward_due_votes(context);
+        if self.next_tick_at <= context.now.monotonic {
+            self.next_tick_at = context.now.monotonic + TICK_INTERVAL;
+            self.handle_tick();
         }
-        if is_due(self.propagator.get_next_deadline()) {
-            self.call_propagator(|propagator, context| propagator.handle_timeout(context));
+        self.call_consensus(Consensus::check_round_timeouts);
+    }
+
+    fn handle_tick(&mut self) {
+        if self.sync.update_shedding(&self.pipeline, &mut self.context) {
+            self.send_status(self.context.peers.list_all_connected());
         }
-        self.forward_due_votes();
-        if self.next_tick_at <= now {
-            self.next_tick_at = now + TICK_INTERVAL;
-            self.maintain_catch_up();
-            self.maintain_liveness();
-            self.advance_recovery();
-            self.downloader.expire_requests(self.peers.get_all_reachable(), now);
-            self.drop_removed_peers();
-            self.maintain_quarantine();
-            self.advance_sync();
-            self.advance_backfill();
-        }
-        self.check_round_timeouts();
+        let Self { context, consensus, sync, .. } = self;
+        context.peers.expire_silent_peers(context.now.monotonic - context.config.consensus.silence_timeout);
+        consensus.maintain_liveness(sync.is_shedding(), context);
+        consensus.maintain_quarantine(context);
+        context.update_allowed_peers();
+        sync.expire_requests(context);
+        self.advance_sync();
+        self.sync.advance_backfill(self.get_phase(), &self.pipeline, &mut self.context);
     }
 
     pub fn drain_actions(&mut self) -> Vec<Action> {
-        std::mem::take(&mut self.actions)
+        self.context.drain_actions()
     }
 
     /// The driver delivers `Event::Timeout` at this time, also while other events keep arriving.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        if self.is_halted {
+        if self.context.is_halted() {
             return MonotonicTime(u64::MAX);
         }
-        let optional = [
-            self.mempool.has_unfinished_commit().then_some(self.now.monotonic),
-            self.current.proposal_due_at,
-            self.vote_relay.get_deadline(),
-            self.gossip.get_next_deadline(),
-            self.propagator.get_next_deadline(),
+        let deadlines = [
+            self.ingress.get_next_deadline(self.context.now.monotonic),
+            self.pipeline.get_next_deadline(),
+            self.consensus.get_next_deadline(),
         ];
-        optional
-            .iter()
-            .flatten()
-            .chain(self.current.deadlines.values())
-            .copied()
-            .fold(self.next_tick_at, Ord::min)
+        deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min)
     }
 
     pub fn get_own_index(&self) -> ValidatorIndex {
-        self.own_index
+        self.context.get_own_index()
     }
 
     pub fn get_peer_table(&self) -> &Arc<PeerTable> {
-        &self.peer_table
+        self.context.get_peer_table()
     }
 
     /// Returns the newest committed block or a complete undecided block, if it has `block_id`.
     pub fn find_block(&self, block_id: BlockId) -> Option<&Block> {
-        let undecided = self.candidates.values().filter_map(|candidate| candidate.block.as_deref());
-        undecided.chain(self.chain.get_tip()).find(|block| block.get_id() == block_id)
+        let mut blocks = self.pipeline.iter_undecided_blocks().chain(self.pipeline.get_chain().get_tip());
+        blocks.find(|block| block.get_id() == block_id)
     }
 
     /// Returns `None` unless `height` is in progress or the one after it.
     pub fn get_schedule(&self, height: Height) -> Option<&Schedule> {
-        self.chain.get_schedule(height)
+        self.pipeline.get_chain().get_schedule(height)
     }
 
     /// Accounts for a vote that the driver signed with this key, so that it is not taken for a rollback.
     /// The engine then signs nothing at or before its position. The node never calls this.
     pub fn import_own_vote(&mut self, signed: SignedVote) {
-        self.signer.import_vote(signed);
+        self.consensus.import_own_vote(signed);
     }
 
-    /// Returns the highest height for which this node has seen a commit certificate.
-    fn get_certified_height(&self) -> Height {
-        self.highest_certificate.as_ref().map_or(Height(0), |certificate| certificate.vote.height)
-    }
-
-    fn push_input(&mut self, input: Input) {
-        self.tasks.push_back(Task::Input(input));
-    }
-
-    fn send_message(&mut self, to: Vec<ValidatorIndex>, message: Message) {
-        if !to.is_empty() {
-            self.actions.push(Action::Send { to, message });
-        }
-    }
-
-    /// Returns the sequence number of the write.
-    fn write_block_log(&mut self, record: BlockRecord) -> u64 {
-        self.block_log.written += 1;
-        self.actions.push(Action::WriteBlockLog { sequence: self.block_log.written, record });
-        self.block_log.written
-    }
-
-    fn increment_counter(&mut self, name: &'static str) {
-        *self.counters.entry(name).or_default() += 1;
-    }
-
-    fn halt_node(&mut self, reason: HaltReason) {
-        self.is_halted = true;
-        self.actions.push(Action::Halt(reason));
+    /// Has the effect of a `quarantine_duration` of zero.
+    pub fn disable_quarantine(&mut self) {
+        self.context.disable_quarantine();
     }
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use jonquil_types::{EngineStatus, NodePhase, Round};
+use jonquil_types::{Counters, EngineStatus, NodePhase, Round};
 
 use super::Engine;
+use crate::sync::Mode;
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
@@ -18,16 +19,18 @@ pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
 
 impl Engine {
     pub fn get_phase(&self) -> NodePhase {
-        let stall_timeout = compute_stall_timeout(self.block_interval);
+        let Self { context, pipeline, sync, .. } = self;
+        let (height, stall_timeout) =
+            (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
         let has_recent_commit =
-            self.last_commit_at.is_some_and(|time| self.now.monotonic - time < stall_timeout);
-        if !self.recovery.is_complete(self.executed_height) {
+            pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
+        if sync.get_mode(pipeline, context) <= Mode::Recovering {
             NodePhase::Recovering
-        } else if self.get_certified_height() > self.executed_height + MAX_ACTIVE_LAG {
+        } else if context.get_certified_height() > height + MAX_ACTIVE_LAG {
             NodePhase::Syncing
         } else if has_recent_commit
-            && !self.config.is_above_halt_height(self.executed_height + 1)
-            && self.peers.get_reachable_count() >= self.committee.validators.get_quorum()
+            && !context.config.is_above_halt_height(height + 1)
+            && context.peers.get_reachable_count() >= context.get_committee().validators.get_quorum()
         {
             NodePhase::Active
         } else {
@@ -35,20 +38,29 @@ impl Engine {
         }
     }
 
+    /// Returns the counters of the components that each epoch replaces, summed over the epochs.
+    pub(super) fn collect_component_counters(&self) -> Counters {
+        let mut counters = self.past_counters.clone();
+        self.ingress.add_counters(&mut counters);
+        self.pipeline.add_counters(&mut counters);
+        counters
+    }
+
     pub fn get_status(&self) -> EngineStatus {
+        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
         let mut counters = self.collect_component_counters();
-        counters.extend(self.counters.iter().map(|(name, count)| (name.to_string(), *count)));
-        counters.insert("quarantined_peers".into(), self.peer_table.quarantined_peers.len() as u64);
-        self.backfill.add_counters(&mut counters, self.executed_height);
+        context.metrics.add_counters(&mut counters);
+        counters.insert("quarantined_peers".into(), self.get_peer_table().quarantined_peers.len() as u64);
+        sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {
             phase: self.get_phase(),
-            height: self.executed_height,
-            round: self.current.machine.get_round(),
-            last_vote_height: self.last_vote_height,
-            reachable_validator_count: self.peers.get_reachable_count(),
-            pending_transaction_count: self.mempool.get_transaction_count(),
-            selectable_transaction_count: self.mempool.get_selectable_count(),
-            block_transaction_limit: self.block_budget.get_transaction_limit(Round(0)),
+            height: pipeline.get_executed_height(),
+            round: consensus.get_round(),
+            last_vote_height: consensus.get_last_vote_height(),
+            reachable_validator_count: context.peers.get_reachable_count(),
+            pending_transaction_count: ingress.get_mempool().get_transaction_count(),
+            selectable_transaction_count: ingress.get_mempool().get_selectable_count(),
+            block_transaction_limit: pipeline.get_budget().get_transaction_limit(Round(0)),
             counters,
         }
     }

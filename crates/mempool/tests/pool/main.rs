@@ -212,7 +212,7 @@ fn configuration_has_defaults_and_rejects_unknown_keys() {
     let config: MempoolConfig = toml::from_str("min_age = \"7ms\"").unwrap();
     assert_eq!(config, MempoolConfig { min_age: std::time::Duration::from_millis(7), ..Default::default() });
     assert!(toml::from_str::<MempoolConfig>("max_age = 1").unwrap_err().to_string().contains("max_age"));
-    assert!(toml::from_str::<GossipConfig>("tik = 1").unwrap_err().to_string().contains("tik"));
+    assert!(toml::from_str::<MempoolConfig>("tik = 1").unwrap_err().to_string().contains("tik"));
 }
 
 #[test]

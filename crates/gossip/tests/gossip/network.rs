@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_mempool::{Gossip, GossipAction, GossipConfig, GossipMessage};
+use jonquil_gossip::{Gossip, GossipAction, GossipConfig, GossipMessage};
 use jonquil_types::testing::{build_genesis, get_reference_delay, sign_transaction};
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};

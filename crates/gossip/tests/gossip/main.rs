@@ -5,7 +5,7 @@ mod network;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_mempool::{Batch, BatchNumber, GossipMessage};
+use jonquil_gossip::{Batch, BatchNumber, GossipMessage};
 use jonquil_types::{ValidatorIndex, encode_value};
 use network::Network;
 use rand::{RngExt, SeedableRng};

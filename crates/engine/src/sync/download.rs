@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 
-use crate::SyncRequest;
+use crate::context::Context;
 use crate::peers::{RateLimit, RateLimiter};
+use crate::{Message, SyncRequest};
 
 /// Requests that a node serves per peer.
 pub(crate) const SERVING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(4), burst: 128 };
@@ -69,8 +70,14 @@ impl Downloader {
         Self { own_index, sources, pending: Vec::new() }
     }
 
+    /// Does nothing if `request` is pending or no peer is available.
+    pub(crate) fn send_request(&mut self, request: SyncRequest, context: &mut Context) {
+        let peer = self.assign_request(request, context.peers.get_all_reachable(), context.now.monotonic);
+        context.send_message(Vec::from_iter(peer), Message::SyncRequest(request));
+    }
+
     /// Returns the peer to send `request` to, or `None` if it is pending or no peer is available.
-    pub(crate) fn assign_request(
+    fn assign_request(
         &mut self,
         request: SyncRequest,
         reachable: &[bool],

@@ -1,0 +1,233 @@
+//! Supplies what Tendermint assumes of its network: whatever one honest validator has seen, all see.
+//!
+//! Votes go out once, directly or through relays. Heartbeats advertise progress, a stuck validator repeats its own
+//! votes, and one that is behind asks a few peers for their certificates.
+
+use std::time::Duration;
+
+use jonquil_types::{Ballot, Certificate, Height, MonotonicTime, Round, SignedVote, ValidatorIndex};
+
+use super::{Consensus, Parts};
+use crate::context::Context;
+use crate::engine::TICK_INTERVAL;
+use crate::peers::{Peer, RateLimit};
+use crate::{Message, Progress};
+
+/// Longest silence of a live validator; well below `ConsensusConfig::silence_timeout`.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+/// A height that takes this much longer than the block interval is stuck.
+const STUCK_TIMEOUT: Duration = Duration::from_millis(400);
+/// A relayed vote that is followed by no progress for this long is sent again directly. It exceeds the
+/// longest round trip, within which a healthy step ends.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(250);
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+/// Peers asked at once. Several, since a Byzantine peer can claim to be ahead and then not answer.
+const CATCH_UP_PEER_COUNT: usize = 3;
+/// About this many validators send a new commit certificate to the next proposer.
+const COMMIT_SENDER_COUNT: usize = 8;
+pub(super) const CERTIFICATE_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(50), burst: 4 };
+
+#[derive(Default)]
+pub(super) struct Liveness {
+    last_broadcast_at: MonotonicTime,
+    last_rebroadcast_at: MonotonicTime,
+    last_request_at: MonotonicTime,
+    /// The height and time of the newest own vote, if it went through relays.
+    relayed_vote: Option<(Height, MonotonicTime)>,
+    /// The own progress at the last tick. A node that advanced since then needs no help.
+    last_progress: Progress,
+}
+
+impl Liveness {
+    /// Returns the time by which `bypass_silent_relays` acts on the newest own vote.
+    pub(super) fn get_relay_deadline(&self) -> Option<MonotonicTime> {
+        self.relayed_vote.map(|(_, sent_at)| sent_at + RELAY_TIMEOUT + TICK_INTERVAL)
+    }
+}
+
+impl Progress {
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        self.height > other.height
+            || self.height == other.height
+                && (self.round > other.round || self.valid_round > other.valid_round)
+    }
+}
+
+/// Validators that withhold their votes from the next proposer could otherwise keep it behind until its
+/// round has failed, and so get it suspended. One that has precommitted can already propose.
+pub(super) fn send_commit_to_next_proposer(
+    certificate: &Certificate,
+    Parts { context, pipeline, .. }: &mut Parts,
+) {
+    let (height, own_index) = (certificate.vote.height, context.get_own_index());
+    let Some(schedule) = pipeline.get_chain().get_schedule(height + 1) else { return };
+    let proposer = schedule.get_proposer(Round(0));
+    let stride = context.get_committee().validators.get_count().div_ceil(COMMIT_SENDER_COUNT) as u64;
+    if height.0 % stride == u64::from(own_index.0) % stride
+        && proposer != own_index
+        && certificate.iter_signers().all(|signer| signer != proposer)
+    {
+        context.send_to_connected(vec![proposer], Message::Certificate(certificate.clone()));
+    }
+}
+
+impl Consensus {
+    pub(crate) fn get_progress(&self, context: &Context) -> Progress {
+        let (epoch, height) = (context.get_committee().epoch, context.get_certified_height() + 1);
+        let machine = &self.current.machine;
+        if height == self.current.height {
+            Progress { epoch, height, round: machine.get_round(), valid_round: machine.get_valid_round() }
+        } else {
+            Progress { epoch, height, ..Progress::default() }
+        }
+    }
+
+    pub(super) fn send_own_vote(&mut self, signed: SignedVote, Parts { context, pipeline, .. }: &mut Parts) {
+        // All senders agree on the election, so they can also agree not to use the validators that it skips.
+        let (now, schedule) = (context.now.monotonic, pipeline.get_chain().get_next_schedule());
+        let peers = (0..).map(ValidatorIndex).zip(context.peers.get_reachable());
+        let is_usable: Vec<_> =
+            peers.map(|(peer, reachable)| *reachable && !schedule.is_skipped(peer)).collect();
+        let mut route = self.vote_relay.route_vote(&signed.vote, &is_usable);
+        self.liveness.last_broadcast_at = now;
+        self.liveness.relayed_vote = (!route.relays.is_empty()).then_some((signed.vote.height, now));
+        if route.relays.contains(&context.get_own_index()) {
+            self.relay_vote(signed, context);
+        }
+        route.relays.retain(|relay| *relay != context.get_own_index());
+        context.send_message(route.relays, Message::RelayVote(signed));
+        context.send_to_connected(route.direct, Message::Votes(vec![signed]));
+    }
+
+    pub(super) fn relay_vote(&mut self, signed: SignedVote, context: &mut Context) {
+        self.vote_relay.enqueue_vote(signed, context.get_certified_height(), context.now.monotonic);
+        self.forward_due_votes(context);
+    }
+
+    pub(crate) fn forward_due_votes(&mut self, context: &mut Context) {
+        if let Some((members, votes)) = self.vote_relay.take_due_votes(context.now.monotonic) {
+            context.send_to_connected(members, Message::Votes(votes));
+        }
+    }
+
+    /// The relays may have withheld this validator's vote from others, or the others' votes from it.
+    fn bypass_silent_relays(&mut self, progress: Progress, context: &mut Context) {
+        let (now, is_split) = (context.now.monotonic, self.has_split_proposal());
+        let overdue =
+            self.liveness.relayed_vote.take_if(|(_, sent_at)| is_split || now - *sent_at >= RELAY_TIMEOUT);
+        if overdue.is_some_and(|(height, _)| height == progress.height) {
+            context.metrics.vote_relay_fallbacks += 1;
+            self.vote_relay.record_fallback(progress.height);
+            self.resend_own_votes(context.peers.list_connected(), context);
+            let peers = context.peers.select_peers(CATCH_UP_PEER_COUNT, |_| true);
+            context.send_message(peers, Message::CatchUpRequest(progress));
+        }
+    }
+
+    pub(crate) fn resend_own_votes(&self, to: Vec<ValidatorIndex>, context: &mut Context) {
+        let votes = self.signer.get_released_votes(self.current.height);
+        if self.current.machine.is_started() && !votes.is_empty() {
+            context.send_message(to, Message::Votes(votes));
+        }
+    }
+
+    /// Runs on each tick. A heartbeat would revoke the `Message::CatchingUp` of a node that `is_shedding`.
+    pub(crate) fn maintain_liveness(&mut self, is_shedding: bool, context: &mut Context) {
+        let (now, progress) = (context.now.monotonic, self.get_progress(context));
+        let is_stuck = now - self.current.started_at > context.block_interval + STUCK_TIMEOUT;
+        let is_rebroadcast_due = is_stuck && now - self.liveness.last_rebroadcast_at >= HEARTBEAT_INTERVAL;
+        if is_rebroadcast_due {
+            self.liveness.last_rebroadcast_at = now;
+            self.resend_own_votes(context.peers.list_connected(), context);
+        }
+        let is_heartbeat_due =
+            is_rebroadcast_due || now - self.liveness.last_broadcast_at >= HEARTBEAT_INTERVAL;
+        if is_heartbeat_due && !is_shedding {
+            self.liveness.last_broadcast_at = now;
+            context.send_message(context.peers.list_all_connected(), Message::Status(progress));
+        }
+        self.bypass_silent_relays(progress, context);
+        let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;
+        if !has_advanced && now - self.liveness.last_request_at >= CATCH_UP_INTERVAL {
+            let is_ahead = |peer: &Peer| peer.progress.is_ahead_of(&progress);
+            let peers = context.peers.select_peers(CATCH_UP_PEER_COUNT, is_ahead);
+            if !peers.is_empty() {
+                self.liveness.last_request_at = now;
+                context.send_message(peers, Message::CatchUpRequest(progress));
+            }
+        }
+    }
+
+    pub(crate) fn answer_catch_up_request(
+        &self,
+        from: ValidatorIndex,
+        theirs: Progress,
+        context: &mut Context,
+    ) {
+        let ours = self.get_progress(context);
+        let peer = context.peers.get_peer_mut(from);
+        peer.progress = theirs;
+        if !ours.is_ahead_of(&theirs)
+            || !peer.certificate_limiter.try_acquire(CERTIFICATE_LIMIT, context.now.monotonic)
+        {
+            return;
+        }
+        if ours.height > theirs.height {
+            if let Some(certificate) = context.get_highest_certificate().cloned() {
+                context.send_message(vec![from], Message::Certificate(certificate));
+            }
+            return;
+        }
+        if ours.valid_round > theirs.valid_round {
+            self.send_valid_certificate(vec![from], context);
+        }
+        if ours.round > theirs.round {
+            // These votes are what moved this validator to its round.
+            context
+                .send_message(vec![from], Message::Votes(self.current.machine.iter_newest_votes().collect()));
+        }
+    }
+
+    pub(super) fn send_valid_certificate(&self, mut to: Vec<ValidatorIndex>, context: &mut Context) {
+        to.retain(|peer| *peer != context.get_own_index());
+        if let Some(certificate) = self.current.machine.get_valid_certificate().filter(|_| !to.is_empty()) {
+            context.send_message(to, Message::Certificate(certificate.clone()));
+        }
+    }
+
+    /// A validator that precommitted nil has not seen the prevote quorum of `round`. Without it, Byzantine
+    /// validators could hide a lock from the next proposer in every round.
+    pub(super) fn share_valid_certificate(&self, round: Round, context: &mut Context) {
+        let precommits = self.current.machine.iter_precommits(round);
+        let nil_voters = precommits.filter(|signed| signed.vote.ballot == Ballot::Precommit(None));
+        self.send_valid_certificate(nil_voters.map(|signed| signed.signer).collect(), context);
+    }
+
+    pub(super) fn answer_nil_precommit(
+        &self,
+        SignedVote { vote, signer, .. }: SignedVote,
+        context: &mut Context,
+    ) {
+        if vote.ballot == Ballot::Precommit(None)
+            && self.current.machine.get_valid_round() == Some(vote.round)
+            && self.current.machine.iter_precommits(vote.round).all(|counted| counted.signer != signer)
+            && context
+                .peers
+                .get_peer_mut(signer)
+                .certificate_limiter
+                .try_acquire(CERTIFICATE_LIMIT, context.now.monotonic)
+        {
+            self.send_valid_certificate(vec![signer], context);
+        }
+    }
+
+    /// Covers a proposer that skipped the round of the certificate, and so never precommitted in it.
+    pub(super) fn send_valid_certificate_to_proposer(&self, round: Round, parts: &mut Parts) {
+        let proposer = parts.pipeline.get_chain().get_next_schedule().get_proposer(round);
+        let machine = &self.current.machine;
+        let Some(valid_round) = machine.get_valid_round() else { return };
+        if machine.iter_precommits(valid_round).all(|signed| signed.signer != proposer) {
+            self.send_valid_certificate(vec![proposer], parts.context);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Finds proof that a peer is faulty, and quarantines it. Its votes still count when others relay them,
+//! because an honest validator may have acted on them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jonquil_consensus::Step;
+use jonquil_types::{
+    Ballot, BlockId, Certificate, Epoch, Evidence, Height, MonotonicTime, SignedVote, ValidatorIndex,
+};
+
+use super::{Consensus, Parts};
+use crate::complaints::Observation;
+use crate::context::Context;
+use crate::pipeline::Commit;
+use crate::{Action, Message, Misbehavior};
+
+/// A peer in the previous epoch relays what Byzantine validators sign under that epoch, but only for a few heights
+/// above its last one. At the first heights of an epoch, a failed signature therefore proves nothing.
+const AMBIGUOUS_HEIGHT_COUNT: u64 = 8;
+/// Older evidence is ignored, so that replaying it cannot renew a quarantine.
+const MAX_EVIDENCE_AGE_HEIGHTS: u64 = 16;
+/// A height that lasts this long ends all quarantines: with more than `f` faults, it may need those peers.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Suspicions {
+    /// By peer, the lowest height of a message that failed verification. It is proof once that height is
+    /// certified in this epoch; until then the peer may merely know a later epoch.
+    suspected_heights: BTreeMap<ValidatorIndex, Height>,
+    /// The evidence to send at the next tick, at most one per quarantine.
+    unsent_evidence: Vec<Evidence>,
+    released_at: MonotonicTime,
+}
+
+impl Suspicions {
+    pub(super) fn enter_epoch(&mut self) {
+        self.suspected_heights.clear();
+        self.unsent_evidence.clear();
+    }
+}
+
+/// Evidence travels as two adjacent votes of a batch. Only the validator that found it sends it.
+pub(super) fn check_received_evidence(votes: &[SignedVote], context: &mut Context) {
+    let min_height =
+        context.get_committee().first_height.max(context.get_certified_height() - MAX_EVIDENCE_AGE_HEIGHTS);
+    for [first, second] in votes.array_windows() {
+        if first.conflicts_with(second) && first.vote.height >= min_height {
+            context.quarantine_peer(first.signer, Misbehavior::ConflictingVotes);
+        }
+    }
+}
+
+impl Consensus {
+    pub(crate) fn handle_invalid_message(
+        &mut self,
+        from: ValidatorIndex,
+        signed_at: Option<(Height, Epoch)>,
+        context: &mut Context,
+    ) {
+        context.metrics.invalid_messages += 1;
+        let committee = context.get_committee();
+        if let Some((height, epoch)) = signed_at
+            && epoch == committee.epoch
+            && (epoch == Epoch(0) || height >= committee.first_height + AMBIGUOUS_HEIGHT_COUNT)
+        {
+            let lowest = self.suspicions.suspected_heights.entry(from).or_insert(height);
+            *lowest = height.min(*lowest);
+        }
+    }
+
+    pub(super) fn handle_equivocation(&mut self, evidence: Evidence, context: &mut Context) {
+        if self.current.equivocators.insert(evidence.first.signer) {
+            context.metrics.equivocations += 1;
+            context.push_action(Action::StoreEvidence(evidence));
+        }
+        if context.quarantine_peer(evidence.first.signer, Misbehavior::ConflictingVotes) {
+            self.suspicions.unsent_evidence.push(evidence);
+        }
+    }
+
+    /// Validators that show different votes to different peers are exposed by the certificate that they
+    /// complete. `certificate` is of the current height.
+    pub(super) fn check_certified_votes(&mut self, certificate: &Certificate, context: &mut Context) {
+        for signed in certificate.iter_votes() {
+            if let Some(evidence) = self.current.machine.find_conflict(signed) {
+                self.handle_equivocation(evidence, context);
+            }
+        }
+    }
+
+    /// `block_id` is an invalid block of the current height. An honest validator checks a block before it
+    /// prevotes for it.
+    pub(super) fn quarantine_prevoters(&self, block_id: BlockId, context: &mut Context) {
+        let prevotes = self.current.machine.iter_prevotes(self.get_round());
+        for prevote in prevotes.filter(|it| it.vote.ballot.get_block_id() == Some(block_id)) {
+            context.quarantine_peer(prevote.signer, Misbehavior::InvalidBlockVote);
+        }
+    }
+
+    /// Judges the voters and the proposer of the current height, and returns the precommits of its last round.
+    pub(crate) fn review_commit(
+        &mut self,
+        commit: &Commit,
+        is_active: bool,
+        parts: &mut Parts,
+    ) -> Vec<SignedVote> {
+        let certified = commit.certified.certificate.vote;
+        let precommits: Vec<_> = self.current.machine.iter_precommits(certified.round).collect();
+        for SignedVote { vote, signer, .. } in &precommits {
+            if vote.ballot.get_block_id() == certified.ballot.get_block_id()
+                && vote.ballot != certified.ballot
+            {
+                parts.context.quarantine_peer(*signer, Misbehavior::WrongResult);
+            }
+        }
+        let observation = self.observe_commit(commit, parts).filter(|_| is_active);
+        self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
+        precommits
+    }
+
+    /// Returns `None` unless this validator took part in the round of the commit and another one built the block.
+    fn observe_commit(
+        &self,
+        commit: &Commit,
+        Parts { context, pipeline, .. }: &Parts,
+    ) -> Option<Observation> {
+        let (header, completed_at) = (commit.certified.block.get_header(), commit.reconstructed_at?);
+        let (machine, commit_round) = (&self.current.machine, commit.certified.certificate.vote.round);
+        // Byzantine voters alone can fail a round after its prevotes, which is not the fault of the proposer.
+        let nil_prevotes =
+            machine.iter_prevotes(header.round).filter(|it| it.vote.ballot == Ballot::Prevote(None));
+        let is_attributable = header.round == commit_round
+            || nil_prevotes.count() > context.get_committee().validators.get_fault_tolerance();
+        let is_observed = is_attributable
+            && header.proposer != context.get_own_index()
+            && machine.is_started()
+            && machine.get_round() == commit_round;
+        let due_at =
+            self.current.propose_deadline - context.config.consensus.get_timeout(Step::Propose, commit_round);
+        is_observed.then(|| Observation {
+            completed_at,
+            delay: (header.round == commit_round).then(|| completed_at.monotonic - due_at),
+            transaction_limit: pipeline.get_budget().get_transaction_limit(header.round),
+        })
+    }
+
+    /// Runs on each tick, so that one message covers all new evidence.
+    pub(crate) fn maintain_quarantine(&mut self, context: &mut Context) {
+        let (now, certified_height) = (context.now.monotonic, context.get_certified_height());
+        let Suspicions { suspected_heights, unsent_evidence, released_at } = &mut self.suspicions;
+        for (peer, _) in suspected_heights.extract_if(.., |_, height| *height <= certified_height) {
+            context.quarantine_peer(peer, Misbehavior::ForgedMessage);
+        }
+        if now - self.current.started_at.max(*released_at) >= RELEASE_TIMEOUT + context.block_interval {
+            *released_at = now;
+            context.release_quarantined_peers();
+        }
+        if !unsent_evidence.is_empty() {
+            let votes = unsent_evidence.drain(..).flat_map(|it| [it.first, it.second]).collect();
+            let mut to = context.peers.list_connected();
+            to.retain(|peer| !context.is_quarantined(*peer));
+            context.send_message(to, Message::Votes(votes));
+        }
+    }
+}

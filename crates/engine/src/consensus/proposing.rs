@@ -1,0 +1,164 @@
+//! Decides when this validator proposes, and builds its block.
+
+use std::sync::Arc;
+
+use jonquil_consensus::Step;
+use jonquil_mempool::SelectionRequest;
+use jonquil_propagation::{BlockKey, EncodedAnnouncement};
+use jonquil_types::limits::MAX_BLOCK_BYTES;
+use jonquil_types::{Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal};
+
+use super::{Consensus, Parts};
+use crate::chain::MIN_BLOCK_TIME_STEP;
+
+/// A proposal that this validator is elected for and has not signed.
+struct ProposalSlot {
+    height: Height,
+    round: Round,
+    parent_id: BlockId,
+    parent_arrived_at: MonotonicTime,
+    /// The parent of an early proposal.
+    undecided_parent: Option<Arc<Block>>,
+}
+
+/// One interval after the parent's time, and no later than one interval after the parent's
+/// arrival, so that a false block time cannot delay the proposal.
+fn compute_due_time(slot: &ProposalSlot, Parts { context, pipeline, .. }: &Parts) -> MonotonicTime {
+    let latest = slot.parent_arrived_at + context.block_interval;
+    let Some(parent) = slot.undecided_parent.as_deref().or(pipeline.get_chain().get_tip()) else {
+        return latest;
+    };
+    latest.min(context.now.monotonic + (parent.get_header().time + context.block_interval - context.now.wall))
+}
+
+impl Consensus {
+    /// Signs the proposal that is due, if any, and returns whether it did.
+    pub(crate) fn try_propose(&mut self, parts: &mut Parts) -> bool {
+        self.current.proposal_due_at = None;
+        let Some(slot) = self.find_current_slot(parts).or_else(|| self.find_early_slot(parts)) else {
+            return false;
+        };
+        let valid_certificate =
+            self.current.machine.get_valid_certificate().filter(|_| slot.undecided_parent.is_none());
+        let valid_vote = valid_certificate.map(|certificate| certificate.vote);
+        let valid_block =
+            valid_vote.and_then(|vote| parts.pipeline.get_block(BlockKey::from_vote(&vote)?)).cloned();
+        let mut due_at = compute_due_time(&slot, parts);
+        if valid_vote.is_some() && valid_block.is_none() {
+            // Its prevoters may all have crashed before they stored it, so the fetch may never end.
+            let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round);
+            due_at = due_at.max(self.current.propose_deadline - timeout / 2);
+        }
+        if due_at > parts.context.now.monotonic {
+            self.current.proposal_due_at = Some(due_at);
+            return false;
+        }
+        let valid_round = valid_block.as_ref().and(valid_vote).map(|vote| vote.round);
+        let Some(block) = valid_block.or_else(|| self.build_block(&slot, parts).map(Arc::new)) else {
+            return false;
+        };
+        let encoded = parts.pipeline.encode_announcement(block.clone(), parts.mempool);
+        let proposal = Proposal {
+            height: slot.height,
+            round: slot.round,
+            parent_id: slot.parent_id,
+            block_id: block.get_id(),
+            valid_round,
+            announcement: encoded.get_commitment(),
+        };
+        self.signer.sign_proposal(
+            proposal,
+            encoded,
+            block,
+            parts.pipeline.get_block_log().get_commit_sequence(),
+        );
+        true
+    }
+
+    fn is_open_slot(&self, height: Height, round: Round, parent_id: BlockId, parts: &Parts) -> bool {
+        let schedule = parts.pipeline.get_chain().get_schedule(height);
+        schedule.is_some_and(|schedule| schedule.get_proposer(round) == parts.context.get_own_index())
+            && self.signer.can_propose(height, round, parent_id)
+            && !parts.context.config.is_above_halt_height(height)
+    }
+
+    fn find_current_slot(&self, parts: &Parts) -> Option<ProposalSlot> {
+        let machine = &self.current.machine;
+        let (height, round, parent_id) =
+            (self.current.height, machine.get_round(), parts.pipeline.get_chain().get_tip_id());
+        let is_open = machine.is_started()
+            && machine.get_step() == Step::Propose
+            && machine.get_valid_round() < Some(round)
+            && parts.context.get_certified_height() < height
+            && self.is_open_slot(height, round, parent_id, parts);
+        let parent_arrived_at = self.current.parent_arrived_at;
+        is_open.then_some(ProposalSlot {
+            height,
+            round,
+            parent_id,
+            parent_arrived_at,
+            undecided_parent: None,
+        })
+    }
+
+    fn find_early_slot(&self, parts: &Parts) -> Option<ProposalSlot> {
+        let parent_id =
+            self.current.precommitted_block_id.filter(|_| parts.context.config.consensus.pipelining)?;
+        let (height, round) = (self.current.height + 1, Round(0));
+        if !self.is_open_slot(height, round, parent_id, parts) {
+            return None;
+        }
+        let parent_key = self.current.get_key(parent_id);
+        // After a change, the next set elects the proposer.
+        let parent =
+            parts.pipeline.get_block(parent_key).filter(|it| it.get_metadata().validator_change.is_none())?;
+        let parent_arrived_at = parts.pipeline.get_arrival_time(parent_key)?;
+        Some(ProposalSlot {
+            height,
+            round,
+            parent_id,
+            parent_arrived_at,
+            undecided_parent: Some(parent.clone()),
+        })
+    }
+
+    fn build_block(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Block> {
+        let Parts { context, pipeline, mempool, .. } = parts;
+        let uncommitted_parent = slot.undecided_parent.as_deref();
+        let parent = uncommitted_parent.or(pipeline.get_chain().get_tip());
+        let has_complaint = |validator| {
+            self.complaints.has_complaint(validator, slot.height) || context.is_quarantined(validator)
+        };
+        let mut metadata = pipeline.get_chain().build_metadata(parent, slot.round, has_complaint)?;
+        metadata.validator_change = self.pending_change.clone();
+        let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);
+        let time = context.now.wall.max(earliest_time.unwrap_or_default());
+        let request = SelectionRequest {
+            block_time: time,
+            max_count: pipeline.get_budget().get_transaction_limit(slot.round),
+            max_bytes: MAX_BLOCK_BYTES,
+            uncommitted_parent,
+        };
+        let transactions = mempool.select_transactions(request, context.now);
+        let ProposalSlot { height, round, parent_id, .. } = *slot;
+        let position = BlockPosition { height, round, proposer: context.get_own_index(), parent_id, time };
+        Some(Block::new(position, metadata, transactions))
+    }
+
+    /// Announces a proposal that is now durable, unless its round ended during the fsync.
+    pub(super) fn send_own_proposal(
+        &mut self,
+        signed: SignedProposal,
+        encoded: EncodedAnnouncement,
+        block: Arc<Block>,
+        parts: &mut Parts,
+    ) {
+        if !self.register_proposal(&signed, parts) {
+            return;
+        }
+        if signed.proposal.valid_round.is_some() {
+            self.send_valid_certificate(parts.context.peers.list_connected(), parts.context);
+        }
+        parts.pipeline.send_proposal((signed, encoded, block), parts.mempool, parts.context);
+    }
+}

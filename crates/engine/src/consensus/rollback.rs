@@ -1,0 +1,74 @@
+//! Reveals rolled-back vote logs: that of a peer by answering its challenge, and the own one by comparing
+//! each signature of this key with the log.
+
+use jonquil_types::{Hash, SignedProposal, SignedVote, ValidatorIndex};
+
+use super::liveness::CERTIFICATE_LIMIT;
+use super::{Consensus, Parts};
+use crate::context::Context;
+use crate::sync::Mode;
+use crate::{ChallengeAnswer, Message};
+
+impl Consensus {
+    pub(crate) fn is_rolled_back(&self) -> bool {
+        self.signer.get_state().is_rolled_back
+    }
+
+    pub(crate) fn answer_challenge(&self, from: ValidatorIndex, challenge: Hash, context: &mut Context) {
+        // The challenger's bounds assume that whoever voted at `h` answers with a certificate of at
+        // least `h - 1`. A node that has lost data may be unable to, until it has caught up.
+        if self.signer.may_have_voted_above(context.get_certified_height() + 1) {
+            return;
+        }
+        let peer = context.peers.get_peer_mut(from);
+        if peer.certificate_limiter.try_acquire(CERTIFICATE_LIMIT, context.now.monotonic) {
+            let (vote, proposal) = (peer.newest_vote, peer.newest_proposal);
+            let certificate = context.get_highest_certificate().cloned();
+            let answer = ChallengeAnswer { challenge, certificate, vote, proposal };
+            context.send_message(vec![from], Message::ChallengeAnswer(Box::new(answer)));
+        }
+    }
+
+    pub(crate) fn handle_challenge_answer(&mut self, answer: ChallengeAnswer, parts: &mut Parts) {
+        answer.vote.inspect(|signed| self.check_own_vote(signed, parts));
+        answer.proposal.inspect(|signed| self.record_proposal(signed, parts));
+        if let Some(certificate) = answer.certificate {
+            self.handle_certificate(certificate, parts);
+        }
+    }
+
+    /// A quorum has answered, so the highest certificate bounds what a lost log may have held.
+    pub(crate) fn finish_handshake(&mut self, context: &mut Context) {
+        if self.is_rolled_back() {
+            context.metrics.rollbacks_detected += 1;
+            self.signer.raise_bounds(context.get_certified_height());
+        }
+    }
+
+    pub(super) fn check_own_vote(&mut self, signed: &SignedVote, parts: &mut Parts) {
+        if parts.context.is_in_epoch(signed.vote.height) && self.signer.is_unrecorded_vote(signed) {
+            self.handle_unrecorded_signature(parts);
+        }
+    }
+
+    pub(super) fn record_proposal(&mut self, signed: &SignedProposal, parts: &mut Parts) {
+        if !parts.context.is_in_epoch(signed.proposal.height) {
+            return;
+        }
+        parts.context.peers.record_proposal(signed);
+        if self.signer.is_unrecorded_proposal(signed) {
+            self.handle_unrecorded_signature(parts);
+        }
+    }
+
+    /// During the handshake this shows a rollback. Afterwards it may also show a second node with this
+    /// key, so the node stops signing. It sets no bounds then, because it may have counted itself in the
+    /// handshake: the next start derives them from a quorum of other validators.
+    fn handle_unrecorded_signature(&mut self, parts: &mut Parts) {
+        if parts.mode != Mode::Handshake && !self.signer.is_stopped() {
+            parts.context.metrics.rollbacks_detected += 1;
+            self.signer.stop_signing();
+        }
+        self.signer.record_rollback();
+    }
+}

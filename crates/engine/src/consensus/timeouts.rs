@@ -1,0 +1,91 @@
+//! The timeouts of a round, and the signs of failure or progress that shorten or extend them.
+
+use std::time::Duration;
+
+use jonquil_consensus::{FIRST_PLAIN_ROUND, Input, Step};
+use jonquil_types::{Ballot, Round};
+
+use super::{Consensus, Parts};
+use crate::context::Context;
+
+/// A reconstruction counts as progressing for this long after it last gained data: the longest
+/// round trip that a repair may need.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same, when the proposer is down and so nothing more will come from it.
+const ORPHAN_PROGRESS_TIMEOUT: Duration = Duration::from_millis(120);
+
+impl Consensus {
+    /// Ends each wait that is unlikely to yield a quorum for a block.
+    pub(super) fn expire_failed_steps(&mut self, context: &Context) {
+        let round = self.get_round();
+        let steps = self.current.deadlines.keys().copied();
+        let failed_steps: Vec<_> =
+            steps.filter(|step| round < FIRST_PLAIN_ROUND && self.has_step_failed(*step, context)).collect();
+        for step in failed_steps {
+            self.current.deadlines.remove(&step);
+            self.current.inputs.push_back(Input::Timeout(step, round));
+        }
+    }
+
+    /// A quarantined validator without a vote counts as nil, which is a vote that it could have cast.
+    fn has_step_failed(&self, step: Step, context: &Context) -> bool {
+        let (machine, validators) = (&self.current.machine, &context.get_committee().validators);
+        let nil = if step == Step::Precommit { Ballot::Precommit(None) } else { Ballot::Prevote(None) };
+        let mut nil_count = machine.count_ballots(nil);
+        if nil_count > 0 {
+            let table = context.get_peer_table();
+            let peers = table.get_quarantined_peers().keys().filter_map(|peer| table.find_index(*peer));
+            nil_count += peers
+                .filter(|peer| table.is_validator(*peer) && !machine.has_vote(*peer, nil.get_kind()))
+                .count();
+        }
+        nil_count > validators.get_count() - validators.get_quorum()
+            || step == Step::Prevote && self.has_split_proposal()
+    }
+
+    pub(super) fn schedule_timeout(&mut self, step: Step, round: Round, parts: &mut Parts) {
+        let mut start = parts.context.now.monotonic;
+        if step == Step::Propose {
+            // The parent's time is not used here, so that a skewed clock cannot shorten the wait.
+            start = start.max(self.current.parent_arrived_at + parts.context.block_interval);
+        } else if let Some(deadline) = self.liveness.get_relay_deadline() {
+            // Otherwise Byzantine relays could fail a round by withholding honest votes until the timeout.
+            start = start.max(deadline);
+        }
+        self.current.deadlines.insert(step, start + parts.context.config.consensus.get_timeout(step, round));
+        if step == Step::Propose {
+            self.current.propose_deadline = self.current.deadlines[&step];
+            self.check_round_timeouts(parts);
+        }
+    }
+
+    pub(crate) fn check_round_timeouts(&mut self, parts: &mut Parts) {
+        self.adjust_propose_deadline(parts);
+        let (now, round) = (parts.context.now.monotonic, self.get_round());
+        let expired = self.current.deadlines.extract_if(.., |_, deadline| *deadline <= now);
+        self.current.inputs.extend(expired.map(|(step, _)| Input::Timeout(step, round)));
+    }
+
+    /// Ends the wait for a proposer that is down, and extends it while a reconstruction progresses.
+    fn adjust_propose_deadline(&mut self, Parts { context, pipeline, .. }: &Parts) {
+        if self.current.machine.get_step() != Step::Propose
+            || !self.current.deadlines.contains_key(&Step::Propose)
+        {
+            return;
+        }
+        let (round, now) = (self.get_round(), context.now.monotonic);
+        let proposer = pipeline.get_chain().get_next_schedule().get_proposer(round);
+        let is_proposer_down =
+            round < FIRST_PLAIN_ROUND && !context.peers.get_reachable()[proposer.to_usize()];
+        let progress_at = self.iter_round_proposals().next().map(|key| pipeline.get_last_progress(key, now));
+        let earliest = self.current.propose_deadline;
+        let latest = earliest + context.config.consensus.propose_extension;
+        let deadline = match progress_at {
+            None if is_proposer_down => now,
+            None => earliest,
+            Some(time) if is_proposer_down => (time + ORPHAN_PROGRESS_TIMEOUT).min(latest),
+            Some(time) => (time + PROGRESS_TIMEOUT).clamp(earliest, latest),
+        };
+        self.current.deadlines.insert(Step::Propose, deadline);
+    }
+}

@@ -1,0 +1,195 @@
+//! What all parts of the engine share: the time, the peers, the highest certificate and the pending actions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_types::{Certificate, Committee, Height, Now, Topology, ValidatorHistory, ValidatorIndex};
+
+use crate::metrics::EngineMetrics;
+use crate::peer_table::needs_removed_peers;
+use crate::peers::Peers;
+use crate::quarantine::Quarantine;
+use crate::{Action, EngineConfig, HaltReason, Message, Misbehavior, PeerTable};
+
+pub(crate) struct Context {
+    pub(crate) now: Now,
+    pub(crate) config: EngineConfig,
+    pub(crate) block_interval: Duration,
+    pub(crate) peers: Peers,
+    pub(crate) metrics: EngineMetrics,
+    pub(crate) actions: Vec<Action>,
+    seed: u64,
+    peer_table: Arc<PeerTable>,
+    topology: Arc<Topology>,
+    quarantine: Quarantine,
+    highest_certificate: Option<Certificate>,
+    is_halted: bool,
+}
+
+fn build_peers(table: &PeerTable) -> Peers {
+    Peers::new(table.get_peer_count(), table.get_committee().validators.get_count(), table.get_own_index())
+}
+
+impl Context {
+    pub(crate) fn new(
+        config: EngineConfig,
+        block_interval: Duration,
+        peer_table: PeerTable,
+        seed: u64,
+        now: Now,
+    ) -> Self {
+        Self {
+            now,
+            block_interval,
+            peers: build_peers(&peer_table),
+            metrics: EngineMetrics::default(),
+            seed,
+            topology: Arc::new(Topology::new(&peer_table.get_committee().validators)),
+            peer_table: Arc::new(peer_table),
+            quarantine: Quarantine::new(config.consensus.quarantine_duration),
+            highest_certificate: None,
+            actions: Vec::new(),
+            is_halted: false,
+            config,
+        }
+    }
+
+    pub(crate) fn get_peer_table(&self) -> &Arc<PeerTable> {
+        &self.peer_table
+    }
+
+    pub(crate) fn get_history(&self) -> &ValidatorHistory {
+        self.peer_table.get_history()
+    }
+
+    /// Returns the validators of the latest known epoch.
+    pub(crate) fn get_committee(&self) -> &Committee {
+        self.peer_table.get_committee()
+    }
+
+    pub(crate) fn get_topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    pub(crate) fn get_own_index(&self) -> ValidatorIndex {
+        self.peer_table.get_own_index()
+    }
+
+    /// Returns an index in the topology. A node outside the set never calls the components that take it.
+    pub(crate) fn get_topology_index(&self) -> ValidatorIndex {
+        if self.is_validator() { self.get_own_index() } else { ValidatorIndex(0) }
+    }
+
+    /// Returns a secret that differs by start and by epoch.
+    pub(crate) fn get_seed(&self) -> u64 {
+        self.seed.wrapping_add(self.get_committee().epoch.0.into())
+    }
+
+    pub(crate) fn is_validator(&self) -> bool {
+        self.peer_table.is_validator(self.get_own_index())
+    }
+
+    /// Whether the signer indexes at `height` refer to the current set.
+    pub(crate) fn is_in_epoch(&self, height: Height) -> bool {
+        height >= self.get_committee().first_height
+    }
+
+    pub(crate) fn get_highest_certificate(&self) -> Option<&Certificate> {
+        self.highest_certificate.as_ref()
+    }
+
+    /// Returns the highest height for which this node has seen a commit certificate.
+    pub(crate) fn get_certified_height(&self) -> Height {
+        self.highest_certificate.as_ref().map_or(Height(0), |certificate| certificate.vote.height)
+    }
+
+    /// Returns whether `certificate` is a commit certificate above all earlier ones.
+    pub(crate) fn record_commit_certificate(&mut self, certificate: &Certificate) -> bool {
+        let is_new =
+            certificate.get_decision().is_some() && certificate.vote.height > self.get_certified_height();
+        if is_new {
+            self.highest_certificate = Some(certificate.clone());
+        }
+        is_new
+    }
+
+    pub(crate) fn push_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub(crate) fn drain_actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub(crate) fn send_message(&mut self, to: Vec<ValidatorIndex>, message: Message) {
+        if !to.is_empty() {
+            self.actions.push(Action::Send { to, message });
+        }
+    }
+
+    pub(crate) fn send_to_connected(&mut self, mut to: Vec<ValidatorIndex>, message: Message) {
+        to.retain(|peer| self.peers.is_connected(*peer));
+        self.send_message(to, message);
+    }
+
+    pub(crate) fn halt_node(&mut self, reason: HaltReason) {
+        self.is_halted = true;
+        self.actions.push(Action::Halt(reason));
+    }
+
+    pub(crate) fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
+    /// Renumbers the peers for the latest epoch of `history`, and returns the previous table.
+    pub(crate) fn enter_epoch(&mut self, history: ValidatorHistory) -> Arc<PeerTable> {
+        let own_key = self.peer_table.get_own_peer().public_key;
+        let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
+        table.quarantined_peers = self.peer_table.quarantined_peers.clone();
+        let connected_peers = std::mem::replace(&mut self.peers, build_peers(&table)).list_all_connected();
+        for peer in connected_peers.into_iter().filter_map(|peer| table.convert_index(&self.peer_table, peer))
+        {
+            self.peers.set_connected(peer, true, self.now.monotonic);
+        }
+        self.topology = Arc::new(Topology::new(&table.get_committee().validators));
+        let old_table = std::mem::replace(&mut self.peer_table, Arc::new(table));
+        self.actions.push(Action::SetPeers(self.peer_table.clone()));
+        old_table
+    }
+
+    pub(crate) fn is_quarantined(&self, peer: ValidatorIndex) -> bool {
+        let mesh_index = self.peer_table.get_mesh_index(peer);
+        mesh_index.is_some_and(|index| self.quarantine.contains_peer(index, self.now.monotonic))
+    }
+
+    /// Returns whether a quarantine starts.
+    pub(crate) fn quarantine_peer(&mut self, peer: ValidatorIndex, misbehavior: Misbehavior) -> bool {
+        let mesh_index = self.peer_table.get_mesh_index(peer).filter(|_| peer != self.get_own_index());
+        let is_new =
+            mesh_index.is_some_and(|index| self.quarantine.add_peer(index, misbehavior, self.now.monotonic));
+        self.metrics.quarantines += u64::from(is_new);
+        is_new
+    }
+
+    pub(crate) fn release_quarantined_peers(&mut self) {
+        self.quarantine.release_peers(self.now.monotonic);
+    }
+
+    pub(crate) fn disable_quarantine(&mut self) {
+        self.quarantine = Quarantine::new(Duration::ZERO);
+    }
+
+    /// Runs on each tick, so that one change of the mesh covers all new quarantines.
+    pub(crate) fn update_allowed_peers(&mut self) {
+        let quarantined_peers = self.quarantine.list_peers(self.now.monotonic);
+        let keeps_removed_peers = self.peer_table.keeps_removed_peers
+            && needs_removed_peers(self.get_committee(), self.get_certified_height());
+        if (&quarantined_peers, keeps_removed_peers)
+            != (&self.peer_table.quarantined_peers, self.peer_table.keeps_removed_peers)
+        {
+            let table = Arc::make_mut(&mut self.peer_table);
+            (table.quarantined_peers, table.keeps_removed_peers) = (quarantined_peers, keeps_removed_peers);
+            self.actions.push(Action::SetPeers(self.peer_table.clone()));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! The counters of the engine's own parts. Gossip and propagation define theirs.
+
+jonquil_types::define_counters! {
+    pub(crate) struct EngineMetrics {
+        discarded_overlays,
+        equivocations,
+        failed_rounds,
+        handshake_ms,
+        invalid_blocks,
+        invalid_messages,
+        quarantines,
+        restored_snapshots,
+        rollbacks_detected,
+        sync_disk_wait_ms,
+        sync_download_wait_ms,
+        synced_blocks,
+        validator_changes,
+        vote_relay_fallbacks,
+    }
+}

@@ -1,0 +1,49 @@
+//! Numbers the writes to the block log, and tracks which of them are durable.
+
+use jonquil_types::BlockRecord;
+
+use crate::Action;
+use crate::context::Context;
+
+/// Commits pause while this many writes are not durable, which bounds the disk's queue.
+const MAX_UNSYNCED_WRITES: u64 = 16;
+
+#[derive(Default)]
+pub(crate) struct BlockLogProgress {
+    written_sequence: u64,
+    synced_sequence: u64,
+    commit_sequence: u64,
+}
+
+impl BlockLogProgress {
+    /// Returns the sequence number of the write.
+    pub(super) fn write_record(&mut self, record: BlockRecord, context: &mut Context) -> u64 {
+        self.written_sequence += 1;
+        if matches!(record, BlockRecord::Commit { .. }) {
+            self.commit_sequence = self.written_sequence;
+        }
+        context.push_action(Action::WriteBlockLog { sequence: self.written_sequence, record });
+        self.written_sequence
+    }
+
+    pub(super) fn record_sync(&mut self, sequence: u64) {
+        self.synced_sequence = self.synced_sequence.max(sequence);
+    }
+
+    pub(crate) fn get_synced_sequence(&self) -> u64 {
+        self.synced_sequence
+    }
+
+    /// Returns the sequence number of the newest commit record.
+    pub(crate) fn get_commit_sequence(&self) -> u64 {
+        self.commit_sequence
+    }
+
+    pub(crate) fn is_synced(&self) -> bool {
+        self.synced_sequence == self.written_sequence
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.written_sequence - self.synced_sequence >= MAX_UNSYNCED_WRITES
+    }
+}

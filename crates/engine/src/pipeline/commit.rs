@@ -1,0 +1,94 @@
+//! Turns a decided and executed block into the chain's tip.
+
+use std::sync::Arc;
+
+use jonquil_mempool::Mempool;
+use jonquil_propagation::BlockKey;
+use jonquil_types::{BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now};
+
+use super::{BlockPipeline, DecidedBlock};
+use crate::context::Context;
+use crate::{Action, ExecutionJob, HaltReason};
+
+/// A block whose overlay has become the committed state. The caller passes it to `append_block`.
+pub(crate) struct Commit {
+    pub(crate) certified: CertifiedBlock,
+    pub(crate) output: Arc<ExecutionOutput>,
+    pub(crate) arrived_at: MonotonicTime,
+    /// When the block was complete, if it came with a proposal.
+    pub(crate) reconstructed_at: Option<Now>,
+}
+
+impl BlockPipeline {
+    pub(super) fn record_decision(&mut self, key: BlockKey, certificate: &Certificate, now: Now) {
+        self.track_candidate(key, now);
+        let build_entry =
+            || DecidedBlock { key, certificate: certificate.clone(), decided_at: now.monotonic };
+        self.decisions.entry(key.height).or_insert_with(build_entry);
+    }
+
+    /// Takes a block from sync. It is executed without validation.
+    pub(crate) fn insert_decided_block(
+        &mut self,
+        certified: &CertifiedBlock,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        self.record_decision(BlockKey::from_block(&certified.block), &certified.certificate, context.now);
+        self.insert_block(certified.block.clone(), mempool, context);
+    }
+
+    pub(crate) fn get_decision_time(&self, height: Height) -> Option<MonotonicTime> {
+        self.decisions.get(&height).map(|decided| decided.decided_at)
+    }
+
+    pub(crate) fn has_decided_block(&self, height: Height) -> bool {
+        self.decisions.get(&height).is_some_and(|decided| self.get_block(decided.key).is_some())
+    }
+
+    /// Applies the overlay of the next block, once that is decided and executed.
+    pub(crate) fn commit_next_block(&mut self, context: &mut Context) -> Option<Commit> {
+        let height = self.get_next_height();
+        let DecidedBlock { key, certificate, .. } = self.decisions.get(&height)?;
+        let output = self.candidates.get(key)?.output.clone()?;
+        if self.block_log.is_congested() || context.config.is_above_halt_height(height) {
+            return None;
+        }
+        let (local, certified) = (output.result.compute_hash(), certificate.get_decision()?.result_hash);
+        if local != certified {
+            context.halt_node(HaltReason::ResultMismatch { height, local, certified });
+            return None;
+        }
+        let candidate = self.candidates.remove(key)?;
+        let certified = CertifiedBlock { block: candidate.block?, certificate: certificate.clone() };
+        let reconstructed_at = candidate.timeline.first_shard_at.and(candidate.completed_at);
+        context.push_action(Action::Execute(ExecutionJob::Commit(certified.clone())));
+        context.push_action(Action::RecordTimeline(
+            candidate.timeline.with_commit(&certified, context.now.wall),
+        ));
+        Some(Commit { certified, output, arrived_at: candidate.arrived_at, reconstructed_at })
+    }
+
+    /// `output` is `None` for the history of a snapshot, which is not executed.
+    pub(crate) fn append_block(
+        &mut self,
+        certified: CertifiedBlock,
+        output: Option<Arc<ExecutionOutput>>,
+        context: &mut Context,
+    ) {
+        if output.is_some() {
+            (self.executed_height, self.last_commit_at) =
+                (certified.block.get_height(), Some(context.now.monotonic));
+        }
+        self.block_log.write_record(BlockRecord::Commit { certified: certified.clone(), output }, context);
+        self.propagator.commit_block(certified.block.clone());
+        self.decisions.retain(|height, _| *height > certified.block.get_height());
+        self.chain.append_block(certified);
+    }
+
+    /// Replaces the application state with the restored snapshot of the chain's tip.
+    pub(crate) fn finish_restore(&mut self, context: &mut Context) {
+        context.push_action(Action::Execute(ExecutionJob::FinishRestore));
+        self.executed_height = self.chain.get_committed_height();
+    }
+}

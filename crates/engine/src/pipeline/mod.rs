@@ -1,0 +1,225 @@
+//! The life of a block at this node: reconstruction, validation, execution into an overlay, then commit or
+//! discard. The pipeline knows nothing of rounds: its caller names the blocks to keep and the decided ones.
+
+mod block_log;
+mod commit;
+mod reconstruction;
+mod validation;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use jonquil_consensus::BlockStatus;
+use jonquil_propagation::{BlockKey, Propagator};
+use jonquil_types::{
+    Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Counters,
+    ExecutionOutput, Height, MonotonicTime, Now, Round, SignedVote, Vote,
+};
+
+use self::block_log::BlockLogProgress;
+pub(crate) use self::commit::Commit;
+use crate::block_budget::{BlockBudget, WorkTimer};
+use crate::chain::Chain;
+use crate::context::Context;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Verdict {
+    #[default]
+    Unchecked,
+    VerifyingCertificate,
+    Valid {
+        fresh_round: Option<Round>,
+    },
+    Invalid,
+}
+
+/// An undecided block that a proposal or a certificate names.
+#[derive(Default)]
+struct Candidate {
+    block: Option<Arc<Block>>,
+    arrived_at: MonotonicTime,
+    /// When `block` was set.
+    completed_at: Option<Now>,
+    timeline: BlockTimeline,
+    verdict: Verdict,
+    /// The block log write that holds the body.
+    body_sequence: Option<u64>,
+    has_overlay: bool,
+    work_timer: WorkTimer,
+    output: Option<Arc<ExecutionOutput>>,
+}
+
+struct DecidedBlock {
+    key: BlockKey,
+    certificate: Certificate,
+    decided_at: MonotonicTime,
+}
+
+pub(crate) struct BlockPipeline {
+    chain: Chain,
+    /// The height of the application state. It is below the chain's only during a snapshot restore.
+    executed_height: Height,
+    last_commit_at: Option<MonotonicTime>,
+    candidates: BTreeMap<BlockKey, Candidate>,
+    decisions: BTreeMap<Height, DecidedBlock>,
+    /// The candidates whose status has changed since the last `pop_status`.
+    changed_keys: VecDeque<BlockKey>,
+    block_log: BlockLogProgress,
+    budget: BlockBudget,
+    propagator: Propagator,
+}
+
+fn build_propagator(context: &Context) -> Propagator {
+    let (config, topology) = (context.config.propagation.clone(), context.get_topology().clone());
+    Propagator::new(config, topology, context.get_topology_index(), context.get_seed())
+}
+
+impl BlockPipeline {
+    pub(crate) fn new(recent_blocks: Vec<CertifiedBlock>, context: &Context) -> Self {
+        let mut propagator = build_propagator(context);
+        recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
+        let chain = Chain::new(context.get_committee(), recent_blocks);
+        let work_limit = context.config.consensus.block_work_limit.max(context.block_interval * 3 / 4);
+        Self {
+            executed_height: chain.get_committed_height(),
+            chain,
+            last_commit_at: None,
+            candidates: BTreeMap::new(),
+            decisions: BTreeMap::new(),
+            changed_keys: VecDeque::new(),
+            block_log: BlockLogProgress::default(),
+            budget: BlockBudget::new(work_limit),
+            propagator,
+        }
+    }
+
+    pub(crate) fn enter_epoch(&mut self, context: &Context) {
+        self.chain.enter_epoch(context.get_committee());
+        self.propagator = build_propagator(context);
+        // The candidates of earlier heights stay: one of them may be the last copy of the last block.
+        self.candidates.retain(|key, _| !context.is_in_epoch(key.height));
+        self.decisions.retain(|height, _| !context.is_in_epoch(*height));
+    }
+
+    pub(crate) fn get_chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub(crate) fn get_next_height(&self) -> Height {
+        self.chain.get_next_height()
+    }
+
+    pub(crate) fn get_executed_height(&self) -> Height {
+        self.executed_height
+    }
+
+    pub(crate) fn get_last_commit_time(&self) -> Option<MonotonicTime> {
+        self.last_commit_at
+    }
+
+    pub(crate) fn get_block_log(&self) -> &BlockLogProgress {
+        &self.block_log
+    }
+
+    pub(crate) fn get_budget(&self) -> &BlockBudget {
+        &self.budget
+    }
+
+    /// Whether the history of a snapshot has moved the chain ahead of the application state.
+    pub(crate) fn is_state_stale(&self) -> bool {
+        self.executed_height < self.chain.get_committed_height()
+    }
+
+    /// Whether this node takes part in deciding the next height.
+    pub(crate) fn is_participating(&self, context: &Context) -> bool {
+        context.is_validator() && context.is_in_epoch(self.get_next_height())
+    }
+
+    fn track_candidate(&mut self, key: BlockKey, now: Now) -> &mut Candidate {
+        let build_candidate = || Candidate { arrived_at: now.monotonic, ..Candidate::default() };
+        self.candidates.entry(key).or_insert_with(build_candidate)
+    }
+
+    /// A worker names a block without its height, and a false proposal may name it at a second one.
+    fn iter_candidates_mut(&mut self, block_id: BlockId) -> impl Iterator<Item = &mut Candidate> {
+        self.candidates.iter_mut().filter(move |(key, _)| key.block_id == block_id).map(|entry| entry.1)
+    }
+
+    pub(crate) fn get_block(&self, key: BlockKey) -> Option<&Arc<Block>> {
+        self.candidates.get(&key)?.block.as_ref()
+    }
+
+    pub(crate) fn iter_undecided_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.candidates.values().filter_map(|candidate| candidate.block.as_deref())
+    }
+
+    /// Returns when a proposal or a certificate first named the block.
+    pub(crate) fn get_arrival_time(&self, key: BlockKey) -> Option<MonotonicTime> {
+        self.candidates.get(&key).map(|candidate| candidate.arrived_at)
+    }
+
+    /// Returns `None` until the block has a verdict.
+    pub(crate) fn get_status(&self, key: BlockKey) -> Option<BlockStatus> {
+        let candidate = self.candidates.get(&key)?;
+        match candidate.verdict {
+            Verdict::Valid { fresh_round } => {
+                let result_hash = candidate.output.as_ref().map(|output| output.result.compute_hash());
+                Some(BlockStatus::Valid { fresh_round, result_hash })
+            }
+            Verdict::Invalid => Some(BlockStatus::Invalid),
+            Verdict::Unchecked | Verdict::VerifyingCertificate => None,
+        }
+    }
+
+    pub(crate) fn is_invalid_block(&self, key: BlockKey) -> bool {
+        self.candidates.get(&key).is_some_and(|candidate| candidate.verdict == Verdict::Invalid)
+    }
+
+    /// Returns the present status of a block whose status has changed, so never that of a discarded one.
+    pub(crate) fn pop_status(&mut self) -> Option<(BlockKey, BlockStatus)> {
+        loop {
+            let key = self.changed_keys.pop_front()?;
+            if let Some(status) = self.get_status(key) {
+                return Some((key, status));
+            }
+        }
+    }
+
+    /// Writes the body to the block log once, and returns the sequence number of that write.
+    pub(crate) fn store_body(&mut self, key: BlockKey, context: &mut Context) -> Option<u64> {
+        let candidate = self.candidates.get_mut(&key)?;
+        let record = BlockRecord::Body(candidate.block.clone()?);
+        Some(*candidate.body_sequence.get_or_insert_with(|| self.block_log.write_record(record, context)))
+    }
+
+    pub(crate) fn store_change_proof(&mut self, proof: ChangeProof, context: &mut Context) {
+        self.block_log.write_record(BlockRecord::ChangeProof(Arc::new(proof)), context);
+    }
+
+    pub(crate) fn handle_block_log_sync(&mut self, sequence: u64, now: Now) {
+        self.block_log.record_sync(sequence);
+        for candidate in self.candidates.values_mut() {
+            if candidate.body_sequence.is_some_and(|body_sequence| body_sequence <= sequence) {
+                candidate.timeline.body_synced_at.get_or_insert(now.wall);
+            }
+        }
+    }
+
+    pub(crate) fn record_vote_time(&mut self, vote: Vote, now: Now) {
+        if let Some(candidate) = BlockKey::from_vote(&vote).and_then(|key| self.candidates.get_mut(&key)) {
+            match vote.ballot {
+                Ballot::Prevote(_) => candidate.timeline.prevoted_at = Some(now.wall),
+                Ballot::Precommit(_) => candidate.timeline.precommitted_at = Some(now.wall),
+            }
+        }
+    }
+
+    pub(crate) fn add_late_precommit(&mut self, signed: SignedVote) {
+        self.chain.add_late_precommit(signed);
+    }
+
+    /// Adds the counters of the current epoch.
+    pub(crate) fn add_counters(&self, counters: &mut Counters) {
+        self.propagator.add_counters(counters);
+    }
+}

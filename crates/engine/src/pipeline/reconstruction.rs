@@ -1,0 +1,211 @@
+//! Obtains the blocks of proposals and certificates through the propagator, and drops those that lost.
+
+use std::sync::Arc;
+
+use jonquil_mempool::Mempool;
+use jonquil_propagation::{
+    BlockKey, Context as PropagationContext, EncodedAnnouncement, PropagationAction, PropagationMessage,
+    Propagator,
+};
+use jonquil_types::{
+    Block, BlockId, Certificate, MonotonicTime, Proposal, SignedProposal, SignedVote, TransactionId,
+    ValidatorIndex, VerifiedTransaction,
+};
+
+use super::BlockPipeline;
+use crate::context::Context;
+use crate::{Action, ExecutionJob, Message, TransactionSource};
+
+impl BlockPipeline {
+    fn call_propagator(
+        &mut self,
+        mempool: &mut Mempool,
+        context: &mut Context,
+        call: impl FnOnce(&mut Propagator, &mut PropagationContext<'_>),
+    ) {
+        if !self.is_participating(context) {
+            return;
+        }
+        let mut actions = Vec::new();
+        let (now, reachable) = (context.now, context.peers.get_reachable());
+        call(
+            &mut self.propagator,
+            &mut PropagationContext { now, mempool, reachable, actions: &mut actions },
+        );
+        for action in actions {
+            self.perform_propagation_action(action, mempool, context);
+        }
+    }
+
+    fn perform_propagation_action(
+        &mut self,
+        action: PropagationAction,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        let now = context.now;
+        match action {
+            PropagationAction::Send { to, message } => {
+                context.send_message(to, Message::Propagation(message))
+            }
+            PropagationAction::VerifyTransactions { block_id, transactions } => {
+                self.iter_candidates_mut(block_id).for_each(|it| it.work_timer.begin_job(now.monotonic));
+                let source = TransactionSource::Repair { block_id };
+                context.push_action(Action::VerifyTransactions { source, transactions });
+            }
+            PropagationAction::AnnouncementDecoded { block_id } => {
+                for candidate in self.iter_candidates_mut(block_id) {
+                    candidate.timeline.decoded_at.get_or_insert(now.wall);
+                }
+            }
+            PropagationAction::BlockReady(block) => self.attach_block(block, mempool, context),
+            PropagationAction::BlockInvalid { height, block_id } => {
+                self.reject_candidate(BlockKey { height, block_id }, context)
+            }
+        }
+    }
+
+    fn track_proposal(&mut self, signed: &SignedProposal, context: &Context) {
+        let candidate = self.track_candidate(BlockKey::from_proposal(signed), context.now);
+        candidate.timeline.first_shard_at.get_or_insert(context.now.wall);
+    }
+
+    /// Starts to reconstruct the block of a proposal whose signer is the elected proposer.
+    pub(crate) fn admit_proposal(
+        &mut self,
+        signed: &SignedProposal,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        self.track_proposal(signed, context);
+        self.call_propagator(mempool, context, |it, context| it.admit_proposal(signed, context));
+    }
+
+    pub(crate) fn encode_announcement(
+        &mut self,
+        block: Arc<Block>,
+        mempool: &Mempool,
+    ) -> EncodedAnnouncement {
+        self.propagator.encode_announcement(block, mempool)
+    }
+
+    pub(crate) fn send_proposal(
+        &mut self,
+        (signed, encoded, block): (SignedProposal, EncodedAnnouncement, Arc<Block>),
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        self.track_proposal(&signed, context);
+        self.call_propagator(mempool, context, |it, context| it.send_proposal(signed, encoded, context));
+        self.attach_block(block, mempool, context);
+    }
+
+    pub(crate) fn handle_propagation_message(
+        &mut self,
+        from: ValidatorIndex,
+        message: PropagationMessage,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        self.call_propagator(mempool, context, |it, context| it.handle_message(from, message, context));
+    }
+
+    pub(crate) fn handle_verified_transactions(
+        &mut self,
+        block_id: BlockId,
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        self.iter_candidates_mut(block_id).for_each(|it| _ = it.work_timer.end_job(context.now.monotonic));
+        self.call_propagator(mempool, context, |it, context| {
+            it.handle_verified_transactions(block_id, results, context)
+        });
+    }
+
+    pub(crate) fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.propagator.get_next_deadline()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, mempool: &mut Mempool, context: &mut Context) {
+        if self.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
+            self.call_propagator(mempool, context, |it, context| it.handle_timeout(context));
+        }
+    }
+
+    /// A vote for a block shows that its signer holds the block.
+    pub(crate) fn add_holder(&mut self, signed: SignedVote, mempool: &mut Mempool, context: &mut Context) {
+        if let Some(BlockKey { height, block_id }) = BlockKey::from_vote(&signed.vote) {
+            self.call_propagator(mempool, context, |it, context| {
+                it.add_holder(height, signed.vote.round, block_id, signed.signer, context)
+            });
+        }
+    }
+
+    /// Fetches the block of `certificate` whatever happened to its proposal.
+    pub(crate) fn require_block(
+        &mut self,
+        certificate: &Certificate,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        let Some(key) = BlockKey::from_vote(&certificate.vote) else { return };
+        if certificate.get_decision().is_some() {
+            self.record_decision(key, certificate, context.now);
+        } else {
+            self.track_candidate(key, context.now).timeline.prevote_quorum_at = Some(context.now.wall);
+        }
+        if self.get_block(key).is_some() {
+            return self.advance_candidate(key, mempool, context);
+        }
+        self.call_propagator(mempool, context, |it, context| {
+            it.require_block(key.height, key.block_id, certificate.iter_signers().collect(), context)
+        });
+    }
+
+    /// Takes a block that did not come through the propagator.
+    pub(crate) fn insert_block(&mut self, block: Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
+        self.track_candidate(BlockKey::from_block(&block), context.now);
+        self.propagator.insert_block(block.clone());
+        self.attach_block(block, mempool, context);
+    }
+
+    /// Takes a block whose transaction signatures are verified or that is decided.
+    fn attach_block(&mut self, block: Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
+        let key = BlockKey::from_block(&block);
+        let Some(candidate) = self.candidates.get_mut(&key) else { return };
+        candidate.timeline.reconstructed_at.get_or_insert(context.now.wall);
+        candidate.completed_at.get_or_insert(context.now);
+        candidate.block.get_or_insert(block);
+        self.advance_candidate(key, mempool, context);
+    }
+
+    /// Returns when the block of an admitted proposal last came closer to a verdict.
+    pub(crate) fn get_last_progress(&self, key: BlockKey, now: MonotonicTime) -> MonotonicTime {
+        let own_progress =
+            self.candidates.get(&key).map(|it| if it.block.is_some() { now } else { it.arrived_at });
+        own_progress.max(self.propagator.get_last_progress(key.block_id)).unwrap_or_default()
+    }
+
+    /// Drops the shards of the other proposals, and the reconstruction and the overlay of the other
+    /// undecided blocks.
+    pub(crate) fn retain_blocks(
+        &mut self,
+        keep_proposal: impl Fn(&Proposal) -> bool,
+        keep_block: impl Fn(BlockKey) -> bool,
+        context: &mut Context,
+    ) -> Vec<BlockKey> {
+        let is_decided = |key: BlockKey| self.decisions.get(&key.height).is_some_and(|it| it.key == key);
+        let keep_block = |key| keep_block(key) || is_decided(key);
+        self.propagator.retain_proposals(keep_proposal, keep_block);
+        let mut discarded_keys = Vec::new();
+        for (key, candidate) in self.candidates.extract_if(.., |key, _| !keep_block(*key)) {
+            discarded_keys.push(key);
+            if candidate.has_overlay {
+                context.metrics.discarded_overlays += 1;
+                context.push_action(Action::Execute(ExecutionJob::Discard(key.block_id)));
+            }
+        }
+        discarded_keys
+    }
+}

@@ -1,0 +1,84 @@
+//! Block sync: fetches certified blocks from several peers for a node that is behind.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use jonquil_types::{CertifiedBlock, Height, ValidatorIndex};
+
+use super::download::Downloader;
+use crate::SyncRequest;
+use crate::context::Context;
+use crate::pipeline::BlockPipeline;
+
+/// Blocks that are requested or buffered at once.
+const BLOCK_WINDOW: u64 = 16;
+/// How long reconstruction may take for a decided block before the whole block is requested.
+const RECONSTRUCTION_TIMEOUT: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub(super) struct BlockSync {
+    /// Verified blocks inside the window.
+    blocks: BTreeMap<Height, CertifiedBlock>,
+    /// The height for which `pruned_peers` was collected.
+    pruned_height: Height,
+    pruned_peers: BTreeSet<ValidatorIndex>,
+}
+
+/// Returns the lowest height whose block is neither held nor likely to be reconstructed soon.
+pub(super) fn find_first_missing_height(pipeline: &BlockPipeline, context: &Context) -> Height {
+    let height = pipeline.get_next_height();
+    let is_recent = |decided_at| context.now.monotonic - decided_at < RECONSTRUCTION_TIMEOUT;
+    let is_decided_recently = pipeline.is_participating(context)
+        && pipeline.get_decision_time(height).map_or(context.get_certified_height() == height, is_recent);
+    if is_decided_recently || pipeline.has_decided_block(height) { height + 1 } else { height }
+}
+
+impl BlockSync {
+    pub(super) fn forget_peers(&mut self) {
+        self.pruned_peers.clear();
+    }
+
+    pub(super) fn insert_block(&mut self, certified: CertifiedBlock, window_start: Height) {
+        let height = certified.block.get_height();
+        if (window_start..window_start + BLOCK_WINDOW).contains(&height) {
+            self.blocks.insert(height, certified);
+        }
+    }
+
+    pub(super) fn take_block(&mut self, height: Height) -> Option<CertifiedBlock> {
+        self.blocks.retain(|other_height, _| *other_height >= height);
+        self.blocks.remove(&height)
+    }
+
+    pub(super) fn record_pruned_block(&mut self, peer: ValidatorIndex, height: Height) {
+        if std::mem::replace(&mut self.pruned_height, height) != height {
+            self.pruned_peers.clear();
+        }
+        self.pruned_peers.insert(peer);
+    }
+
+    /// Whether blocks are too many to execute, or an honest peer has deleted the next one.
+    pub(super) fn needs_snapshot(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
+        let is_pruned = self.pruned_height == pipeline.get_next_height()
+            && self.pruned_peers.len() > context.get_committee().validators.get_fault_tolerance();
+        let max_height = pipeline.get_chain().get_committed_height() + context.config.sync.snapshot_threshold;
+        is_pruned || context.get_certified_height() > max_height
+    }
+
+    /// Requests the blocks of `heights` that are inside the window and not yet here.
+    pub(super) fn request_blocks(
+        &self,
+        heights: RangeInclusive<Height>,
+        window_start: Height,
+        downloader: &mut Downloader,
+        context: &mut Context,
+    ) {
+        let end = (window_start + BLOCK_WINDOW).min(*heights.end() + 1);
+        for height in (heights.start().0..end.0).map(Height) {
+            if !self.blocks.contains_key(&height) {
+                downloader.send_request(SyncRequest::Block(height), context);
+            }
+        }
+    }
+}

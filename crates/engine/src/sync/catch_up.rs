@@ -1,0 +1,66 @@
+//! A node that is far behind sheds the work that does not bring it closer, and records what it waits for.
+//!
+//! It does so only while it advances, so a node that is stuck takes part in everything again.
+
+use std::time::Duration;
+
+use jonquil_types::MonotonicTime;
+
+use crate::context::Context;
+use crate::pipeline::BlockPipeline;
+use crate::{Action, ExecutionJob, MAX_ACTIVE_LAG};
+
+/// Further behind than this, gossiped transactions and proposals are committed before the node catches up.
+const MAX_LAG_FOR_GOSSIP: u64 = 16;
+/// A node that has gained no block or chunk for this long is stuck.
+const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    advanced_at: Option<MonotonicTime>,
+    sampled_at: Option<MonotonicTime>,
+    is_shedding: bool,
+}
+
+/// A node that needs a snapshot is far behind with any `snapshot_threshold`.
+pub(crate) fn is_far_behind(pipeline: &BlockPipeline, context: &Context) -> bool {
+    let max_lag = MAX_LAG_FOR_GOSSIP.min(context.config.sync.snapshot_threshold);
+    context.get_certified_height() > pipeline.get_executed_height() + max_lag
+}
+
+impl CatchUp {
+    pub(super) fn record_advance(&mut self, now: MonotonicTime) {
+        self.advanced_at = Some(now);
+    }
+
+    pub(super) fn is_shedding(&self) -> bool {
+        self.is_shedding
+    }
+
+    /// Returns whether `is_shedding` has changed.
+    pub(super) fn update_shedding(&mut self, pipeline: &BlockPipeline, context: &mut Context) -> bool {
+        self.sample_wait(pipeline, context);
+        let is_advancing =
+            self.advanced_at.is_some_and(|time| context.now.monotonic - time < ADVANCE_TIMEOUT);
+        let is_shedding = is_advancing && is_far_behind(pipeline, context);
+        let has_changed = std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding;
+        if has_changed {
+            context.push_action(Action::Execute(ExecutionJob::DeferCheckpoints(is_shedding)));
+        }
+        has_changed
+    }
+
+    /// Adds the time since the last sample to the counter of what delays the next block, unless that is execution.
+    fn sample_wait(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
+        let (now, height) = (context.now.monotonic, pipeline.get_next_height());
+        let elapsed_ms = (now - self.sampled_at.replace(now).unwrap_or(now)).as_millis() as u64;
+        if context.get_certified_height() <= pipeline.get_executed_height() + MAX_ACTIVE_LAG {
+            return;
+        }
+        if pipeline.get_block_log().is_congested() {
+            context.metrics.sync_disk_wait_ms += elapsed_ms;
+        } else if pipeline.iter_undecided_blocks().all(|block| block.get_height() != height) {
+            context.metrics.sync_download_wait_ms += elapsed_ms;
+        }
+    }
+}

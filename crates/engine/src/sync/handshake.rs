@@ -1,0 +1,81 @@
+//! The start-up handshake. A node cannot always tell from its own disk that the disk was rolled back, so it
+//! asks a quorum what they hold from it before it signs or serves.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use jonquil_types::{Epoch, Hash, Height, MonotonicTime, ValidatorIndex, hash_value};
+
+use crate::Message;
+use crate::context::Context;
+
+const CHALLENGE_INTERVAL: Duration = Duration::from_millis(300);
+/// After this long a node whose log shows no rollback counts itself toward the quorum of answers, so
+/// that it restarts without an operator while `f` others are down.
+const SELF_ANSWER_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) struct Handshake {
+    challenge: Hash,
+    started_at: MonotonicTime,
+    last_sent_at: MonotonicTime,
+    responders: BTreeSet<ValidatorIndex>,
+    revealed_height: Option<Height>,
+}
+
+impl Handshake {
+    pub(super) fn new(context: &Context) -> Self {
+        Self {
+            challenge: hash_value("challenge", &context.get_seed()),
+            started_at: context.now.monotonic,
+            last_sent_at: context.now.monotonic,
+            responders: BTreeSet::new(),
+            revealed_height: None,
+        }
+    }
+
+    /// Returns the highest certified height that a quorum knew, once the handshake has finished.
+    pub(super) fn get_revealed_height(&self) -> Option<Height> {
+        self.revealed_height
+    }
+
+    /// An earlier set cannot reveal the votes of a later epoch. There can be none if its answers showed
+    /// that the height before the last one of `epoch` was undecided.
+    pub(super) fn covers_next_epoch(&self, epoch: Epoch, context: &Context) -> bool {
+        let ending_proof = context.get_history().get_proofs_from(epoch).first();
+        self.revealed_height
+            .zip(ending_proof)
+            .is_some_and(|(height, proof)| height + 2 <= proof.header.height)
+    }
+
+    pub(super) fn send_challenge(&self, mut to: Vec<ValidatorIndex>, context: &mut Context) {
+        if self.revealed_height.is_none() {
+            to.retain(|peer| !self.responders.contains(peer));
+            context.send_message(to, Message::Challenge(self.challenge));
+        }
+    }
+
+    pub(super) fn record_answer(&mut self, from: ValidatorIndex, challenge: Hash) {
+        if challenge == self.challenge {
+            self.responders.insert(from);
+        }
+    }
+
+    /// Returns whether the handshake has just finished. Until then it repeats the challenge.
+    pub(super) fn try_finish(&mut self, is_rolled_back: bool, context: &mut Context) -> bool {
+        if self.revealed_height.is_some() || !context.is_validator() {
+            return false;
+        }
+        let (now, validators) = (context.now.monotonic, &context.get_committee().validators);
+        let has_all_answers = self.responders.len() + 1 == validators.get_count();
+        let counts_itself =
+            !is_rolled_back && (has_all_answers || now - self.started_at >= SELF_ANSWER_DELAY);
+        if self.responders.len() + usize::from(counts_itself) >= validators.get_quorum() {
+            context.metrics.handshake_ms += (now - self.started_at).as_millis() as u64;
+            self.revealed_height = Some(context.get_certified_height());
+        } else if now - self.last_sent_at >= CHALLENGE_INTERVAL {
+            self.last_sent_at = now;
+            self.send_challenge(context.peers.list_connected(), context);
+        }
+        self.revealed_height.is_some()
+    }
+}

@@ -1,0 +1,263 @@
+//! Brings a node to the head of the chain and completes its history: the start-up handshake, block sync,
+//! snapshots and backfill.
+
+mod blocks;
+mod catch_up;
+mod download;
+mod handshake;
+mod snapshot;
+
+use jonquil_types::{CertifiedBlock, Hash, Height, NodePhase, ValidatorIndex};
+
+use self::blocks::BlockSync;
+use self::catch_up::CatchUp;
+pub(crate) use self::catch_up::is_far_behind;
+use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
+use self::handshake::Handshake;
+use self::snapshot::SnapshotSync;
+use crate::backfill::{BACKFILL_SERVING_LIMIT, Backfill};
+use crate::context::Context;
+use crate::pipeline::BlockPipeline;
+use crate::{Action, PeerTable, SyncRequest, SyncResponse};
+
+/// How far a node is from voting. Each mode allows what the ones before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Mode {
+    /// No quorum has answered the challenge, or the key is not in the set.
+    Handshake,
+    /// The node lacks heights that the handshake revealed. It neither signs nor serves.
+    Recovering,
+    /// The next height is decided, or a restored state is not durable, so the node starts no round.
+    Following,
+    Voting,
+}
+
+pub(crate) struct Sync {
+    handshake: Handshake,
+    catch_up: CatchUp,
+    downloader: Downloader,
+    blocks: BlockSync,
+    snapshot: SnapshotSync,
+    backfill: Backfill,
+}
+
+fn build_downloader(context: &Context) -> Downloader {
+    let own_group = context.get_topology().get_group(context.get_topology_index());
+    Downloader::new(context.get_peer_table().get_peer_count(), own_group, context.get_own_index())
+}
+
+pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context: &mut Context) {
+    let (peer, now) = (context.peers.get_peer_mut(from), context.now.monotonic);
+    let is_admitted = match request {
+        SyncRequest::Block(height) if peer.has_committed(height, now) => {
+            peer.redundant_sync_limiter.try_acquire(REDUNDANT_SERVING_LIMIT, now)
+        }
+        SyncRequest::Page { .. } => peer.backfill_limiter.try_acquire(BACKFILL_SERVING_LIMIT, now),
+        _ => peer.sync_limiter.try_acquire(SERVING_LIMIT, now),
+    };
+    if is_admitted {
+        context.push_action(Action::Serve { to: from, request });
+    }
+}
+
+impl Sync {
+    pub(crate) fn new(context: &Context) -> Self {
+        Self {
+            handshake: Handshake::new(context),
+            catch_up: CatchUp::default(),
+            downloader: build_downloader(context),
+            blocks: BlockSync::default(),
+            snapshot: SnapshotSync::default(),
+            backfill: Backfill::new(&context.config.sync),
+        }
+    }
+
+    pub(crate) fn enter_epoch(&mut self, old_table: &PeerTable, is_rolled_back: bool, context: &mut Context) {
+        self.downloader = build_downloader(context);
+        let convert_index = |index| context.get_peer_table().convert_index(old_table, index);
+        self.snapshot.convert_peers(convert_index, context.get_own_index());
+        self.blocks.forget_peers();
+        let old_epoch = old_table.get_committee().epoch;
+        if !self.handshake.covers_next_epoch(old_epoch, context) || is_rolled_back || !context.is_validator()
+        {
+            self.handshake = Handshake::new(context);
+            self.handshake.send_challenge(context.peers.list_connected(), context);
+        }
+    }
+
+    pub(crate) fn get_mode(&self, pipeline: &BlockPipeline, context: &Context) -> Mode {
+        let executed_height = pipeline.get_executed_height();
+        match self.handshake.get_revealed_height() {
+            None => Mode::Handshake,
+            Some(height) if height > executed_height => Mode::Recovering,
+            Some(_) if self.snapshot.is_restore_unsynced() => Mode::Following,
+            Some(_) if context.get_certified_height() > executed_height => Mode::Following,
+            Some(_) => Mode::Voting,
+        }
+    }
+
+    pub(crate) fn get_backfill(&self) -> &Backfill {
+        &self.backfill
+    }
+
+    pub(crate) fn get_backfill_mut(&mut self) -> &mut Backfill {
+        &mut self.backfill
+    }
+
+    /// Runs on each tick.
+    pub(crate) fn advance_backfill(
+        &mut self,
+        phase: NodePhase,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) {
+        let is_caught_up = matches!(phase, NodePhase::Active | NodePhase::Stalled)
+            && !pipeline.is_state_stale()
+            && !self.snapshot.is_restore_unsynced();
+        let (epoch, now) = (context.get_committee().epoch, context.now.monotonic);
+        self.backfill.handle_tick(is_caught_up, epoch, &mut context.peers, now, &mut context.actions);
+    }
+
+    /// Whether the peers have been sent `Message::CatchingUp`.
+    pub(crate) fn is_shedding(&self) -> bool {
+        self.catch_up.is_shedding()
+    }
+
+    /// Runs on each tick, and returns whether `is_shedding` has changed.
+    pub(crate) fn update_shedding(&mut self, pipeline: &BlockPipeline, context: &mut Context) -> bool {
+        self.catch_up.update_shedding(pipeline, context)
+    }
+
+    pub(crate) fn record_appended_block(&mut self, context: &Context) {
+        self.catch_up.record_advance(context.now.monotonic);
+    }
+
+    pub(crate) fn handle_connection(&self, peer: ValidatorIndex, context: &mut Context) {
+        self.handshake.send_challenge(vec![peer], context);
+    }
+
+    pub(crate) fn record_challenge_answer(&mut self, from: ValidatorIndex, challenge: Hash) {
+        self.handshake.record_answer(from, challenge);
+    }
+
+    /// Returns whether the handshake has just finished.
+    pub(crate) fn advance_handshake(&mut self, is_rolled_back: bool, context: &mut Context) -> bool {
+        self.handshake.try_finish(is_rolled_back, context)
+    }
+
+    pub(crate) fn expire_requests(&mut self, context: &Context) {
+        self.downloader.expire_requests(context.peers.get_all_reachable(), context.now.monotonic);
+    }
+
+    /// Returns the lowest height that the node has yet to fetch.
+    fn get_window_start(&self, pipeline: &BlockPipeline) -> Height {
+        let history = self.snapshot.get_missing_history();
+        pipeline.get_next_height().max(history.map_or(Height(0), |heights| *heights.start()))
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        from: ValidatorIndex,
+        response: SyncResponse,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) {
+        let now = context.now.monotonic;
+        match response {
+            SyncResponse::Block(certified) => {
+                self.downloader.record_answer(SyncRequest::Block(certified.block.get_height()), from, now);
+                self.blocks.insert_block(certified, self.get_window_start(pipeline));
+            }
+            SyncResponse::BlockUnavailable { height, earliest_height } => {
+                self.downloader.record_unavailable(SyncRequest::Block(height), from, now);
+                if height == pipeline.get_next_height() && earliest_height > height {
+                    self.blocks.record_pruned_block(from, height);
+                }
+            }
+            SyncResponse::Manifest(Some(manifest)) => self.snapshot.handle_manifest(from, manifest, context),
+            SyncResponse::Chunk { height, index, bytes: None } => {
+                self.downloader.record_unavailable(SyncRequest::Chunk { height, index }, from, now);
+            }
+            SyncResponse::Chunk { height, index, bytes: Some(bytes) } => {
+                // A chunk is not verified yet, so an unrequested one could displace the honest answer.
+                if self.downloader.record_answer(SyncRequest::Chunk { height, index }, from, now) {
+                    self.snapshot.handle_chunk(from, height, index, bytes, context);
+                }
+            }
+            SyncResponse::Page(part) => self.backfill.handle_page_part(from, part, now, &mut context.actions),
+            SyncResponse::Manifest(None) | SyncResponse::ChangeProofs(_) => {}
+        }
+    }
+
+    pub(crate) fn handle_restored_chunk(
+        &mut self,
+        height: Height,
+        index: u32,
+        is_valid: bool,
+        context: &Context,
+    ) {
+        let now = context.now.monotonic;
+        match self.snapshot.record_chunk_verdict(height, index, is_valid, now) {
+            Some(_) if is_valid => self.catch_up.record_advance(now),
+            Some(sender) => self.downloader.record_invalid_answer(sender, now),
+            None => {}
+        }
+    }
+
+    /// Requests the manifests, chunks or blocks that the node needs next.
+    pub(crate) fn send_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
+        let needs_snapshot = pipeline.is_state_stale() || self.blocks.needs_snapshot(pipeline, context);
+        self.snapshot.advance_stage(needs_snapshot, &mut self.downloader, pipeline, context);
+        let window_start = self.get_window_start(pipeline);
+        let heights = match self.snapshot.get_missing_history() {
+            Some(history) => window_start..=*history.end(),
+            None if self.is_restoring(pipeline) => return,
+            None => blocks::find_first_missing_height(pipeline, context)..=context.get_certified_height(),
+        };
+        self.blocks.request_blocks(heights, window_start, &mut self.downloader, context);
+    }
+
+    fn is_restoring(&self, pipeline: &BlockPipeline) -> bool {
+        pipeline.is_state_stale() || self.snapshot.is_restoring()
+    }
+
+    /// Returns the block of the next height, for execution.
+    pub(crate) fn take_next_block(
+        &mut self,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) -> Option<CertifiedBlock> {
+        let height = pipeline.get_next_height();
+        if context.get_certified_height() < height || self.is_restoring(pipeline) {
+            return None;
+        }
+        self.blocks.take_block(height).inspect(|_| context.metrics.synced_blocks += 1)
+    }
+
+    /// Returns the next block of a snapshot's history, which the caller appends without executing it.
+    pub(crate) fn take_history_block(
+        &mut self,
+        pipeline: &BlockPipeline,
+        context: &Context,
+    ) -> Option<CertifiedBlock> {
+        let height = self.get_window_start(pipeline);
+        if !self.snapshot.get_missing_history()?.contains(&height) || pipeline.get_block_log().is_congested()
+        {
+            return None;
+        }
+        self.blocks.take_block(height).inspect(|_| self.snapshot.record_progress(context.now.monotonic))
+    }
+
+    /// Installs the snapshot once its history is durable, and returns whether it did.
+    pub(crate) fn try_finish_restore(&mut self, pipeline: &mut BlockPipeline, context: &mut Context) -> bool {
+        let is_finished = self.snapshot.try_finish_restore(pipeline, context);
+        if is_finished {
+            self.backfill.record_restore();
+        }
+        is_finished
+    }
+
+    pub(crate) fn handle_restore_sync(&mut self, height: Height) {
+        self.snapshot.record_sync(height);
+    }
+}

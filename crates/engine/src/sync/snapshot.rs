@@ -1,0 +1,261 @@
+//! Snapshot sync: restores a peer's checkpoint chunk by chunk, then fetches the blocks that the
+//! replay set needs.
+//!
+//! Appending that history moves the chain ahead of the application state. From then on the node
+//! cannot execute blocks until it has restored this snapshot or a newer one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
+
+use super::download::Downloader;
+use crate::context::Context;
+use crate::pipeline::BlockPipeline;
+use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
+
+const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
+/// A restore that gains nothing for this long is abandoned, and its manifest's sources are avoided.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time for block sync between two attempts.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Collections in a row without `f + 1` equal manifests, after which a smaller group is accepted: the few
+/// honest peers that have a checkpoint may be needed for a quorum.
+const MAX_INCONCLUSIVE_COLLECTIONS: u32 = 4;
+/// Chunks that are requested or being verified at once.
+const CHUNK_WINDOW: usize = 16;
+
+#[derive(Default)]
+pub(super) struct SnapshotSync {
+    stage: Stage,
+    /// When the stage ends: the next attempt, the choice of a manifest, or the end of a stuck restore.
+    deadline: MonotonicTime,
+    distrusted_peers: BTreeSet<ValidatorIndex>,
+    inconclusive_count: u32,
+    /// The height of a restored state whose checkpoint is not durable yet.
+    unsynced_height: Option<Height>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    CollectingManifests(BTreeMap<ValidatorIndex, Arc<SnapshotManifest>>),
+    Restoring(Restore),
+}
+
+struct Restore {
+    manifest: Arc<SnapshotManifest>,
+    sources: Vec<ValidatorIndex>,
+    /// The chunks in the window, each with its sender while it is being verified.
+    open_chunks: BTreeMap<u32, Option<ValidatorIndex>>,
+    next_chunk_index: u32,
+}
+
+impl Restore {
+    fn get_height(&self) -> Height {
+        self.manifest.checkpoint.header.height
+    }
+
+    fn has_all_chunks(&self) -> bool {
+        self.open_chunks.is_empty() && self.next_chunk_index == self.manifest.chunk_count
+    }
+}
+
+impl SnapshotSync {
+    fn get_restore_mut(&mut self, height: Height) -> Option<&mut Restore> {
+        match &mut self.stage {
+            Stage::Restoring(restore) if restore.get_height() == height => Some(restore),
+            _ => None,
+        }
+    }
+
+    fn get_complete_restore(&self) -> Option<&Restore> {
+        match &self.stage {
+            Stage::Restoring(restore) if restore.has_all_chunks() => Some(restore),
+            _ => None,
+        }
+    }
+
+    /// Renumbers the peers for a new epoch. A chunk whose sender is gone is attributed to `own_index`.
+    pub(super) fn convert_peers(
+        &mut self,
+        convert_index: impl Fn(ValidatorIndex) -> Option<ValidatorIndex>,
+        own_index: ValidatorIndex,
+    ) {
+        self.distrusted_peers = self.distrusted_peers.iter().copied().filter_map(&convert_index).collect();
+        match &mut self.stage {
+            Stage::Idle => {}
+            Stage::CollectingManifests(manifests) => manifests.clear(),
+            Stage::Restoring(restore) => {
+                restore.sources = restore.sources.iter().copied().filter_map(&convert_index).collect();
+                for sender in restore.open_chunks.values_mut().flatten() {
+                    *sender = convert_index(*sender).unwrap_or(own_index);
+                }
+            }
+        }
+    }
+
+    /// Whether a crash would undo a restore. A vote implies a durable parent, so none is cast meanwhile.
+    pub(super) fn is_restore_unsynced(&self) -> bool {
+        self.unsynced_height.is_some()
+    }
+
+    /// Returns the heights of the history, once all chunks are here.
+    pub(super) fn get_missing_history(&self) -> Option<RangeInclusive<Height>> {
+        self.get_complete_restore()
+            .map(|restore| restore.manifest.history_header.height..=restore.get_height())
+    }
+
+    pub(super) fn is_restoring(&self) -> bool {
+        matches!(self.stage, Stage::Restoring(_))
+    }
+
+    pub(super) fn advance_stage(
+        &mut self,
+        needs_snapshot: bool,
+        downloader: &mut Downloader,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) {
+        let is_due = self.deadline <= context.now.monotonic;
+        match &self.stage {
+            Stage::Idle if is_due && needs_snapshot => self.request_manifests(context),
+            Stage::CollectingManifests(_) if is_due => self.choose_manifest(pipeline, context),
+            Stage::Restoring(restore) if is_due || restore.get_height() <= pipeline.get_executed_height() => {
+                self.distrusted_peers.extend(restore.sources.clone());
+                context.push_action(Action::Execute(ExecutionJob::AbortRestore));
+                self.set_stage(Stage::Idle, RETRY_DELAY, context);
+            }
+            _ => {}
+        }
+        self.request_chunks(downloader, context);
+    }
+
+    fn set_stage(&mut self, stage: Stage, timeout: Duration, context: &Context) {
+        (self.stage, self.deadline) = (stage, context.now.monotonic + timeout);
+    }
+
+    fn request_manifests(&mut self, context: &mut Context) {
+        // Every honest offer may be needed to outnumber the false ones.
+        let peers = context.peers.select_peers(usize::MAX, |_| true);
+        context.send_message(peers, Message::SyncRequest(SyncRequest::Manifest));
+        self.set_stage(Stage::CollectingManifests(BTreeMap::new()), MANIFEST_TIMEOUT, context);
+    }
+
+    pub(super) fn handle_manifest(
+        &mut self,
+        from: ValidatorIndex,
+        manifest: Arc<SnapshotManifest>,
+        context: &Context,
+    ) {
+        if let Stage::CollectingManifests(manifests) = &mut self.stage
+            && !context.config.is_above_halt_height(manifest.checkpoint.header.height)
+        {
+            manifests.insert(from, manifest);
+        }
+    }
+
+    /// Takes a manifest that `f + 1` peers offer, and so an honest one. A Byzantine peer can misstate the
+    /// chunk count, pad the history, or name a checkpoint that no honest peer has.
+    fn choose_manifest(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
+        let Stage::CollectingManifests(mut manifests) = std::mem::take(&mut self.stage) else { return };
+        let min_height = pipeline.get_chain().get_committed_height().max(pipeline.get_executed_height() + 1);
+        manifests.retain(|_, manifest| manifest.checkpoint.header.height >= min_height);
+        if manifests.keys().all(|peer| self.distrusted_peers.contains(peer)) {
+            self.distrusted_peers.clear();
+        }
+        let get_offer = |manifest: &SnapshotManifest| {
+            (manifest.checkpoint.header.height, manifest.history_header.height, manifest.chunk_count)
+        };
+        let mut offers: BTreeMap<_, Vec<ValidatorIndex>> = BTreeMap::new();
+        for (peer, manifest) in manifests.iter().filter(|(peer, _)| !self.distrusted_peers.contains(peer)) {
+            offers.entry(get_offer(manifest)).or_default().push(*peer);
+        }
+        let Some(sources) = offers.into_values().max_by_key(Vec::len) else {
+            return self.set_stage(Stage::Idle, RETRY_DELAY, context);
+        };
+        let manifest = manifests[&sources[0]].clone();
+        let offer_count = manifests.values().filter(|other| get_offer(other) == get_offer(&manifest)).count();
+        if offer_count <= context.get_committee().validators.get_fault_tolerance()
+            && self.inconclusive_count < MAX_INCONCLUSIVE_COLLECTIONS
+        {
+            self.inconclusive_count += 1;
+            return self.request_manifests(context);
+        }
+        self.inconclusive_count = 0;
+        context.push_action(Action::Execute(ExecutionJob::BeginRestore(manifest.clone())));
+        let restore = Restore { manifest, sources, open_chunks: BTreeMap::new(), next_chunk_index: 0 };
+        self.set_stage(Stage::Restoring(restore), RESTORE_TIMEOUT, context);
+    }
+
+    fn request_chunks(&mut self, downloader: &mut Downloader, context: &mut Context) {
+        let Stage::Restoring(restore) = &mut self.stage else { return };
+        while restore.open_chunks.len() < CHUNK_WINDOW
+            && restore.next_chunk_index < restore.manifest.chunk_count
+        {
+            restore.open_chunks.insert(restore.next_chunk_index, None);
+            restore.next_chunk_index += 1;
+        }
+        for (&index, _) in restore.open_chunks.iter().filter(|(_, sender)| sender.is_none()) {
+            downloader.send_request(SyncRequest::Chunk { height: restore.get_height(), index }, context);
+        }
+    }
+
+    pub(super) fn handle_chunk(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        index: u32,
+        bytes: Vec<u8>,
+        context: &mut Context,
+    ) {
+        if let Some(restore) = self.get_restore_mut(height)
+            && let Some(sender @ None) = restore.open_chunks.get_mut(&index)
+        {
+            *sender = Some(from);
+            context.push_action(Action::Execute(ExecutionJob::RestoreChunk { index, bytes }));
+        }
+    }
+
+    /// Returns the sender of the chunk, unless its restore has ended.
+    pub(super) fn record_chunk_verdict(
+        &mut self,
+        height: Height,
+        index: u32,
+        is_valid: bool,
+        now: MonotonicTime,
+    ) -> Option<ValidatorIndex> {
+        let restore = self.get_restore_mut(height)?;
+        let sender = restore.open_chunks.get_mut(&index)?.take()?;
+        if is_valid {
+            restore.open_chunks.remove(&index);
+            self.record_progress(now);
+        }
+        Some(sender)
+    }
+
+    pub(super) fn record_progress(&mut self, now: MonotonicTime) {
+        self.deadline = now + RESTORE_TIMEOUT;
+    }
+
+    pub(super) fn record_sync(&mut self, height: Height) {
+        self.unsynced_height.take_if(|restored| *restored == height);
+    }
+
+    pub(super) fn try_finish_restore(&mut self, pipeline: &mut BlockPipeline, context: &mut Context) -> bool {
+        let height = pipeline.get_chain().get_committed_height();
+        let is_ready = self.get_complete_restore().is_some_and(|restore| restore.get_height() == height)
+            && pipeline.is_state_stale()
+            && pipeline.get_block_log().is_synced();
+        if is_ready {
+            pipeline.finish_restore(context);
+            context.metrics.restored_snapshots += 1;
+            self.unsynced_height = Some(height);
+            self.set_stage(Stage::Idle, RETRY_DELAY, context);
+        }
+        is_ready
+    }
+}
