@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use jonquil_client::{Client, ClientConfig};
+use jonquil_exchange::{ParametersQuery, Query};
 use jonquil_node::{GENESIS_FILE_NAME, load_config, write_config};
 use jonquil_types::testing::build_genesis;
 use jonquil_types::{Genesis, Hash, NodePhase, Timestamp};
@@ -19,6 +20,7 @@ use jonquil_workload::LoadOptions;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::files::STATE_FILE_NAME;
 use crate::layout::NetworkLayout;
 use crate::process::{NodeCommand, format_log_tail};
 use crate::testnet::{DEFAULT_BLOCK_INTERVAL, write_network, write_node_home};
@@ -45,6 +47,9 @@ pub struct LocalnetOptions {
     /// Target time between blocks [default: 135ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
+    /// Fee of each transaction, in asset 0. The accounts are funded for it [default: 0]
+    #[arg(long, value_name = "AMOUNT")]
+    pub fee: Option<u64>,
     /// Directory of the genesis, homes and logs; an existing chain resumes [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -91,6 +96,16 @@ fn check_resumed_options(options: &LocalnetOptions, directory: &Path, genesis: &
         directory.display(),
         humantime::format_duration(interval)
     );
+    if let Some(requested) = options.fee {
+        let state =
+            jonquil_workers::read_genesis_state(&directory.join(STATE_FILE_NAME), genesis.state_root)?;
+        let fee = ParametersQuery.read_state(&state)?.fee;
+        ensure!(
+            requested == fee,
+            "the chain in {} has --fee {fee}; omit this option or choose another --data-dir",
+            directory.display()
+        );
+    }
     Ok(account_count)
 }
 
@@ -106,7 +121,7 @@ fn create_chain(
     let mut genesis = build_genesis(seed, count, block_interval, Hash::default());
     // Clients store their highest height by chain ID, so a chain that starts again from 0 needs a new one.
     genesis.chain_name += &format!("-{}", Timestamp::read_system_clock().0);
-    let allocations = options.load.build_allocations()?;
+    let allocations = options.load.build_allocations()?.with_fee(options.fee.unwrap_or(0));
     write_network(directory, &mut genesis, layout, &allocations, seed, &Vec::from_iter(0..count))?;
     fs::write(directory.join(ACCOUNT_COUNT_FILE_NAME), format!("{}\n", allocations.header.account_count))?;
     Ok((genesis, allocations.header.account_count))

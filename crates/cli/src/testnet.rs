@@ -52,6 +52,9 @@ pub struct TestnetArguments {
     /// Fund the accounts of this trace instead of those of the built-in workload
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
+    /// Fee of each transaction, in asset 0. The accounts are funded for it
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    fee: u64,
     /// Target time between blocks [default: 135ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_interval: Option<Duration>,
@@ -156,7 +159,7 @@ pub fn run_testnet(arguments: TestnetArguments) -> Result<()> {
         Some(path) => Allocations::for_trace(path)?,
         None => Allocations::for_generator(arguments.accounts)?,
     };
-    write_network(&output_dir, &mut genesis, &layout, &allocations, seed, &indexes)?;
+    write_network(&output_dir, &mut genesis, &layout, &allocations.with_fee(arguments.fee), seed, &indexes)?;
 
     warn_about_test_keys();
     let (chain_id, genesis_path) = (genesis.compute_chain_id(), output_dir.join(GENESIS_FILE_NAME));

@@ -81,7 +81,7 @@ fn derive_address(account: u32) -> Address {
 
 /// Has one market more than the generator uses, for the sweeps. Returns that market too.
 fn build_state(account_count: u32) -> Result<(State, u16)> {
-    let Allocations { header, holdings } = Allocations::for_generator(account_count)?;
+    let Allocations { header, holdings, .. } = Allocations::for_generator(account_count)?;
     let TraceHeader { market_count: market, .. } = header;
     let maker_holdings = (0..account_count / 20).map(|account| (account, market + 1));
     let balances =

@@ -13,7 +13,7 @@ mod surge;
 pub mod trace;
 mod violation;
 
-pub use allocations::Allocations;
+pub use allocations::{Allocations, FILLER_ACCOUNTS};
 pub use arguments::{CheckArguments, LoadArguments, LoadOptions, Shard};
 pub use check::{CheckReport, check_records, run_check};
 pub use driver::{run_load, run_load_command};

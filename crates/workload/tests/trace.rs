@@ -1,5 +1,7 @@
 use std::collections::BTreeSet;
 
+use jonquil_exchange::{AccountQuery, ParametersQuery, Query};
+use jonquil_types::testing::derive_account_key;
 use jonquil_types::{PublicKey, TRANSACTION_ENVELOPE_BYTES};
 use jonquil_workload::Allocations;
 use jonquil_workload::trace::{TraceReader, TraceRecord};
@@ -91,4 +93,19 @@ fn a_trace_allocates_only_the_assets_that_an_account_spends() {
     assert_eq!(allocations.holdings, BTreeSet::from([(5, 2), (5, 4)]));
     let totals = jonquil_exchange::compute_asset_totals(&allocations.build_genesis_state(0).unwrap());
     assert_eq!(totals, Ok(vec![20_000, 0, 1000, 0, 1000]));
+}
+
+#[test]
+fn a_trace_funds_one_fee_per_transaction() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), build_lines().join("\n")).unwrap();
+    let state = Allocations::for_trace(file.path()).unwrap().with_fee(7).build_genesis_state(0).unwrap();
+    let read_balance = |index| {
+        let address = derive_account_key(0, index).get_public_key();
+        AccountQuery { address }.read_state(&state).unwrap().balances[0].free
+    };
+    let transaction_count =
+        OPERATIONS.iter().filter(|operation| !operation.contains("read_")).count() as u128;
+    assert_eq!([4, 5].map(read_balance), [1000, 1000 + 7 * transaction_count]);
+    assert_eq!(ParametersQuery.read_state(&state).unwrap().fee, 7);
 }

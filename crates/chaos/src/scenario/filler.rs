@@ -14,6 +14,7 @@ use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use jonquil_api::ErrorKind;
 use jonquil_client::build_default_window;
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
@@ -24,6 +25,7 @@ use sha2::{Digest, Sha512};
 use tokio::task::spawn_blocking;
 
 use super::connection::RawConnection;
+use super::signers::Signers;
 
 /// Just below the default `max_valid_from_lead`. The transactions stay pending for this long.
 const POSTDATING: Duration = Duration::from_secs(115);
@@ -65,6 +67,9 @@ pub struct FillArguments {
     /// ID bits that a lookalike shares with a pending transaction. Each costs 2^BITS / --pending signatures
     #[arg(long, value_name = "BITS", default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..=32))]
     prefix_bits: u32,
+    /// The --fee of the test network. Unless it is 0, the accounts that the genesis funds for fill sign
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    fee: u64,
     /// Print the counts as JSON
     #[arg(long)]
     json: bool,
@@ -95,13 +100,14 @@ pub struct FloodCounts {
 
 pub struct Filler {
     chain_id: ChainId,
+    signers: Signers,
     connections: Vec<RawConnection>,
     prefix_bits: u32,
     pending_prefixes: Arc<HashSet<u32>>,
     pub counts: FillCounts,
 }
 
-/// Signs a transfer with a random nonce. Its account needs no balance: the transfer then fails in its block.
+/// Signs a transfer to the signer itself, with a random nonce. Its account needs to hold only the fee.
 pub fn sign_transfer(key: &SigningKey, chain_id: ChainId, window: ValidityWindow) -> Transaction {
     let operation = Operation::Transfer { to: key.get_public_key(), asset: 0, amount: 1 };
     let payload = Payload { delegation: None, operation, memo: vec![0; MEMO_BYTES] }.to_bytes();
@@ -134,10 +140,8 @@ fn build_postdated_window() -> ValidityWindow {
     ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(30) }
 }
 
-/// The accounts are new, because a post-dated transaction holds back its account's later ones.
-fn sign_batch(chain_id: ChainId, count: u32, window: ValidityWindow) -> Vec<Transaction> {
-    let keys =
-        repeat_with(SigningKey::generate_random).flat_map(|key| repeat_n(key, TRANSACTIONS_PER_ACCOUNT));
+fn sign_batch(signers: &Signers, chain_id: ChainId, count: u32, window: ValidityWindow) -> Vec<Transaction> {
+    let keys = repeat_with(|| signers.choose_key()).flat_map(|key| repeat_n(key, TRANSACTIONS_PER_ACCOUNT));
     keys.take(count as usize).map(|key| sign_transfer(&key, chain_id, window)).collect()
 }
 
@@ -146,6 +150,10 @@ async fn send_until_accepted(connection: &RawConnection, mut batch: Vec<Transact
     loop {
         let refusals = connection.send_transactions(&batch).await?;
         let Some(refusal) = refusals.iter().flatten().next() else { return Ok(()) };
+        ensure!(
+            *refusal != ErrorKind::InvalidTransaction,
+            "a node answered {refusal:?}; check --genesis, --fee and the clock"
+        );
         ensure!(Instant::now() < deadline, "a node answered {refusal:?} for {REFUSAL_TIMEOUT:?}");
         batch =
             batch.into_iter().zip(&refusals).filter_map(|(item, refusal)| refusal.map(|_| item)).collect();
@@ -155,14 +163,26 @@ async fn send_until_accepted(connection: &RawConnection, mut batch: Vec<Transact
 
 impl Filler {
     /// A lookalike will share `prefix_bits` bits of its ID with a pending transaction.
-    pub async fn connect_to(genesis: &Genesis, endpoints: &[String], prefix_bits: u32) -> Result<Self> {
+    pub async fn connect_to(
+        genesis: &Genesis,
+        endpoints: &[String],
+        signers: Signers,
+        prefix_bits: u32,
+    ) -> Result<Self> {
         let mut connections = Vec::new();
         for endpoint in endpoints {
             let connection = RawConnection::connect_to(endpoint).await;
             connections.push(connection.with_context(|| format!("cannot connect to {endpoint}"))?);
         }
         let (chain_id, pending_prefixes) = (genesis.compute_chain_id(), Arc::default());
-        Ok(Self { chain_id, connections, prefix_bits, pending_prefixes, counts: FillCounts::default() })
+        Ok(Self {
+            chain_id,
+            signers,
+            connections,
+            prefix_bits,
+            pending_prefixes,
+            counts: FillCounts::default(),
+        })
     }
 
     /// Sends `count` post-dated transactions at up to `rate` per second.
@@ -174,10 +194,11 @@ impl Filler {
             for offset in (0..count).step_by(BATCH_SIZE as usize).skip(index).step_by(stride) {
                 tokio::time::sleep_until((started_at + Duration::from_secs(offset.into()) / rate).into())
                     .await;
-                let batch_size = BATCH_SIZE.min(count - offset);
-                let batch =
-                    spawn_blocking(move || sign_batch(chain_id, batch_size, build_postdated_window()))
-                        .await?;
+                let (signers, batch_size) = (self.signers.clone(), BATCH_SIZE.min(count - offset));
+                let batch = spawn_blocking(move || {
+                    sign_batch(&signers, chain_id, batch_size, build_postdated_window())
+                })
+                .await?;
                 prefixes.extend(batch.iter().map(|transaction| get_prefix(transaction, prefix_bits)));
                 send_until_accepted(connection, batch).await?;
             }
@@ -197,8 +218,9 @@ impl Filler {
         let send_batch = async |(index, connection): (u32, &RawConnection)| {
             let delay = Duration::from_secs(BATCH_SIZE.into()) * index / rate;
             tokio::time::sleep_until((started_at + delay).into()).await;
-            let window = build_default_window(Timestamp::read_system_clock());
-            let batch = spawn_blocking(move || sign_batch(chain_id, BATCH_SIZE, window)).await?;
+            let (signers, window) =
+                (self.signers.clone(), build_default_window(Timestamp::read_system_clock()));
+            let batch = spawn_blocking(move || sign_batch(&signers, chain_id, BATCH_SIZE, window)).await?;
             let sent_at = Instant::now();
             let refusals = connection.send_transactions(&batch).await?;
             anyhow::Ok((refusals.iter().flatten().count() as u64, sent_at.elapsed()))
@@ -221,8 +243,7 @@ impl Filler {
         let next_due_at = Instant::now() + LOOKALIKE_INTERVAL;
         let (chain_id, prefix_bits, prefixes) =
             (self.chain_id, self.prefix_bits, self.pending_prefixes.clone());
-        let (key, window) =
-            (SigningKey::generate_random(), build_default_window(Timestamp::read_system_clock()));
+        let (key, window) = (self.signers.choose_key(), build_default_window(Timestamp::read_system_clock()));
         let original = sign_transfer(&key, chain_id, window);
         let pair = [[sign_again(&original, &key, chain_id)], [original]];
         let grind_lookalike = move || {
@@ -245,8 +266,10 @@ impl Filler {
 /// Runs `jonquil-chaos fill`.
 pub fn run_fill(arguments: &FillArguments) -> Result<()> {
     let genesis = Genesis::read_file(&arguments.genesis)?;
+    let signers = Signers::new(&genesis, arguments.fee)?;
     let counts = jonquil::run_async(async {
-        let mut filler = Filler::connect_to(&genesis, &arguments.endpoints, arguments.prefix_bits).await?;
+        let mut filler =
+            Filler::connect_to(&genesis, &arguments.endpoints, signers, arguments.prefix_bits).await?;
         filler.fill_mempools(arguments.pending, arguments.rate).await?;
         eprintln!("{} transactions are pending", arguments.pending);
         let filled_at = Instant::now();

@@ -9,6 +9,7 @@ mod observer;
 mod report;
 mod run;
 mod scripts;
+mod signers;
 
 use std::fmt;
 

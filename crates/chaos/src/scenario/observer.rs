@@ -74,12 +74,18 @@ impl ProcessRecord {
 
 impl Observer {
     /// The observers of a cluster share `shown_height`, the highest height of a verified read.
-    pub fn start_tasks(genesis: &Genesis, endpoint: &str, shown_height: Arc<AtomicU64>) -> Result<Self> {
+    /// `key` signs the probing transactions.
+    pub fn start_tasks(
+        genesis: &Genesis,
+        endpoint: &str,
+        key: SigningKey,
+        shown_height: Arc<AtomicU64>,
+    ) -> Result<Self> {
         let client = Client::new(genesis, &[endpoint.to_owned()], ClientConfig::default())?;
         let (probe, mut tasks) = (Probe { client, shown_height, record: Arc::default() }, JoinSet::new());
         tasks.spawn(probe.clone().poll_status());
         tasks.spawn(probe.clone().repeat_reads());
-        tasks.spawn(probe.clone().repeat_connections(endpoint.to_owned(), genesis.compute_chain_id()));
+        tasks.spawn(probe.clone().repeat_connections(endpoint.to_owned(), genesis.compute_chain_id(), key));
         Ok(Self { probe, _tasks: tasks })
     }
 
@@ -138,13 +144,13 @@ impl Probe {
         }
     }
 
-    async fn repeat_connections(self, endpoint: String, chain_id: ChainId) {
+    async fn repeat_connections(self, endpoint: String, chain_id: ChainId, key: SigningKey) {
         loop {
             if let Ok(connection) = RawConnection::connect_to(&endpoint).await {
                 // Both end only with the connection, which a fault may close.
                 let _ = tokio::try_join!(
                     self.record_blocks(&connection),
-                    self.repeat_submissions(&connection, chain_id)
+                    self.repeat_submissions(&connection, chain_id, &key)
                 );
             }
             sleep(PROBE_INTERVAL).await;
@@ -172,11 +178,15 @@ impl Probe {
     }
 
     /// These also keep the blocks from being empty once the load has ended.
-    async fn repeat_submissions(&self, connection: &RawConnection, chain_id: ChainId) -> Result<()> {
-        let key = SigningKey::generate_random();
+    async fn repeat_submissions(
+        &self,
+        connection: &RawConnection,
+        chain_id: ChainId,
+        key: &SigningKey,
+    ) -> Result<()> {
         loop {
             let transaction =
-                sign_transfer(&key, chain_id, build_default_window(Timestamp::read_system_clock()));
+                sign_transfer(key, chain_id, build_default_window(Timestamp::read_system_clock()));
             let sent_at = Instant::now();
             let refusal = connection.send_transactions(&[transaction]).await?.pop().flatten();
             self.record.lock().submissions.push(SubmissionProbe {

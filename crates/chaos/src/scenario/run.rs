@@ -23,6 +23,7 @@ use super::ScenarioArguments;
 use super::fault::{CRASH_EXIT_CODE, Fault};
 use super::observer::{Observer, ProcessRecord};
 use super::report::{Findings, ScenarioReport};
+use super::signers::Signers;
 
 const DEFAULT_DURATION: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -34,6 +35,7 @@ const ACCUSATION_COUNTERS: [&str; 3] = ["equivocations", "invalid_blocks", "inva
 pub struct Run<'a> {
     pub arguments: &'a ScenarioArguments,
     pub localnet: Localnet,
+    pub signers: Signers,
     pub findings: Findings,
     /// The entry of `findings.fault_evidence` that is reported as `faults_injected`.
     pub main_evidence: &'static str,
@@ -77,6 +79,7 @@ impl<'a> Run<'a> {
         }
         Ok(Self {
             arguments,
+            signers: Signers::new(localnet.get_genesis(), options.fee.unwrap_or(0))?,
             localnet,
             findings: Findings::default(),
             main_evidence: "",
@@ -150,7 +153,8 @@ impl<'a> Run<'a> {
     pub fn start_node(&mut self, index: usize) -> Result<()> {
         self.localnet.start_node(index)?;
         let (genesis, endpoint) = (self.localnet.get_genesis(), &self.localnet.get_endpoints()[index]);
-        let observer = Observer::start_tasks(genesis, endpoint, self.shown_height.clone())?;
+        let observer =
+            Observer::start_tasks(genesis, endpoint, self.signers.choose_key(), self.shown_height.clone())?;
         self.past_records
             .extend(self.observers.insert(index, observer).map(|old| (index, old.into_record())));
         Ok(())

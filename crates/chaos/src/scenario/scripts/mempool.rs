@@ -45,7 +45,7 @@ fn expect_first_round_commits(run: &mut Run<'_>, load: &Report) {
 async fn fill_mempools(run: &mut Run<'_>, prefix_bits: u32) -> Result<Filler> {
     eprintln!("Sending {} post-dated transactions", run.arguments.pending);
     let (genesis, endpoints) = (run.localnet.get_genesis(), run.localnet.get_endpoints());
-    let mut filler = Filler::connect_to(genesis, endpoints, prefix_bits).await?;
+    let mut filler = Filler::connect_to(genesis, endpoints, run.signers.clone(), prefix_bits).await?;
     filler.fill_mempools(run.arguments.pending, DEFAULT_FILL_RATE).await?;
     let validators = run.list_honest_validators();
     run.wait_until_voting(&validators, run.get_height() + 3).await?;
@@ -110,7 +110,10 @@ pub async fn run_overload(run: &mut Run<'_>) -> Result<()> {
     // The capacity keeps its default proportion to the pending transactions.
     let capacity = run.arguments.pending as usize * 13 / 10;
     for index in 0..run.get_validator_count() {
-        run.edit_config(index, |config| config.engine.mempool.max_transaction_count = capacity)?;
+        run.edit_config(index, |config| {
+            config.engine.mempool.max_transaction_count = capacity;
+            config.engine.mempool.max_post_dated_count = capacity;
+        })?;
     }
     run.start_cluster().await?;
     let filler = fill_mempools(run, 32).await?;
