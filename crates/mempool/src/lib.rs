@@ -5,6 +5,6 @@
 mod pool;
 
 pub use pool::{
-    AdmissionError, BlockValidityError, Inserted, MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, MissReport,
-    SelectionRequest,
+    AdmissionError, BlockValidityError, FeeJob, FeeReport, FundingList, Inserted, MAX_PREFIX_CANDIDATES,
+    Mempool, MempoolConfig, MissReport, ProposalDraft, SelectionRequest,
 };

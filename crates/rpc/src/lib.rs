@@ -9,6 +9,7 @@ mod cache;
 mod connection;
 mod coverage;
 mod events;
+mod fee_hold;
 mod feed;
 mod history;
 pub mod index;

@@ -11,6 +11,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::cache::BlockCache;
 use crate::coverage::HistoryStart;
 use crate::events::EventProver;
+use crate::fee_hold::HoldCapacity;
 use crate::index::{Location, TransactionIndex};
 use crate::limits::{
     HEIGHT_WAIT_TIMEOUT, MAX_BLOCK_LOADS_PER_CALL, MAX_HEIGHT_WAITERS, MAX_QUEUED_DISK_READS,
@@ -31,6 +32,7 @@ pub struct Service {
     pub index: Arc<TransactionIndex>,
     pub market_count: OnceLock<u16>,
     pub tracker: Tracker,
+    pub hold_capacity: HoldCapacity,
     pub history_start: Mutex<HistoryStart>,
     /// Filled by the feed. Reads of old blocks use a cache of their own, so they evict nothing here.
     pub recent_blocks: BlockCache<BlockReceipts>,
@@ -86,6 +88,7 @@ impl Service {
             index,
             market_count: OnceLock::new(),
             tracker: Tracker::default(),
+            hold_capacity: HoldCapacity::default(),
             history_start: Mutex::default(),
             recent_blocks: BlockCache::new(),
             loaded_blocks: BlockCache::new(),

@@ -15,6 +15,7 @@ use jonquil_types::{Height, NodePhase, Timestamp, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
 use crate::connection::Connection;
+use crate::fee_hold::FeeHold;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::service::{Inclusion, Service};
 use crate::tracker::Registration;
@@ -26,8 +27,7 @@ type ItemResult = Result<TransactionResult, RpcError>;
 struct Candidate<'a> {
     /// In the call.
     index: usize,
-    id: TransactionId,
-    valid_from: Timestamp,
+    transaction: Transaction,
     registration: Registration<'a>,
 }
 
@@ -49,7 +49,9 @@ impl Refusal {
             Self::Engine(SubmissionError::ChainStalled) => ErrorKind::ChainStalled,
             Self::Engine(SubmissionError::NodeBehind) => ErrorKind::NodeBehind,
             Self::Engine(SubmissionError::Refused(error)) => match error {
-                Expired | NotYetValid | NonceUsed | NonceConflict => ErrorKind::InvalidTransaction,
+                Expired | NotYetValid | NonceUsed | NonceConflict | InsufficientFee => {
+                    ErrorKind::InvalidTransaction
+                }
                 MempoolFull => ErrorKind::MempoolFull,
                 AccountLimit => ErrorKind::RateLimited,
             },
@@ -137,22 +139,52 @@ impl Service {
                 &encoded[..admitted_count]
             }
         };
-        let (mut transactions, mut candidates) = (Vec::new(), Vec::new());
+        let mut candidates = Vec::new();
         for (index, transaction) in self.screen_transactions(encoded, &mut results) {
             match self.tracker.register_transaction(&transaction, subscriber.as_ref()) {
-                Some(registration) => {
-                    let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
-                    candidates.push(Candidate { index, id, valid_from, registration });
-                    transactions.push(transaction);
-                }
+                Some(registration) => candidates.push(Candidate { index, transaction, registration }),
                 None => results[index] = Some(Err(Refusal::from(AdmissionError::MempoolFull).to_error())),
             }
         }
-        if let Some(admission) = self.request_admission(transactions, sequence, connection).await {
-            self.record_admission(admission, candidates, &mut results, connection.has_outcomes()).await;
-        }
+        self.decide_candidates(candidates, sequence, connection, &mut results).await;
         let build_overflow_error = || Err(ErrorKind::RateLimited.with_message("the admission queue is full"));
         results.into_iter().map(|result| result.unwrap_or_else(build_overflow_error)).collect()
+    }
+
+    /// Sets the result of each of `candidates`, unless the backend drops it.
+    async fn decide_candidates(
+        self: &Arc<Self>,
+        mut candidates: Vec<Candidate<'_>>,
+        mut sequence: Option<u64>,
+        connection: &Connection,
+        results: &mut [Option<ItemResult>],
+    ) {
+        let mut hold = FeeHold::new(self);
+        loop {
+            let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
+            let Some(mut admission) = self.request_admission(transactions, sequence.take(), connection).await
+            else {
+                return;
+            };
+            let held_decision = (!hold.is_complete()).then_some(Err(AdmissionError::InsufficientFee.into()));
+            let mut verdicts = admission.results.iter().map(|decision| Some(*decision) == held_decision);
+            let held: Vec<_> = candidates.extract_if(.., |_| verdicts.next() == Some(true)).collect();
+            admission.results.retain(|decision| Some(*decision) != held_decision);
+            self.record_admission(
+                admission,
+                std::mem::replace(&mut candidates, held),
+                results,
+                connection.has_outcomes(),
+            )
+            .await;
+            if candidates.is_empty() {
+                return;
+            }
+            let sizes: Vec<_> = candidates.iter().map(|item| item.transaction.get_size()).collect();
+            if let Err(error) = hold.wait_for_block(&sizes).await {
+                return candidates.iter().for_each(|item| results[item.index] = Some(Err(error.clone())));
+            }
+        }
     }
 
     /// Refuses what is malformed or throttled, and returns the rest with their indexes.
@@ -221,7 +253,8 @@ impl Service {
         // Read before the lookups, which then rule out a commit up to this height.
         let pending_height = if is_forwarding { height.min(self.index.get_indexed_height()) } else { height };
         for (candidate, mut decision) in candidates.into_iter().zip(decisions) {
-            let Candidate { index, id, valid_from, registration } = candidate;
+            let Candidate { index, transaction, registration } = candidate;
+            let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
             // The lookup runs on this thread, because the filters of the index answer it for a new ID.
             if is_forwarding && decision.is_ok() && matches!(self.index.find_location(&id), Ok(Some(_))) {
                 decision = Err(AdmissionError::NonceUsed.into());

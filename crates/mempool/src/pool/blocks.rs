@@ -8,8 +8,8 @@ use jonquil_types::{Block, NonceKey, Timestamp, Transaction, TransactionId};
 
 use super::{Mempool, PREFETCH_COUNT};
 
-/// One commit expires at most this many transactions, and activates at most this many accounts.
-const MAX_MAINTENANCE_COUNT: usize = 4096;
+/// One commit expires at most this many transactions.
+const MAX_EXPIRY_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockValidityError {
@@ -52,7 +52,7 @@ impl Mempool {
     pub fn commit_block(&mut self, block: &Block) {
         self.record_nonces(block);
         self.remove_nonces(block.get_transactions());
-        self.remove_expired(MAX_MAINTENANCE_COUNT);
+        self.remove_expired(MAX_EXPIRY_COUNT);
     }
 
     /// Rebuilds the replay set of an empty pool from nonces, each with its `expires_at`, that were committed
@@ -84,7 +84,7 @@ impl Mempool {
         if max_count < remaining.len() {
             self.removal = Some((block, start + max_count));
         } else {
-            self.remove_expired(MAX_MAINTENANCE_COUNT);
+            self.remove_expired(MAX_EXPIRY_COUNT);
         }
     }
 
@@ -99,7 +99,7 @@ impl Mempool {
             }
         }
         let time = block.get_header().time;
-        self.queues.activate_accounts(time, MAX_MAINTENANCE_COUNT);
+        self.committed_height = block.get_height();
         self.conflicts.remove_obsolete(|item| {
             item.get_window().expires_at <= time || self.replay_set.is_nonce_used(item.get_nonce_key(), time)
         });

@@ -4,9 +4,9 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 
 use foldhash::quality::FixedState;
+use hashbrown::HashTable;
+use jonquil_types::probing::{Cell, Table};
 use prefetch_index::prefetch_index;
-
-use super::table::{Cell, Table};
 
 pub const SHARD_COUNT: usize = 256;
 const PAGE_LENGTH: usize = 4096;
@@ -36,6 +36,16 @@ impl<T> Arena<T> {
 
     pub fn get_count(&self) -> usize {
         self.slot_count - self.vacant_slots.len()
+    }
+
+    /// Returns the number of occupied and vacant slots.
+    pub fn get_slot_count(&self) -> usize {
+        self.slot_count
+    }
+
+    /// Returns `None` if `slot` is vacant.
+    pub fn find_value(&self, slot: Slot) -> Option<&T> {
+        self.pages[slot as usize / PAGE_LENGTH][slot as usize % PAGE_LENGTH].as_ref()
     }
 
     pub fn insert_value(&mut self, value: T) -> Slot {
@@ -73,9 +83,7 @@ impl<T> Index<Slot> for Arena<T> {
     type Output = T;
 
     fn index(&self, slot: Slot) -> &T {
-        self.pages[slot as usize / PAGE_LENGTH][slot as usize % PAGE_LENGTH]
-            .as_ref()
-            .expect("slot is occupied")
+        self.find_value(slot).expect("slot is occupied")
     }
 }
 
@@ -138,8 +146,7 @@ impl SlotIndex {
         if shard.is_full() {
             // Different sizes, so that the shards do not all grow within one block.
             let cell_count = shard.get_cell_count() * (2 * SHARD_COUNT + shard_index) / SHARD_COUNT;
-            let old_shard = std::mem::replace(shard, Table::new(cell_count.max(MIN_CELL_COUNT)));
-            old_shard.iter_items().for_each(|cell| shard.insert_item(cell));
+            shard.resize_cells(cell_count.max(MIN_CELL_COUNT));
         }
         shard.insert_item(IndexCell { fingerprint, slot });
     }
@@ -149,5 +156,45 @@ impl SlotIndex {
         let shard = &mut self.shards[shard_index];
         let found = shard.find_items(fingerprint).find(|(_, cell)| cell.slot == slot);
         shard.remove_item(found.expect("slot is indexed under key").0);
+    }
+}
+
+/// A keyed hash that stands for a key of a [`SumTable`]. Keys whose hashes collide share one sum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SumKey(u64);
+
+/// One sum per key. A sum of zero takes no space.
+pub struct SumTable {
+    shards: Vec<HashTable<(SumKey, u128)>>,
+    hasher: FixedState,
+}
+
+impl SumTable {
+    pub fn new(seed: u64) -> Self {
+        Self { shards: vec![HashTable::new(); SHARD_COUNT], hasher: FixedState::with_seed(seed) }
+    }
+
+    pub fn hash_key(&self, key: impl Hash) -> SumKey {
+        SumKey(self.hasher.hash_one(key))
+    }
+
+    pub fn get_sum(&self, key: SumKey) -> u128 {
+        self.shards[get_shard_index(key.0)].find(key.0, |item| item.0 == key).map_or(0, |item| item.1)
+    }
+
+    /// `amount` must not be zero.
+    pub fn add_amount(&mut self, key: SumKey, amount: u64) {
+        let entry = self.shards[get_shard_index(key.0)].entry(key.0, |item| item.0 == key, |item| item.0.0);
+        entry.or_insert((key, 0)).get_mut().1 += u128::from(amount);
+    }
+
+    /// Reverts one call of [`Self::add_amount`].
+    pub fn subtract_amount(&mut self, key: SumKey, amount: u64) {
+        let entry = self.shards[get_shard_index(key.0)].find_entry(key.0, |item| item.0 == key);
+        let mut entry = entry.expect("amount was added under key");
+        entry.get_mut().1 -= u128::from(amount);
+        if entry.get().1 == 0 {
+            entry.remove();
+        }
     }
 }

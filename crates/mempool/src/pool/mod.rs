@@ -7,20 +7,23 @@ mod blocks;
 mod conflicts;
 mod containers;
 mod expiry;
+mod fees;
+mod insertion;
 mod misses;
+mod ordering;
 mod origins;
+mod post_dated;
 mod queues;
 mod quota;
 mod replay;
 mod selection;
-mod table;
 
 use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Block, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex,
+    Block, Height, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 use serde::{Deserialize, Serialize};
@@ -29,29 +32,33 @@ pub use self::blocks::BlockValidityError;
 use self::conflicts::ConflictStore;
 use self::containers::{Slot, SlotIndex};
 use self::expiry::ExpiryIndex;
+use self::fees::FeeState;
+pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
 use self::misses::MissFilter;
 pub use self::misses::MissReport;
 use self::origins::OriginTable;
-use self::queues::{AccountQueues, Arrival};
-use self::quota::{Quota, Usage};
+use self::post_dated::PostDatedSet;
+use self::queues::AccountQueues;
+use self::quota::Quota;
 use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
 
 /// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
 pub const MAX_PREFIX_CANDIDATES: usize = 8;
-/// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
-const EXPIRIES_PER_INSERTION: usize = 2;
 /// Transactions whose cache misses overlap. Their cache lines must fit in the first-level cache.
 const PREFETCH_COUNT: usize = 32;
-/// How far the clock of an origin may be ahead of the local clock.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MempoolConfig {
+    /// Limit on the transactions that are not post-dated.
     pub max_transaction_count: usize,
-    /// Limit on the summed sizes. A transaction counts as at least `max_bytes / max_transaction_count`.
+    /// Limit on their summed sizes. A transaction counts as at least `max_bytes / max_transaction_count`.
     pub max_bytes: usize,
+    /// Replaces `max_transaction_count` for post-dated transactions.
+    pub max_post_dated_count: usize,
+    /// Replaces `max_bytes` for post-dated transactions.
+    pub max_post_dated_bytes: usize,
     /// How long the proposer holds a gossiped transaction before it selects it. Local ones wait twice as long.
     #[serde(with = "humantime_serde")]
     pub min_age: Duration,
@@ -70,6 +77,8 @@ impl Default for MempoolConfig {
         Self {
             max_transaction_count: 1_300_000,
             max_bytes: 384 << 20,
+            max_post_dated_count: 1_300_000,
+            max_post_dated_bytes: 320 << 20,
             min_age: Duration::from_millis(5),
             max_extra_age: Duration::from_millis(100),
             max_valid_from_lead: Duration::from_secs(120),
@@ -100,6 +109,11 @@ pub enum AdmissionError {
     MempoolFull,
     #[error("the account's pending transactions exceed its share of the mempool")]
     AccountLimit,
+    #[error(
+        "the payer's free balance of asset 0, less its pending transactions, is below the fee \
+         (a trade key without a current grant is its own payer)"
+    )]
+    InsufficientFee,
 }
 
 pub struct Mempool {
@@ -108,7 +122,9 @@ pub struct Mempool {
     seed: u64,
     own_index: Option<ValidatorIndex>,
     gossip_tick: Duration,
+    arrival_count: u64,
     queues: AccountQueues,
+    post_dated: PostDatedSet,
     prefix_index: SlotIndex,
     nonce_index: SlotIndex,
     expiry_index: ExpiryIndex,
@@ -116,7 +132,10 @@ pub struct Mempool {
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
+    committed_height: Height,
     quota: Quota,
+    post_dated_quota: Quota,
+    fees: Option<FeeState>,
     origins: OriginTable,
     miss_filter: MissFilter,
 }
@@ -129,14 +148,19 @@ impl Mempool {
             seed,
             own_index: None,
             gossip_tick: Duration::ZERO,
+            arrival_count: 0,
             queues: AccountQueues::new(seed),
+            post_dated: PostDatedSet::new(seed),
             prefix_index: SlotIndex::new(seed),
             nonce_index: SlotIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
             conflicts: ConflictStore::new(seed),
             removal: None,
             replay_set: ReplaySet::new(seed),
-            quota: Quota::new(&config),
+            committed_height: Height(0),
+            quota: Quota::new(config.max_transaction_count, config.max_bytes),
+            post_dated_quota: Quota::new(config.max_post_dated_count, config.max_post_dated_bytes),
+            fees: None,
             origins: OriginTable::default(),
             miss_filter: MissFilter::default(),
             config,
@@ -153,9 +177,9 @@ impl Mempool {
         self.queues.entries.get_count()
     }
 
-    /// Leaves out the accounts whose first transaction is post-dated.
+    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity.
     pub fn get_selectable_count(&self) -> usize {
-        self.get_transaction_count() - self.queues.deferred_count
+        self.queues.queued_count
     }
 
     pub fn get_prefix_bits(&self) -> u32 {
@@ -264,57 +288,14 @@ impl Mempool {
         }
     }
 
-    /// Adds `transaction`, which validator `origin` admitted. A pending transaction is never evicted.
+    /// Adds `transaction`, which validator `origin` admitted. It evicts nothing, and does not check the fee.
     pub fn insert_transaction(
         &mut self,
         transaction: VerifiedTransaction,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
-        self.remove_expired(EXPIRIES_PER_INSERTION);
-        let (window, is_local) = (transaction.get_window(), self.own_index == Some(origin));
-        let (id, verdict) = (transaction.get_id(), self.check_novelty(&transaction));
-        if verdict != Ok(Inserted::New) {
-            if verdict == Err(AdmissionError::NonceConflict)
-                && !is_local
-                && self.find_conflicting(&id).is_none()
-            {
-                self.conflicts.insert_transaction(transaction, self.get_prefix(&id), origin);
-            }
-            return verdict;
-        }
-        let latest_valid_from = now.wall.max(self.replay_set.get_committed_time())
-            + self.config.max_valid_from_lead
-            + if is_local { Duration::ZERO } else { CLOCK_TOLERANCE };
-        if window.valid_from > latest_valid_from {
-            return Err(AdmissionError::NotYetValid);
-        }
-        let weight = self.quota.get_weight(transaction.get_size());
-        self.quota.check_usage(Usage {
-            transaction_weight: weight,
-            account_weight: self.queues.get_account_weight(transaction.get_signer()),
-            origin_weight: self.origins.get_origin(origin).weight,
-            is_local,
-        })?;
-        self.quota.used_weight += weight;
-        self.origins.get_origin_mut(origin).weight += weight;
-        let (prefix, nonce_key) = (self.get_prefix(&id), transaction.get_nonce_key());
-        let priority = (self.classify)(transaction.get_payload());
-        let slot = self.queues.push_entry(Arrival { transaction, origin, priority, weight, now });
-        self.prefix_index.insert_slot(prefix, slot);
-        self.nonce_index.insert_slot(nonce_key, slot);
-        self.expiry_index.insert_slot(window.expires_at, slot);
-        Ok(Inserted::New)
-    }
-
-    fn remove_slot(&mut self, slot: Slot) {
-        let weight = self.quota.get_weight(self.get_slot_transaction(slot).get_size());
-        let entry = self.queues.remove_entry(slot, weight);
-        self.prefix_index.remove_slot(self.get_prefix(&entry.transaction.get_id()), slot);
-        self.nonce_index.remove_slot(entry.transaction.get_nonce_key(), slot);
-        self.expiry_index.remove_slot(entry.transaction.get_window().expires_at, slot);
-        self.quota.used_weight -= weight;
-        self.origins.get_origin_mut(entry.origin).weight -= weight;
+        self.insert_entry(transaction, None, origin, now)
     }
 
     fn remove_expired(&mut self, max_count: usize) {

@@ -1,4 +1,4 @@
-//! Per-origin accounting: the weight in the pool, and the extra age that recent misses have earned.
+//! The extra age that recent misses have added to each origin's transactions.
 
 use std::time::Duration;
 
@@ -12,7 +12,6 @@ const DECAY_RATIO: u32 = 1000;
 
 #[derive(Clone, Copy, Default)]
 pub struct Origin {
-    pub weight: usize,
     /// When the extra age will have decayed to zero.
     penalty_ends_at: MonotonicTime,
     ignores_misses_until: MonotonicTime,

@@ -1,20 +1,32 @@
-//! One FIFO queue of transactions per account, and the order in which the accounts are served.
-//!
-//! Every account with a pending transaction is in exactly one lane. Accounts whose first transaction is not
-//! yet valid are in `Lane::Deferred`, where selection never visits them.
+//! One queue of transactions per account, in ascending order of `valid_from`, and the order in which the
+//! accounts are served. Every account with a queued transaction is in exactly one lane.
 
-use std::collections::BTreeSet;
 use std::iter;
-use std::time::Duration;
 
-use jonquil_types::{Address, MonotonicTime, Now, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{Address, MonotonicTime, Priority, Timestamp, ValidatorIndex, VerifiedTransaction};
 
 use super::containers::{Arena, Slot, SlotIndex};
+use super::fees::Reservation;
 
-/// A `valid_from` this close to the block time or the local clock is not deferred: the next block may reach it.
-const DEFERRAL_MARGIN: Duration = Duration::from_millis(500);
+/// Queue entries that each arrival allows its account to search for the positions of late arrivals. Without a
+/// limit, an account that shuffles `valid_from` would cost quadratic time.
+const SEARCH_STEPS_PER_ARRIVAL: u32 = 16;
 const NEXT: usize = 0;
 const PREVIOUS: usize = 1;
+
+/// Orders the transactions of one signer: by `valid_from`, and then by arrival.
+pub type SortKey = (Timestamp, u64);
+
+/// The structure through which selection reaches an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Location {
+    /// The queue of its signer.
+    Queue,
+    /// The `PostDatedSet`, which the entry leaves only with the pool.
+    PostDated,
+    /// No structure, because the entry is being moved or its fee is in doubt. It still serves reconstruction.
+    Suspended,
+}
 
 pub struct Entry {
     pub transaction: VerifiedTransaction,
@@ -23,9 +35,18 @@ pub struct Entry {
     pub arrived_at: MonotonicTime,
     /// Position in the order of arrival.
     pub arrival_index: u64,
+    /// A copy, so that ordering entries does not read their transactions.
+    pub valid_from: Timestamp,
+    pub location: Location,
+    /// Set once the funding of the transaction has been read and found sufficient.
+    pub reservation: Option<Reservation>,
+    pub links: QueueLinks,
+}
+
+/// The position of an entry in `Location::Queue`.
+#[derive(Clone, Copy, Default)]
+pub struct QueueLinks {
     pub next: Option<Slot>,
-    /// A copy, so that scheduling the account does not read the transaction.
-    valid_from: Timestamp,
     previous: Option<Slot>,
     account: Slot,
 }
@@ -36,59 +57,48 @@ pub enum Lane {
     High,
     /// The other accounts, in the same order.
     Normal,
-    /// By the `valid_from` of the first transaction.
-    Deferred,
 }
 
 struct Account {
     address: Address,
     first: Slot,
     last: Slot,
+    /// The last entry that was inserted before another one. A delayed run of transactions continues after it.
+    last_late_arrival: Option<Slot>,
+    search_step_count: u32,
     weight: usize,
-    entry_count: u32,
     high_count: u32,
     /// `None` only while the account is being moved.
     lane: Option<Lane>,
-    /// The sort key in `Lane::Deferred`.
-    deferred_until: Timestamp,
-    /// In the other lanes, indexed by `NEXT` and `PREVIOUS`.
+    /// The adjacent accounts of the lane, indexed by `NEXT` and `PREVIOUS`.
     neighbors: [Option<Slot>; 2],
 }
 
-/// A transaction that passed admission.
-pub struct Arrival {
-    pub transaction: VerifiedTransaction,
-    pub origin: ValidatorIndex,
-    pub priority: Priority,
-    pub weight: usize,
-    pub now: Now,
-}
-
 pub struct AccountQueues {
+    /// All entries of the pool, whatever their location.
     pub entries: Arena<Entry>,
-    /// Entries of the accounts in `Lane::Deferred`.
-    pub deferred_count: usize,
+    /// The number of entries in `Location::Queue`.
+    pub queued_count: usize,
     accounts: Arena<Account>,
     account_index: SlotIndex,
-    /// For `Lane::High` and `Lane::Normal`, the account at which a traversal in each direction starts.
+    /// For each lane, the account at which a traversal in each direction starts.
     lane_ends: [[Option<Slot>; 2]; 2],
-    deferred_accounts: BTreeSet<(Timestamp, Slot)>,
-    arrival_count: u64,
-    /// Accounts whose first transaction is valid from a later time are deferred.
-    deferral_time: Timestamp,
+}
+
+impl Entry {
+    pub fn get_sort_key(&self) -> SortKey {
+        (self.valid_from, self.arrival_index)
+    }
 }
 
 impl AccountQueues {
     pub fn new(seed: u64) -> Self {
         Self {
             entries: Arena::new(),
-            deferred_count: 0,
+            queued_count: 0,
             accounts: Arena::new(),
             account_index: SlotIndex::new(seed),
             lane_ends: Default::default(),
-            deferred_accounts: BTreeSet::new(),
-            arrival_count: 0,
-            deferral_time: Timestamp(0),
         }
     }
 
@@ -108,7 +118,7 @@ impl AccountQueues {
         self.account_index.find_slots(address).take(1).for_each(|slot| self.accounts.prefetch_value(slot));
     }
 
-    /// Returns the first entry of each account in `lane`, which is not `Lane::Deferred`.
+    /// Returns the first entry of each account in `lane`.
     pub fn iter_first_entries(&self, lane: Lane, is_reversed: bool) -> impl Iterator<Item = Slot> {
         let direction = if is_reversed { PREVIOUS } else { NEXT };
         let get_neighbor = move |slot: &Slot| self.accounts[*slot].neighbors[direction];
@@ -116,39 +126,54 @@ impl AccountQueues {
             .map(|slot| self.accounts[slot].first)
     }
 
-    pub fn push_entry(&mut self, arrival: Arrival) -> Slot {
-        let Arrival { transaction, origin, priority, weight, now } = arrival;
-        self.deferral_time = self.deferral_time.max(now.wall + DEFERRAL_MARGIN);
+    /// Adds the entry at `slot` to the queue of its signer.
+    pub fn enqueue_entry(&mut self, slot: Slot, weight: usize) {
+        let Entry { ref transaction, priority, .. } = self.entries[slot];
         let address = transaction.get_signer();
-        let existing_slot = self.find_account(address);
-        let account_slot = existing_slot.unwrap_or_else(|| self.create_account(address));
-        let previous = existing_slot.map(|slot| self.accounts[slot].last);
-        self.arrival_count += 1;
-        let slot = self.entries.insert_value(Entry {
-            valid_from: transaction.get_window().valid_from,
-            transaction,
-            origin,
-            priority,
-            arrived_at: now.monotonic,
-            arrival_index: self.arrival_count,
-            next: None,
-            previous,
-            account: account_slot,
-        });
-        let account = &mut self.accounts[account_slot];
-        match previous {
-            Some(previous) => self.entries[previous].next = Some(slot),
+        let links = match self.find_account(address) {
+            Some(account) => self.find_position(account, self.entries[slot].get_sort_key()),
+            None => QueueLinks { next: None, previous: None, account: self.create_account(address) },
+        };
+        (self.entries[slot].links, self.entries[slot].location) = (links, Location::Queue);
+        let account = &mut self.accounts[links.account];
+        match links.previous {
+            Some(previous) => self.entries[previous].links.next = Some(slot),
             None => account.first = slot,
         }
-        account.last = slot;
-        account.weight += weight;
-        account.entry_count += 1;
-        self.deferred_count += usize::from(account.lane == Some(Lane::Deferred));
-        account.high_count += u32::from(priority == Priority::High);
-        if previous.is_none() || (priority == Priority::High && account.lane == Some(Lane::Normal)) {
-            self.reschedule_account(account_slot);
+        match links.next {
+            Some(next) => {
+                (self.entries[next].links.previous, account.last_late_arrival) = (Some(slot), Some(slot))
+            }
+            None => account.last = slot,
         }
-        slot
+        self.queued_count += 1;
+        account.weight += weight;
+        account.high_count += u32::from(priority == Priority::High);
+        if account.lane.is_none() || (priority == Priority::High && account.lane == Some(Lane::Normal)) {
+            self.reschedule_account(links.account);
+        }
+    }
+
+    /// Returns the position after the account's entries up to `sort_key`. An account that has used up its
+    /// search steps gets the position that the search has reached.
+    fn find_position(&mut self, account_slot: Slot, sort_key: SortKey) -> QueueLinks {
+        let (account, entries) = (&mut self.accounts[account_slot], &self.entries);
+        account.search_step_count = account.search_step_count.saturating_add(SEARCH_STEPS_PER_ARRIVAL);
+        let is_earlier = |slot: &Slot| entries[*slot].get_sort_key() <= sort_key;
+        if !is_earlier(&account.last) && !is_earlier(&account.first) {
+            return QueueLinks { next: Some(account.first), previous: None, account: account_slot };
+        }
+        let mut candidates = iter::once(account.last).chain(account.last_late_arrival);
+        let mut slot = candidates.find(is_earlier).unwrap_or(account.last);
+        let get_closer_slot = |slot| {
+            let links = entries[slot].links;
+            if is_earlier(&slot) { links.next.filter(is_earlier) } else { links.previous }
+        };
+        while let Some(closer_slot) = get_closer_slot(slot).filter(|_| account.search_step_count > 0) {
+            slot = closer_slot;
+            account.search_step_count -= 1;
+        }
+        QueueLinks { next: entries[slot].links.next, previous: Some(slot), account: account_slot }
     }
 
     fn create_account(&mut self, address: Address) -> Slot {
@@ -156,11 +181,11 @@ impl AccountQueues {
             address,
             first: 0,
             last: 0,
+            last_late_arrival: None,
+            search_step_count: 0,
             weight: 0,
-            entry_count: 0,
             high_count: 0,
             lane: None,
-            deferred_until: Timestamp(0),
             neighbors: [None; 2],
         };
         let slot = self.accounts.insert_value(account);
@@ -168,35 +193,34 @@ impl AccountQueues {
         slot
     }
 
-    /// Removes the entry at `slot`. Removing an account's first entry uses up the account's turn.
-    pub fn remove_entry(&mut self, slot: Slot, weight: usize) -> Entry {
-        let entry = self.entries.remove_value(slot);
-        let account = &mut self.accounts[entry.account];
+    /// Takes the entry at `slot` out of its queue. Taking an account's first entry uses up the account's turn.
+    pub fn dequeue_entry(&mut self, slot: Slot, weight: usize) {
+        let Entry { links, priority, .. } = self.entries[slot];
+        self.entries[slot].location = Location::Suspended;
+        let account = &mut self.accounts[links.account];
+        self.queued_count -= 1;
         account.weight -= weight;
-        account.entry_count -= 1;
-        self.deferred_count -= usize::from(account.lane == Some(Lane::Deferred));
-        account.high_count -= u32::from(entry.priority == Priority::High);
-        match (entry.previous, entry.next) {
+        account.high_count -= u32::from(priority == Priority::High);
+        account.last_late_arrival.take_if(|late_slot| *late_slot == slot);
+        match (links.previous, links.next) {
             (None, None) => {
-                self.leave_lane(entry.account);
-                let account = self.accounts.remove_value(entry.account);
-                self.account_index.remove_slot(account.address, entry.account);
-                return entry;
+                self.leave_lane(links.account);
+                let account = self.accounts.remove_value(links.account);
+                return self.account_index.remove_slot(account.address, links.account);
             }
             (None, Some(next)) => account.first = next,
             (Some(previous), None) => account.last = previous,
             (Some(_), Some(_)) => {}
         }
-        if let Some(previous) = entry.previous {
-            self.entries[previous].next = entry.next;
+        if let Some(previous) = links.previous {
+            self.entries[previous].links.next = links.next;
         }
-        if let Some(next) = entry.next {
-            self.entries[next].previous = entry.previous;
+        if let Some(next) = links.next {
+            self.entries[next].links.previous = links.previous;
         }
-        if entry.previous.is_none() || (account.lane == Some(Lane::High) && account.high_count == 0) {
-            self.reschedule_account(entry.account);
+        if links.previous.is_none() || (account.lane == Some(Lane::High) && account.high_count == 0) {
+            self.reschedule_account(links.account);
         }
-        entry
     }
 
     /// Returns the link that leads on in `direction` from the account at `from`, or into `lane` for `None`.
@@ -214,13 +238,8 @@ impl AccountQueues {
 
     fn leave_lane(&mut self, account_slot: Slot) {
         let account = &mut self.accounts[account_slot];
-        match (account.lane.take(), account.neighbors) {
-            (None, _) => {}
-            (Some(Lane::Deferred), _) => {
-                self.deferred_accounts.remove(&(account.deferred_until, account_slot));
-                self.deferred_count -= account.entry_count as usize;
-            }
-            (Some(lane), neighbors) => self.link_accounts(lane, neighbors[PREVIOUS], neighbors[NEXT]),
+        if let (Some(lane), neighbors) = (account.lane.take(), account.neighbors) {
+            self.link_accounts(lane, neighbors[PREVIOUS], neighbors[NEXT]);
         }
     }
 
@@ -228,24 +247,9 @@ impl AccountQueues {
     fn reschedule_account(&mut self, account_slot: Slot) {
         self.leave_lane(account_slot);
         let account = &mut self.accounts[account_slot];
-        let valid_from = self.entries[account.first].valid_from;
-        if valid_from > self.deferral_time {
-            (account.lane, account.deferred_until) = (Some(Lane::Deferred), valid_from);
-            self.deferred_accounts.insert((valid_from, account_slot));
-            self.deferred_count += account.entry_count as usize;
-        } else {
-            let lane = if account.high_count > 0 { Lane::High } else { Lane::Normal };
-            account.lane = Some(lane);
-            self.link_accounts(lane, self.lane_ends[lane as usize][PREVIOUS], Some(account_slot));
-            self.link_accounts(lane, Some(account_slot), None);
-        }
-    }
-
-    /// Activates at most `max_count` deferred accounts that are valid at `time` or shortly after it.
-    pub fn activate_accounts(&mut self, time: Timestamp, max_count: usize) {
-        self.deferral_time = time + DEFERRAL_MARGIN;
-        let due_accounts = self.deferred_accounts.range(..=(self.deferral_time, Slot::MAX));
-        let account_slots: Vec<_> = due_accounts.take(max_count).map(|item| item.1).collect();
-        account_slots.into_iter().for_each(|slot| self.reschedule_account(slot));
+        let lane = if account.high_count > 0 { Lane::High } else { Lane::Normal };
+        account.lane = Some(lane);
+        self.link_accounts(lane, self.lane_ends[lane as usize][PREVIOUS], Some(account_slot));
+        self.link_accounts(lane, Some(account_slot), None);
     }
 }

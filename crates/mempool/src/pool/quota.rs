@@ -1,9 +1,11 @@
-//! Shares of the pool's capacity.
+//! Shares of one of the pool's two capacities: that for post-dated transactions, or that for the others.
 //!
 //! An account or origin may hold a fixed multiple of the space that is still *free*. A flood therefore
 //! stops before the pool is full, however many senders take part, and a sender that holds less gets in.
 
-use super::{AdmissionError, MempoolConfig};
+use jonquil_types::ValidatorIndex;
+
+use super::AdmissionError;
 
 /// One account holds at most the free space divided by this: 1/9 of an otherwise empty pool.
 const ACCOUNT_DIVISOR: usize = 8;
@@ -15,26 +17,45 @@ const HEADROOM_DIVISOR: usize = 10;
 const LOCAL_RESERVE_DIVISOR: usize = 64;
 
 /// Counts weights. A transaction weighs its size, but at least `min_weight`, so that one sum enforces both
-/// `max_bytes` and `max_transaction_count`.
+/// `max_bytes` and `max_count`.
 pub struct Quota {
     min_weight: usize,
     capacity: usize,
-    pub used_weight: usize,
+    used_weight: usize,
+    /// The part of `used_weight` of each origin.
+    origin_weights: Vec<usize>,
 }
 
 /// The weights that bear on one admission.
 pub struct Usage {
     pub transaction_weight: usize,
     pub account_weight: usize,
-    pub origin_weight: usize,
+    pub origin: ValidatorIndex,
     pub is_local: bool,
 }
 
 impl Quota {
-    pub fn new(config: &MempoolConfig) -> Self {
-        let max_count = config.max_transaction_count.min(u32::MAX as usize);
-        let min_weight = (config.max_bytes / max_count.max(1)).max(1);
-        Self { min_weight, capacity: config.max_bytes.min(min_weight * max_count), used_weight: 0 }
+    pub fn new(max_count: usize, max_bytes: usize) -> Self {
+        // The slots of both capacities together must fit in 32 bits.
+        let max_count = max_count.min(u32::MAX as usize / 2);
+        let min_weight = (max_bytes / max_count.max(1)).max(1);
+        Self {
+            min_weight,
+            capacity: max_bytes.min(min_weight * max_count),
+            used_weight: 0,
+            origin_weights: Vec::new(),
+        }
+    }
+
+    pub fn add_weight(&mut self, origin: ValidatorIndex, weight: usize) {
+        self.origin_weights.resize(self.origin_weights.len().max(origin.to_usize() + 1), 0);
+        self.origin_weights[origin.to_usize()] += weight;
+        self.used_weight += weight;
+    }
+
+    pub fn subtract_weight(&mut self, origin: ValidatorIndex, weight: usize) {
+        self.origin_weights[origin.to_usize()] -= weight;
+        self.used_weight -= weight;
     }
 
     pub fn get_weight(&self, size: usize) -> usize {
@@ -50,14 +71,36 @@ impl Quota {
         } else {
             free_weight
         };
-        if usage.transaction_weight > free_weight
-            || usage.origin_weight / ORIGIN_MULTIPLIER > available_weight
-        {
+        let origin_weight = self.origin_weights.get(usage.origin.to_usize()).unwrap_or(&0);
+        if usage.transaction_weight > free_weight || origin_weight / ORIGIN_MULTIPLIER > available_weight {
             Err(AdmissionError::MempoolFull)
         } else if usage.account_weight > available_weight / ACCOUNT_DIVISOR {
             Err(AdmissionError::AccountLimit)
         } else {
             Ok(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MempoolConfig;
+
+    #[test]
+    fn one_node_admits_a_million_post_dated_transactions_by_default() {
+        let (config, origin) = (MempoolConfig::default(), ValidatorIndex(0));
+        let mut quota = Quota::new(config.max_post_dated_count, config.max_post_dated_bytes);
+        let weight = quota.get_weight(250);
+        for index in 0..1_000_000 {
+            let usage = Usage {
+                transaction_weight: weight,
+                account_weight: index / 100 * weight,
+                origin,
+                is_local: true,
+            };
+            assert_eq!(quota.check_usage(usage), Ok(()), "transaction {index}");
+            quota.add_weight(origin, weight);
         }
     }
 }

@@ -6,10 +6,10 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
+use jonquil_types::probing::{Cell, Table};
 use jonquil_types::{NonceKey, Timestamp};
 
 use super::containers::{SHARD_COUNT, get_shard_index};
-use super::table::{Cell, Table};
 
 /// Room for the next insertion, whatever the number of records.
 const SPARE_CELL_COUNT: usize = 8;

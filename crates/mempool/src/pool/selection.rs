@@ -1,17 +1,18 @@
-//! Chooses the transactions of a proposal in two steps: a round robin over the accounts allocates the
-//! space, then priority and arrival decide the order. Both steps keep each account's own order.
+//! Chooses the transactions of a proposal in two steps. A round robin over the accounts allocates the space, and
+//! matured post-dated transactions get what it leaves. Then priority, arrival and `valid_from` decide the order.
 
 use std::collections::VecDeque;
 use std::iter;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{Block, MonotonicTime, NonceKey, Now, Priority, Timestamp, Transaction};
+use jonquil_types::{Block, MonotonicTime, NonceKey, Now, Timestamp, Transaction};
 
 use super::Mempool;
 use super::containers::Slot;
+use super::ordering::order_transactions;
 use super::queues::{Entry, Lane};
 
 /// `High` accounts that are served per `Normal` account, so that neither lane can starve the other.
@@ -23,6 +24,9 @@ const MAX_SKIPPED_COUNT: usize = 65_536;
 /// The block counts as full after this many transactions did not fit in `max_bytes`.
 const MAX_OVERSIZED_COUNT: usize = 64;
 const READ_AHEAD_COUNT: usize = 8;
+/// Matured transactions that precede the round robin, so that a few scheduled ones do not expire while all blocks
+/// are full. They take at most one in this many transactions of a small block.
+const MATURED_RESERVE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SelectionRequest<'a> {
@@ -42,6 +46,16 @@ struct Cursor {
     owed_turn_count: usize,
 }
 
+/// What became of an entry that was offered to the block.
+enum Offer {
+    Selected,
+    /// The entry is in the parent or outside its window, and its account's later entries go ahead.
+    Skipped,
+    /// The entry is too young, or too large for the rest of the block. Its account's later entries wait for it,
+    /// because a cancel that overtakes an order voids it. The wait is short: the account keeps its turn.
+    Postponed,
+}
+
 struct Selection<'a> {
     mempool: &'a Mempool,
     request: SelectionRequest<'a>,
@@ -49,6 +63,8 @@ struct Selection<'a> {
     parent_nonces: HashSet<NonceKey, FixedState>,
     /// Account number and entry, in the order of allocation.
     selected: Vec<(usize, &'a Entry)>,
+    /// The selected post-dated entries.
+    matured: Vec<&'a Entry>,
     selected_bytes: usize,
     skipped_count: usize,
     oversized_count: usize,
@@ -61,7 +77,6 @@ impl Mempool {
         request.max_count = request.max_count.min(MAX_BLOCK_TRANSACTIONS);
         request.max_bytes = request.max_bytes.min(MAX_BLOCK_BYTES);
         self.remove_committed(usize::MAX);
-        self.queues.activate_accounts(request.block_time, request.max_count);
         let mut parent_nonces = HashSet::with_hasher(FixedState::with_seed(self.seed));
         let parent_transactions = request.uncommitted_parent.map_or(&[][..], Block::get_transactions);
         parent_nonces.extend(parent_transactions.iter().map(Transaction::get_nonce_key));
@@ -71,15 +86,30 @@ impl Mempool {
             now: now.monotonic,
             parent_nonces,
             selected: Vec::new(),
+            matured: Vec::new(),
             selected_bytes: 0,
             skipped_count: 0,
             oversized_count: 0,
         };
+        let mut matured_slots = self.post_dated.iter_matured(request.block_time);
+        selection.add_matured(
+            &mut matured_slots,
+            MATURED_RESERVE_COUNT.min(request.max_count / MATURED_RESERVE_COUNT),
+        );
         let account_count = selection.allocate_space();
-        order_transactions(&selection.selected, account_count)
+        selection.add_matured(self.prefetch_entries(matured_slots), request.max_count);
+        let account_count = selection.merge_matured(account_count);
+        order_transactions(selection.selected, account_count)
     }
 
-    /// Returns the first entry of each active account, in the order in which the accounts are served.
+    /// Yields `slots`, each after its entry and its transaction have been prefetched.
+    fn prefetch_entries(&self, slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = Slot> {
+        let entries = &self.queues.entries;
+        let slots = read_ahead(slots.inspect(|slot| entries.prefetch_value(*slot)));
+        read_ahead(slots.inspect(|slot| entries[*slot].transaction.prefetch_header()))
+    }
+
+    /// Returns the first entry of each account, in the order in which the accounts are served.
     fn iter_scheduled_entries(&self) -> impl Iterator<Item = Slot> {
         // After a mass expiry the front of each lane is expired until enough commits have removed it.
         let is_reversed = self.expiry_index.find_expired(self.replay_set.get_committed_time()).is_some();
@@ -103,21 +133,50 @@ fn read_ahead<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
     })
 }
 
-impl Selection<'_> {
+impl<'a> Selection<'a> {
+    fn has_space(&self) -> bool {
+        self.selected.len() + self.matured.len() < self.request.max_count
+            && self.skipped_count < MAX_SKIPPED_COUNT
+            && self.oversized_count < MAX_OVERSIZED_COUNT
+    }
+
+    /// Takes from `slots` until `matured` has `max_count` entries.
+    fn add_matured(&mut self, mut slots: impl Iterator<Item = Slot>, max_count: usize) {
+        while self.matured.len() < max_count
+            && self.has_space()
+            && let Some(slot) = slots.next()
+        {
+            let entry = &self.mempool.queues.entries[slot];
+            match self.offer_entry(entry) {
+                Offer::Selected => self.matured.push(entry),
+                Offer::Skipped => {}
+                Offer::Postponed => return,
+            }
+        }
+    }
+
+    /// Moves `matured` into `selected`, which has `account_count` accounts. Returns the new number of accounts.
+    fn merge_matured(&mut self, mut account_count: usize) -> usize {
+        if self.matured.is_empty() {
+            return account_count;
+        }
+        let mut numbers = HashMap::with_hasher(FixedState::with_seed(self.mempool.seed));
+        numbers.extend(self.selected.iter().map(|(number, entry)| (entry.transaction.get_signer(), *number)));
+        for entry in self.matured.drain(..) {
+            let number = *numbers.entry(entry.transaction.get_signer()).or_insert(account_count);
+            account_count = account_count.max(number + 1);
+            self.selected.push((number, entry));
+        }
+        account_count
+    }
+
     /// Fills `selected`, and returns the number of accounts visited.
     fn allocate_space(&mut self) -> usize {
         let entries = &self.mempool.queues.entries;
-        let first_entries =
-            self.mempool.iter_scheduled_entries().inspect(|slot| entries.prefetch_value(*slot));
-        let mut first_entries = read_ahead(
-            read_ahead(first_entries).inspect(|slot| entries[*slot].transaction.prefetch_header()),
-        );
+        let mut first_entries = self.mempool.prefetch_entries(self.mempool.iter_scheduled_entries());
         let mut cursors = VecDeque::new();
         let mut account_count = 0;
-        while self.selected.len() < self.request.max_count
-            && self.skipped_count < MAX_SKIPPED_COUNT
-            && self.oversized_count < MAX_OVERSIZED_COUNT
-        {
+        while self.has_space() {
             let new_cursor = first_entries.next().map(|slot| {
                 account_count += 1;
                 Cursor { slot, account_number: account_count - 1, owed_turn_count: 0 }
@@ -138,23 +197,36 @@ impl Selection<'_> {
             return Some(cursor);
         }
         let entry = &self.mempool.queues.entries[cursor.slot];
-        let (window, size) = (entry.transaction.get_window(), entry.transaction.get_size());
+        match self.offer_entry(entry) {
+            Offer::Selected => {
+                self.selected.push((cursor.account_number, entry));
+                cursor.owed_turn_count = (entry.transaction.get_size() - 1) / TURN_BYTES;
+            }
+            Offer::Skipped => {}
+            Offer::Postponed => return None,
+        }
+        Some(Cursor { slot: entry.links.next?, ..cursor })
+    }
+
+    /// Charges the size of `entry` to the block if the result is `Selected`.
+    fn offer_entry(&mut self, entry: &Entry) -> Offer {
+        let size = entry.transaction.get_size();
         if self.parent_nonces.contains(&entry.transaction.get_nonce_key()) {
-            // The parent has served this turn. Its size bounds how often this happens.
-        } else if window.expires_at <= self.request.block_time {
+            // The size of the parent bounds how often this happens.
+            Offer::Skipped
+        } else if !entry.transaction.get_window().contains_time(self.request.block_time) {
             self.skipped_count += 1;
-        } else if window.valid_from > self.request.block_time || !self.has_min_age(entry) {
+            Offer::Skipped
+        } else if !self.has_min_age(entry) {
             self.skipped_count += 1;
-            return None;
+            Offer::Postponed
         } else if self.selected_bytes + size > self.request.max_bytes {
             self.oversized_count += 1;
-            return None;
+            Offer::Postponed
         } else {
-            self.selected.push((cursor.account_number, entry));
             self.selected_bytes += size;
-            cursor.owed_turn_count = (size - 1) / TURN_BYTES;
+            Offer::Selected
         }
-        Some(Cursor { slot: entry.next?, ..cursor })
     }
 
     fn has_min_age(&self, entry: &Entry) -> bool {
@@ -167,30 +239,4 @@ impl Selection<'_> {
             + origins.get_origin(entry.origin).get_extra_age(self.now)
             <= self.now
     }
-}
-
-/// Orders the block in three sections, each by arrival: every account's leading `High` transactions; what
-/// remains up to each account's last `High` transaction; and the rest, which are all `Normal`.
-fn order_transactions(selected: &[(usize, &Entry)], account_count: usize) -> Vec<Transaction> {
-    let mut first_normal_indexes = vec![u64::MAX; account_count];
-    let mut last_high_indexes = vec![0; account_count];
-    for &(account, entry) in selected {
-        match entry.priority {
-            Priority::High => last_high_indexes[account] = entry.arrival_index,
-            Priority::Normal => {
-                first_normal_indexes[account] = first_normal_indexes[account].min(entry.arrival_index)
-            }
-        }
-    }
-    let build_sort_item = |&(account, entry): &(usize, &Entry)| {
-        let section = match entry.arrival_index {
-            index if index < first_normal_indexes[account] => 0_u8,
-            index if index <= last_high_indexes[account] => 1,
-            _ => 2,
-        };
-        ((section, entry.arrival_index), Transaction::clone(&entry.transaction))
-    };
-    let mut items: Vec<_> = selected.iter().map(build_sort_item).collect();
-    items.sort_unstable_by_key(|item| item.0);
-    items.into_iter().map(|item| item.1).collect()
 }

@@ -1,5 +1,6 @@
 //! Admission, lookup and replay protection, and a comparison with a reference model.
 
+mod fees;
 mod fixture;
 mod selection;
 
@@ -144,7 +145,7 @@ fn random_histories_agree_with_the_reference_model() {
         let mut fixture = Fixture::new(MempoolConfig { prefix_bits: 4, ..Default::default() });
         let mut used_until = BTreeMap::<NonceKey, Timestamp>::new();
         let mut pending = Vec::<Transaction>::new();
-        let mut pipelined = Vec::new();
+        let (mut pipelined, mut post_dated) = (Vec::new(), Vec::new());
         for _ in 0..200 {
             let time_ms = fixture.time_ms + 200 + if rng.random_ratio(1, 60) { 4_294_000 } else { 0 };
             let is_used = |item: &Transaction, time| {
@@ -168,6 +169,7 @@ fn random_histories_agree_with_the_reference_model() {
                 let is_new = !is_used(&item, build_time(fixture.time_ms))
                     && pending.iter().all(|other| other.get_nonce_key() != item.get_nonce_key());
                 assert_eq!(fixture.try_insert(&item, rng.random_range(0..3)) == Ok(Inserted::New), is_new);
+                post_dated.extend((valid_from > fixture.time_ms + 500).then(|| Transaction::clone(&item)));
                 pending.extend(is_new.then(|| item.into_inner()));
             }
             let is_pipelined = time_ms == fixture.time_ms + 200 && rng.random_ratio(3, 4);
@@ -192,18 +194,43 @@ fn random_histories_agree_with_the_reference_model() {
                     && !used_until.get(&item.get_nonce_key()).is_some_and(is_live)
             });
             assert_eq!(fixture.mempool.get_transaction_count(), pending.len(), "seed {seed}");
-            assert_account_prefixes(&pipelined, &pending, build_time(time_ms + 200));
+            assert_account_prefixes(&pipelined, &pending, &post_dated, build_time(time_ms + 200));
         }
     }
 }
 
-/// Asserts that each account's part of `selected` is a prefix of its unexpired `pending` transactions.
-fn assert_account_prefixes(selected: &[Transaction], pending: &[Transaction], time: Timestamp) {
+/// Asserts that each account's part of `selected` is a prefix of its valid `pending` transactions, in ascending
+/// order of `valid_from`. The transactions in `post_dated` need only keep that order.
+fn assert_account_prefixes(
+    selected: &[Transaction],
+    pending: &[Transaction],
+    post_dated: &[Transaction],
+    time: Timestamp,
+) {
     for signer in selected.iter().map(Transaction::get_signer) {
         let is_relevant =
-            |item: &&Transaction| item.get_signer() == signer && item.get_window().expires_at > time;
-        let queue: Vec<_> = pending.iter().filter(is_relevant).collect();
-        assert!(queue.starts_with(&selected.iter().filter(is_relevant).collect::<Vec<_>>()));
+            |item: &&Transaction| item.get_signer() == signer && item.get_window().contains_time(time);
+        assert!(selected.iter().filter(is_relevant).is_sorted_by_key(|item| item.get_window().valid_from));
+        let is_queued = |item: &&Transaction| is_relevant(item) && !post_dated.contains(item);
+        let mut queue: Vec<_> = pending.iter().filter(is_queued).collect();
+        queue.sort_by_key(|item| item.get_window().valid_from);
+        assert!(queue.starts_with(&selected.iter().filter(is_queued).collect::<Vec<_>>()));
+    }
+}
+
+#[test]
+fn post_dated_transactions_have_their_own_capacity() {
+    let config =
+        MempoolConfig { max_transaction_count: 1000, max_post_dated_count: 1000, ..Default::default() };
+    let mut fixture = Fixture::new(config);
+    for window_ms in [100_000..110_000, 0..10_000] {
+        let mut count_accepted = |get_account: fn(u64) -> u64| {
+            let sign_item = |index| {
+                sign_with_window(get_account(index), window_ms.start + index, NORMAL, window_ms.clone())
+            };
+            (1..).take_while(|index| fixture.try_insert(&sign_item(*index), OWN_INDEX).is_ok()).count()
+        };
+        assert_eq!([count_accepted(|_| 0), count_accepted(|index| index)], [101, 700]);
     }
 }
 
@@ -235,5 +262,5 @@ fn unfinished_commit_is_invisible_except_in_the_counts() {
     assert!(!fixture.mempool.has_unfinished_commit());
 
     fixture.mempool.commit_block(&build_block(50_000, Vec::new()));
-    assert_eq!(fixture.mempool.get_selectable_count(), 32);
+    assert_eq!((fixture.mempool.get_selectable_count(), fixture.select_at(50_001, 100).len()), (30, 32));
 }

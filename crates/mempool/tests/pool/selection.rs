@@ -3,6 +3,9 @@
 use jonquil_mempool::{MempoolConfig, MissReport, SelectionRequest};
 
 use jonquil_types::ValidatorIndex;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 
@@ -95,14 +98,71 @@ fn large_transactions_use_several_turns_and_respect_max_bytes() {
 }
 
 #[test]
-fn a_post_dated_transaction_delays_only_its_own_account() {
+fn a_transaction_that_is_not_yet_valid_holds_back_nothing() {
+    for valid_from_ms in [400, 5000] {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        fixture.insert_new(&sign_with_window(1, 0, NORMAL, valid_from_ms..9000));
+        fixture.insert_new(&sign_payload(1, 1, HIGH));
+        fixture.insert_new(&sign_payload(2, 2, NORMAL));
+        assert_eq!(get_nonces(&fixture.commit_next_block(9)), [1, 2]);
+        assert_eq!(fixture.select_at(valid_from_ms - 1, 9), []);
+        assert_eq!(get_nonces(&fixture.select_at(valid_from_ms, 9)), [0]);
+    }
+}
+
+#[test]
+fn an_oversized_transaction_delays_its_account_by_one_block() {
     let mut fixture = Fixture::new(MempoolConfig::default());
-    fixture.insert_new(&sign_with_window(1, 0, NORMAL, 5000..9000));
-    fixture.insert_new(&sign_payload(1, 1, HIGH));
-    fixture.insert_new(&sign_payload(2, 2, NORMAL));
-    assert_eq!(get_nonces(&fixture.commit_next_block(9)), [2]);
-    assert_eq!(fixture.select_at(4999, 9), []);
-    assert_eq!(get_nonces(&fixture.select_at(5000, 9)), [0, 1]);
+    (10..50).for_each(|account| fixture.insert_new(&sign_payload(account, account, NORMAL)));
+    fixture.insert_new(&sign_payload(1, 0, &[0; 8000]));
+    fixture.insert_new(&sign_payload(1, 1, NORMAL));
+    for (time_ms, expected) in [(100, Vec::from_iter(10..50)), (200, vec![0, 1, 100])] {
+        let request = SelectionRequest { max_bytes: 9000, ..build_request(time_ms, 1000) };
+        let selected = fixture.mempool.select_transactions(request, build_now(time_ms));
+        assert_eq!(get_nonces(&selected), expected);
+        fixture.mempool.commit_block(&build_block(time_ms, selected));
+        fixture.insert_new(&sign_payload(10, time_ms, NORMAL));
+    }
+}
+
+#[test]
+fn blocks_list_the_transactions_of_a_signer_by_valid_from() {
+    let interleaved_runs = (0..200).flat_map(|index| [300 + index, 100 + index]);
+    let mut shuffled = Vec::from_iter(0..500);
+    shuffled.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
+    // A shuffle uses up the search steps of the queue, so only the order inside one block is certain.
+    for (arrivals, max_count) in
+        [((0..500).rev().collect(), 7), ((0..100).chain(interleaved_runs).collect(), 7), (shuffled, 500)]
+    {
+        let mut fixture = Fixture::new(MempoolConfig::default());
+        fixture.time_ms = 1000;
+        for nonce in arrivals {
+            fixture.insert_new(&sign_with_window(
+                1,
+                nonce,
+                [NORMAL, HIGH][nonce as usize % 2],
+                nonce..60_000,
+            ));
+        }
+        let blocks = (0..500_usize.div_ceil(max_count)).map(|_| fixture.commit_next_block(max_count));
+        assert_eq!(get_nonces(&blocks.flatten().collect::<Vec<_>>()), Vec::from_iter(0..500));
+    }
+}
+
+#[test]
+fn matured_transactions_use_spare_capacity_and_keep_the_order_of_their_signer() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..300)
+        .for_each(|account| fixture.insert_new(&sign_with_window(account, account, NORMAL, 5000..60_000)));
+    fixture.time_ms = 6000;
+    fixture.insert_new(&sign_with_window(0, 1000, HIGH, 5001..60_000));
+    (1001..1041).for_each(|account| fixture.insert_new(&sign_payload(account, account, NORMAL)));
+    assert_eq!(fixture.mempool.get_selectable_count(), 41);
+    assert_eq!(
+        get_nonces(&fixture.commit_next_block(32)),
+        Vec::from_iter([0, 1000, 1].into_iter().chain(1001..1030))
+    );
+    assert_eq!(get_nonces(&fixture.commit_next_block(32)), Vec::from_iter((2..23).chain(1030..1041)));
 }
 
 #[test]

@@ -5,10 +5,10 @@ use std::iter;
 
 use prefetch_index::prefetch_index;
 
-const CACHE_LINE_BYTES: usize = 64;
-
 pub trait Cell: Copy {
     const EMPTY: Self;
+    /// A prefetch covers the home cell and this many cells after it, which span at most one cache line.
+    const PREFETCH_COUNT: usize = 64 / size_of::<Self>();
 
     fn is_empty(&self) -> bool;
 
@@ -32,6 +32,15 @@ impl<T: Cell> Table<T> {
         self.cells.len()
     }
 
+    pub fn get_item_count(&self) -> usize {
+        self.item_count
+    }
+
+    /// Moves the items to `cell_count` cells, which they must not fill.
+    pub fn resize_cells(&mut self, cell_count: usize) {
+        std::mem::replace(self, Self::new(cell_count)).iter_items().for_each(|item| self.insert_item(item));
+    }
+
     pub fn is_full(&self) -> bool {
         (self.item_count + 1) * 4 > self.cells.len() * 3
     }
@@ -48,7 +57,7 @@ impl<T: Cell> Table<T> {
     pub fn prefetch_cells(&self, hash: u32) {
         let index = self.get_home_index(hash);
         prefetch_index(&self.cells, index);
-        prefetch_index(&self.cells, index + CACHE_LINE_BYTES / size_of::<T>());
+        prefetch_index(&self.cells, index + T::PREFETCH_COUNT);
     }
 
     pub fn iter_items(&self) -> impl Iterator<Item = T> + Clone {

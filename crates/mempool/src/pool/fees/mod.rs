@@ -1,0 +1,185 @@
+//! Keeps the transactions that cannot pay their fee out of the pool and out of own blocks.
+//!
+//! The pool never reads the state. Its owner hands each [`FeeJob`] to a worker that does, and passes the
+//! reports back in the same order. A chain without a fee needs no job.
+
+mod audit_schedule;
+mod draft;
+mod reservations;
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use jonquil_types::{
+    Block, BlockId, Funding, Height, MonotonicTime, Now, TransactionId, ValidatorIndex, VerifiedTransaction,
+};
+
+use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
+pub use self::draft::ProposalDraft;
+pub(super) use self::reservations::Reservation;
+use self::reservations::Reservations;
+use super::containers::Slot;
+use super::queues::{Entry, Location};
+use super::{AdmissionError, Inserted, Mempool};
+
+#[derive(Clone, Debug)]
+pub enum FeeJob {
+    /// Reads the funding of client transactions before their admission.
+    Submission { token: u64, transactions: Vec<VerifiedTransaction> },
+    /// Reads the funding of pending transactions.
+    Audit(Vec<VerifiedTransaction>),
+    /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
+    /// parent of `draft`, and include each block that the committed state may still lack.
+    Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block> },
+}
+
+/// Answers the [`FeeJob`] of the same name.
+#[derive(Clone, Debug)]
+pub enum FeeReport {
+    /// For [`Mempool::insert_funded`].
+    Submission { token: u64, transactions: Vec<VerifiedTransaction>, funding: FundingList },
+    /// For [`Mempool::finish_audit`].
+    Audit(FundingList),
+    /// For [`ProposalDraft::finish_check`] and [`Mempool::remove_unpaid`].
+    Proposal { draft_id: BlockId, block: Arc<Block>, unpaid_ids: Vec<TransactionId> },
+}
+
+/// The funding of each transaction of a job, in order, in the committed state of `height`.
+#[derive(Clone, Debug)]
+pub struct FundingList {
+    pub height: Height,
+    pub items: Vec<Funding>,
+}
+
+/// The state that the pool has only on a chain with a fee.
+pub(super) struct FeeState {
+    reservations: Reservations,
+    schedule: AuditSchedule,
+    /// The entries of the running audit.
+    audited_ids: Vec<EntryId>,
+    removed_count: u64,
+}
+
+impl FeeState {
+    pub fn reserve_fee(&mut self, funding: &Funding, location: Location) -> Option<Reservation> {
+        self.reservations.reserve_fee(funding, location == Location::PostDated)
+    }
+
+    pub fn record_insertion(&mut self, slot: Slot, entry: &Entry) {
+        self.schedule.record_arrival(slot, entry);
+    }
+
+    pub fn record_removal(&mut self, entry: &Entry, committed_height: Height) {
+        if let Some(reservation) = entry.reservation {
+            self.reservations.settle_reservation(reservation, committed_height);
+        }
+    }
+}
+
+impl Mempool {
+    /// Sets the fee of each transaction. The pool must be empty.
+    pub fn set_fee(&mut self, fee: u64) {
+        self.fees = NonZeroU64::new(fee).map(|fee| FeeState {
+            reservations: Reservations::new(fee, self.seed),
+            schedule: AuditSchedule::new(self.seed),
+            audited_ids: Vec::new(),
+            removed_count: 0,
+        });
+    }
+
+    pub fn has_fee(&self) -> bool {
+        self.fees.is_some()
+    }
+
+    /// Returns how many pending transactions were removed because they could not pay.
+    pub fn get_unpayable_count(&self) -> u64 {
+        self.fees.as_ref().map_or(0, |fees| fees.removed_count)
+    }
+
+    /// Like [`Self::insert_transactions`], but refuses a transaction that its payer cannot pay for.
+    pub fn insert_funded(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        funding: &FundingList,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Vec<Result<Inserted, AdmissionError>> {
+        self.release_settled(funding.height);
+        let insert_transaction = |(transaction, item): (VerifiedTransaction, _)| {
+            let result = self.insert_entry(transaction.clone(), Some(item), origin, now);
+            if result != Err(AdmissionError::InsufficientFee) || !self.has_unfinished_commit() {
+                return result;
+            }
+            // The balance may already lack what the transactions of the last block still reserve.
+            self.remove_committed(usize::MAX);
+            self.release_settled(funding.height);
+            self.insert_entry(transaction, Some(item), origin, now)
+        };
+        transactions.into_iter().zip(&funding.items).map(insert_transaction).collect()
+    }
+
+    fn release_settled(&mut self, state_height: Height) {
+        if let Some(fees) = &mut self.fees {
+            fees.reservations.release_settled(state_height);
+        }
+    }
+
+    /// Returns the audit that is due. Call it after each event, and at least 20 times a second.
+    pub fn poll_audit(&mut self, now: MonotonicTime) -> Option<FeeJob> {
+        let (fees, entries) = (self.fees.as_mut()?, &self.queues.entries);
+        let ids = Some(fees.schedule.begin_audit(entries, now)).filter(|ids| !ids.is_empty())?;
+        ids.iter().for_each(|id| entries[id.slot].transaction.prefetch_header());
+        let transactions = ids.iter().map(|id| entries[id.slot].transaction.clone()).collect();
+        fees.audited_ids = ids;
+        Some(FeeJob::Audit(transactions))
+    }
+
+    /// Renews the reservations of the audited transactions, oldest first, and removes those that get none.
+    pub fn finish_audit(&mut self, funding: &FundingList, now: MonotonicTime) {
+        self.remove_committed(usize::MAX);
+        self.release_settled(funding.height);
+        let (Some(fees), entries) = (&mut self.fees, &mut self.queues.entries) else { return };
+        fees.schedule.end_audit();
+        let mut audited: Vec<_> = fees.audited_ids.drain(..).zip(&funding.items).collect();
+        audited.retain(|(id, _)| id.find_entry(entries).is_some());
+        for reservation in audited.iter().filter_map(|(id, _)| entries[id.slot].reservation.take()) {
+            fees.reservations.release_reservation(reservation);
+        }
+        for (id, item) in &audited {
+            entries[id.slot].reservation = fees.reserve_fee(item, entries[id.slot].location);
+        }
+        audited.into_iter().for_each(|(id, _)| self.apply_audit_result(id, now));
+    }
+
+    fn apply_audit_result(&mut self, id: EntryId, now: MonotonicTime) {
+        let slot = id.slot;
+        let Entry { reservation, arrived_at, origin, .. } = self.queues.entries[slot];
+        if reservation.is_some() {
+            self.set_suspended(slot, false);
+        } else if arrived_at + AUDIT_AGE <= now {
+            self.remove_unpayable(slot, now);
+        } else if let Some(fees) = &mut self.fees {
+            // The origin may have seen a payment that this node has not committed yet.
+            fees.schedule.suspect_origin(origin, now);
+            fees.schedule.schedule_retry(id, now);
+            self.set_suspended(slot, true);
+        }
+    }
+
+    /// Removes the transactions that would have paid no fee in an own block, so that no later one selects them.
+    pub fn remove_unpaid(&mut self, ids: &[TransactionId], now: MonotonicTime) {
+        for id in ids {
+            if let Some(slot) = self.find_by_id(id) {
+                self.remove_unpayable(slot, now);
+            }
+        }
+    }
+
+    fn remove_unpayable(&mut self, slot: Slot, now: MonotonicTime) {
+        if let Some(fees) = &mut self.fees {
+            fees.schedule.suspect_origin(self.queues.entries[slot].origin, now);
+            fees.removed_count += 1;
+        }
+        self.remove_slot(slot);
+    }
+}

@@ -1,0 +1,135 @@
+//! The checks of one insertion, and the bookkeeping of an entry that enters or leaves the pool.
+
+use std::time::Duration;
+
+use jonquil_types::{Funding, Now, Transaction, ValidatorIndex, VerifiedTransaction};
+
+use super::containers::Slot;
+use super::queues::{Entry, Location};
+use super::quota::{Quota, Usage};
+use super::{AdmissionError, Inserted, Mempool};
+
+/// Expired transactions that one insertion removes, so that expiry keeps up with any arrival rate.
+const EXPIRIES_PER_INSERTION: usize = 2;
+/// How far the clock of an origin may be ahead of the local clock.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+/// A transaction is post-dated if it arrives more than this long before its `valid_from`.
+const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
+
+impl Mempool {
+    /// Without `funding`, the fee is left to audits and to the check of own blocks.
+    pub(super) fn insert_entry(
+        &mut self,
+        transaction: VerifiedTransaction,
+        funding: Option<&Funding>,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Result<Inserted, AdmissionError> {
+        self.remove_expired(EXPIRIES_PER_INSERTION);
+        let (id, verdict) = (transaction.get_id(), self.check_novelty(&transaction));
+        if verdict != Ok(Inserted::New) {
+            if verdict == Err(AdmissionError::NonceConflict)
+                && self.own_index != Some(origin)
+                && self.find_conflicting(&id).is_none()
+            {
+                self.conflicts.insert_transaction(transaction, self.get_prefix(&id), origin);
+            }
+            return verdict;
+        }
+        let location = self.choose_location(&transaction, origin, now)?;
+        let reservation = (self.fees.as_mut().zip(funding))
+            .map(|(fees, funding)| fees.reserve_fee(funding, location).ok_or(AdmissionError::InsufficientFee))
+            .transpose()?;
+        self.arrival_count += 1;
+        self.store_entry(Entry {
+            origin,
+            priority: (self.classify)(transaction.get_payload()),
+            arrived_at: now.monotonic,
+            arrival_index: self.arrival_count,
+            valid_from: transaction.get_window().valid_from,
+            location,
+            reservation,
+            links: Default::default(),
+            transaction,
+        });
+        Ok(Inserted::New)
+    }
+
+    /// Returns the location for `transaction`, if the quota of that location admits it.
+    fn choose_location(
+        &mut self,
+        transaction: &Transaction,
+        origin: ValidatorIndex,
+        now: Now,
+    ) -> Result<Location, AdmissionError> {
+        let (signer, is_local) = (transaction.get_signer(), self.own_index == Some(origin));
+        let lead = transaction.get_window().valid_from - now.wall.max(self.replay_set.get_committed_time());
+        let tolerance = if is_local { Duration::ZERO } else { CLOCK_TOLERANCE };
+        if lead.saturating_sub(tolerance) > self.config.max_valid_from_lead {
+            return Err(AdmissionError::NotYetValid);
+        }
+        let (location, account_weight) = if lead > POST_DATING_MARGIN {
+            (Location::PostDated, self.post_dated.get_signer_weight(signer))
+        } else {
+            (Location::Queue, self.queues.get_account_weight(signer))
+        };
+        let quota = self.get_quota_mut(location);
+        let transaction_weight = quota.get_weight(transaction.get_size());
+        quota.check_usage(Usage { transaction_weight, account_weight, origin, is_local })?;
+        Ok(location)
+    }
+
+    fn get_quota_mut(&mut self, location: Location) -> &mut Quota {
+        if location == Location::PostDated { &mut self.post_dated_quota } else { &mut self.quota }
+    }
+
+    fn store_entry(&mut self, entry: Entry) {
+        let Entry { ref transaction, location, origin, .. } = entry;
+        let (prefix, nonce_key) = (self.get_prefix(&transaction.get_id()), transaction.get_nonce_key());
+        let (expires_at, quota) = (transaction.get_window().expires_at, self.get_quota_mut(location));
+        let weight = quota.get_weight(transaction.get_size());
+        quota.add_weight(origin, weight);
+        let slot = self.queues.entries.insert_value(entry);
+        self.prefix_index.insert_slot(prefix, slot);
+        self.nonce_index.insert_slot(nonce_key, slot);
+        self.expiry_index.insert_slot(expires_at, slot);
+        if let Some(fees) = &mut self.fees {
+            fees.record_insertion(slot, &self.queues.entries[slot]);
+        }
+        match location {
+            Location::Queue => self.queues.enqueue_entry(slot, weight),
+            Location::PostDated => self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight),
+            Location::Suspended => {}
+        }
+    }
+
+    pub(super) fn remove_slot(&mut self, slot: Slot) {
+        let Entry { ref transaction, location, origin, .. } = self.queues.entries[slot];
+        let (size, quota) = (transaction.get_size(), self.get_quota_mut(location));
+        let weight = quota.get_weight(size);
+        quota.subtract_weight(origin, weight);
+        match location {
+            Location::Queue => self.queues.dequeue_entry(slot, weight),
+            Location::PostDated => self.post_dated.remove_slot(slot, &self.queues.entries[slot], weight),
+            Location::Suspended => {}
+        }
+        if let Some(fees) = &mut self.fees {
+            fees.record_removal(&self.queues.entries[slot], self.committed_height);
+        }
+        let transaction = self.queues.entries.remove_value(slot).transaction;
+        self.prefix_index.remove_slot(self.get_prefix(&transaction.get_id()), slot);
+        self.nonce_index.remove_slot(transaction.get_nonce_key(), slot);
+        self.expiry_index.remove_slot(transaction.get_window().expires_at, slot);
+    }
+
+    /// Moves the entry at `slot` between its queue and `Location::Suspended`. A post-dated entry stays.
+    pub(super) fn set_suspended(&mut self, slot: Slot, is_suspended: bool) {
+        let Entry { ref transaction, location, .. } = self.queues.entries[slot];
+        let weight = self.quota.get_weight(transaction.get_size());
+        match (location, is_suspended) {
+            (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),
+            (Location::Suspended, false) => self.queues.enqueue_entry(slot, weight),
+            _ => {}
+        }
+    }
+}

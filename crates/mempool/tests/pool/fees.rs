@@ -1,0 +1,189 @@
+//! Reservations at the origin, and audits of pending transactions.
+
+use std::collections::BTreeMap;
+
+use jonquil_mempool::{AdmissionError, FeeJob, FundingList, Inserted, MempoolConfig};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::{Address, Funding, Height, ValidatorIndex, VerifiedTransaction, hash_parts};
+
+use crate::fixture::*;
+
+const FEE: u128 = 10;
+const REMOVAL_PREFIX: &[u8] = b"remove";
+const ACCEPTED: Result<Inserted, AdmissionError> = Ok(Inserted::New);
+const REFUSED: Result<Inserted, AdmissionError> = Err(AdmissionError::InsufficientFee);
+
+/// A pool with the state that its fee worker reads. A payload of 8 bytes is a transfer amount.
+struct FeeFixture {
+    pool: Fixture,
+    balances: BTreeMap<Address, u128>,
+    /// The account of each trade key.
+    grants: BTreeMap<Address, Address>,
+    state_height: Height,
+    audited_count: usize,
+}
+
+fn derive_address(account: u64) -> Address {
+    derive_account_key(0, account).get_public_key()
+}
+
+impl FeeFixture {
+    fn new(balances: &[(u64, u128)]) -> Self {
+        let mut pool = Fixture::new(MempoolConfig::default());
+        pool.mempool.set_fee(FEE as u64);
+        let balances =
+            balances.iter().map(|(account, balance)| (derive_address(*account), *balance)).collect();
+        Self { pool, balances, grants: BTreeMap::new(), state_height: Height(0), audited_count: 0 }
+    }
+
+    fn read_funding(&self, transactions: &[VerifiedTransaction]) -> FundingList {
+        let read_item = |transaction: &VerifiedTransaction| {
+            let (signer, payload) = (transaction.get_signer(), transaction.get_payload());
+            let payer = self.grants.get(&signer).copied().unwrap_or(signer);
+            Funding {
+                payer,
+                balance: self.balances.get(&payer).copied().unwrap_or(0),
+                transfer_amount: payload.try_into().map_or(0, u64::from_le_bytes),
+                removal: payload.starts_with(REMOVAL_PREFIX).then(|| hash_parts(&[payload])),
+            }
+        };
+        FundingList { height: self.state_height, items: transactions.iter().map(read_item).collect() }
+    }
+
+    fn submit_transaction(&mut self, transaction: VerifiedTransaction) -> Result<Inserted, AdmissionError> {
+        let (funding, now) =
+            (self.read_funding(std::slice::from_ref(&transaction)), build_now(self.pool.time_ms));
+        self.pool.mempool.insert_funded(vec![transaction], &funding, ValidatorIndex(OWN_INDEX), now).remove(0)
+    }
+
+    fn run_audits_until(&mut self, end_ms: u64) {
+        for time_ms in self.pool.time_ms..=end_ms {
+            let now = build_now(time_ms).monotonic;
+            while let Some(FeeJob::Audit(transactions)) = self.pool.mempool.poll_audit(now) {
+                self.audited_count += transactions.len();
+                self.pool.mempool.finish_audit(&self.read_funding(&transactions), now);
+            }
+        }
+        self.pool.time_ms = end_ms;
+    }
+}
+
+#[test]
+fn an_origin_counts_the_pending_fees_and_transfers_of_all_keys_of_a_payer() {
+    let mut fixture = FeeFixture::new(&[(1, 3 * FEE + 50)]);
+    fixture.grants.insert(derive_address(2), derive_address(1));
+    let (overdraft, transfer) = (1000_u64.to_le_bytes(), 50_u64.to_le_bytes());
+    for (account, nonce, payload, expected) in [
+        (3, 0, NORMAL, REFUSED),
+        (1, 1, &overdraft, ACCEPTED),
+        (1, 2, &transfer, ACCEPTED),
+        (2, 3, NORMAL, ACCEPTED),
+        (1, 4, NORMAL, REFUSED),
+        (2, 5, NORMAL, REFUSED),
+        (2, 3, NORMAL, Ok(Inserted::AlreadyPending)),
+    ] {
+        assert_eq!(
+            fixture.submit_transaction(sign_payload(account, nonce, payload)),
+            expected,
+            "nonce {nonce}"
+        );
+    }
+    fixture.run_audits_until(20_000);
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(9)), [1, 2, 3]);
+}
+
+#[test]
+fn a_committed_fee_stays_reserved_until_the_state_has_its_block() {
+    let mut fixture = FeeFixture::new(&[(1, FEE)]);
+    let first = sign_payload(1, 0, NORMAL);
+    assert_eq!(fixture.submit_transaction(first.clone()), ACCEPTED);
+    let position =
+        jonquil_types::BlockPosition { height: Height(1), time: build_time(1), ..Default::default() };
+    fixture.pool.mempool.begin_commit(
+        jonquil_types::Block::new(position, Default::default(), vec![first.into_inner()]).into(),
+    );
+    assert_eq!(fixture.submit_transaction(sign_payload(1, 1, NORMAL)), REFUSED);
+    // The same block has credited another fee.
+    fixture.state_height = Height(1);
+    assert_eq!(fixture.submit_transaction(sign_payload(1, 1, NORMAL)), ACCEPTED);
+}
+
+#[test]
+fn each_existing_entry_has_one_free_removal() {
+    let mut fixture = FeeFixture::new(&[]);
+    let payloads = [b"remove1", b"remove1", b"remove2"];
+    let results =
+        [0, 1, 2].map(|nonce| fixture.submit_transaction(sign_payload(1, nonce, payloads[nonce as usize])));
+    assert_eq!(results, [ACCEPTED, REFUSED, ACCEPTED]);
+    (10..200).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, b"remove3")));
+    fixture.run_audits_until(1100);
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(999)), [0, 2, 10]);
+}
+
+#[test]
+fn post_dated_transactions_reserve_nothing_from_current_ones_and_leave_with_the_funds() {
+    let mut fixture = FeeFixture::new(&[(1, FEE)]);
+    let sign_post_dated = |nonce, payload| sign_with_window(1, nonce, payload, 100_000..110_000);
+    assert_eq!(fixture.submit_transaction(sign_post_dated(0, NORMAL)), ACCEPTED);
+    assert_eq!(fixture.submit_transaction(sign_post_dated(1, NORMAL)), REFUSED);
+    assert_eq!(fixture.submit_transaction(sign_post_dated(2, b"remove1")), ACCEPTED);
+    fixture.run_audits_until(2000);
+    assert_eq!(fixture.submit_transaction(sign_payload(1, 3, NORMAL)), ACCEPTED);
+    assert_eq!(fixture.submit_transaction(sign_payload(1, 4, b"remove1")), ACCEPTED);
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(9)), [3, 4]);
+    fixture.balances.clear();
+    fixture.run_audits_until(8000);
+    assert_eq!(get_nonces(&fixture.pool.select_at(100_000, 9)), [2]);
+}
+
+#[test]
+fn unpayable_gossip_crowds_out_nothing() {
+    let mut fixture = FeeFixture::new(&[(1, 100 * FEE)]);
+    (100..700).for_each(|account| fixture.pool.insert_new(&sign_payload(account, account, HIGH)));
+    fixture.run_audits_until(10);
+    // The origin is now suspected, so its gossip is audited before it has the minimum age.
+    (700..800).for_each(|account| fixture.pool.insert_new(&sign_payload(account, account, HIGH)));
+    (0..5).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL)));
+    fixture.run_audits_until(10);
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(9)), [0, 1, 2, 3, 4]);
+    fixture.run_audits_until(1100);
+    assert_eq!(
+        (fixture.pool.mempool.get_transaction_count(), fixture.pool.mempool.get_unpayable_count()),
+        (0, 700)
+    );
+}
+
+#[test]
+fn gossip_that_precedes_the_local_commit_of_its_funds_is_kept() {
+    let mut fixture = FeeFixture::new(&[]);
+    (0..500).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL)));
+    fixture.run_audits_until(10);
+    assert_eq!(
+        (fixture.pool.mempool.get_transaction_count(), fixture.pool.mempool.get_selectable_count()),
+        (500, 0)
+    );
+    fixture.balances.insert(derive_address(1), 500 * FEE);
+    fixture.run_audits_until(300);
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(999)), Vec::from_iter(0..500));
+}
+
+#[test]
+fn a_receiver_audits_only_a_sample_of_the_gossip_that_commits_in_time() {
+    let mut fixture = FeeFixture::new(&[(1, 10_000 * FEE)]);
+    for block_index in 0..10 {
+        (0..200)
+            .for_each(|index| fixture.pool.insert_new(&sign_payload(1, block_index * 200 + index, NORMAL)));
+        fixture.run_audits_until(fixture.pool.time_ms + 200);
+        assert_eq!(fixture.pool.commit_next_block(999).len(), 200);
+    }
+    assert!((1..2000 / 32).contains(&fixture.audited_count), "{} audits", fixture.audited_count);
+}
+
+#[test]
+fn a_transaction_that_an_own_block_leaves_out_is_not_selected_again() {
+    let mut fixture = FeeFixture::new(&[]);
+    let transactions = [0, 1].map(|nonce| sign_payload(1, nonce, NORMAL));
+    transactions.iter().for_each(|transaction| fixture.pool.insert_new(transaction));
+    fixture.pool.mempool.remove_unpaid(&[transactions[0].get_id()], build_now(0).monotonic);
+    assert_eq!(get_nonces(&fixture.pool.commit_next_block(1)), [1]);
+}
