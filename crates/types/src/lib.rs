@@ -1,5 +1,6 @@
 //! Wire types, hashing, signatures, certificates and limits that every other crate shares.
 
+mod backoff;
 mod block;
 mod block_nonces;
 mod caching_verifier;
@@ -31,6 +32,7 @@ mod validator_record;
 mod validators;
 mod vote;
 
+pub use backoff::*;
 pub use block::*;
 pub use block_nonces::*;
 pub use caching_verifier::*;
