@@ -166,6 +166,8 @@ impl FromStr for PublicKey {
         if decoded.hrp() != ADDRESS_PREFIX {
             return Err(build_error(format!("expected the prefix {ADDRESS_PREFIX}")));
         }
+        // The last data character has four padding bits. Ignoring them would give each address 16 spellings.
+        decoded.validate_segwit_padding().map_err(|error| build_error(error.to_string()))?;
         let bytes: Vec<u8> = decoded.byte_iter().collect();
         let byte_count = bytes.len();
         bytes.try_into().map(Self).map_err(|_| build_error(format!("expected 32 bytes, found {byte_count}")))

@@ -114,9 +114,12 @@ fn list_transaction_cases() -> Vec<Value> {
 }
 
 fn list_address_cases() -> Vec<Value> {
-    use bech32::{Bech32, Bech32m, Hrp, encode};
+    use bech32::{Bech32, Bech32m, ByteIterExt, Fe32, Fe32IterExt, Hrp, encode};
     let (address, prefix) = (get_address(SIGNER_INDEX), Hrp::parse_unchecked("jq"));
     let (text, expected) = (address.to_string(), Some(hex::encode(address.0)));
+    let mut digits: Vec<_> = address.0.into_iter().bytes_to_fes().collect();
+    *digits.last_mut().unwrap() += Fe32::P;
+    let padded = digits.into_iter().with_checksum::<Bech32m>(&prefix).chars().collect();
     let cases = [
         ("lower case", text.clone(), expected.clone()),
         ("upper case", text.to_uppercase(), expected),
@@ -125,6 +128,7 @@ fn list_address_cases() -> Vec<Value> {
         ("bech32 checksum", encode::<Bech32>(prefix, &address.0).unwrap(), None),
         ("another prefix", encode::<Bech32m>(Hrp::parse_unchecked("bc"), &address.0).unwrap(), None),
         ("31 bytes", encode::<Bech32m>(prefix, &address.0[1..]).unwrap(), None),
+        ("non-zero padding", padded, None),
     ];
     cases.map(|(name, text, expected)| json!({"name": name, "address": text, "expected": expected})).into()
 }
