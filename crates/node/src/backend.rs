@@ -42,7 +42,7 @@ pub(crate) struct NodeBackend {
 }
 
 /// A submission whose authentic transactions are with the engine.
-pub(crate) struct PendingSubmission {
+pub struct PendingSubmission {
     /// `Ok` stands for the next verdict of the engine.
     results: Vec<Result<Inserted, Refusal>>,
     reply: oneshot::Sender<Admission>,
@@ -154,7 +154,7 @@ impl Backend for NodeBackend {
 
 impl PendingSubmission {
     /// Also returns the transactions for `Event::Submit`.
-    pub(crate) fn new(
+    pub fn new(
         verified: Vec<Result<VerifiedTransaction, TransactionId>>,
         reply: oneshot::Sender<Admission>,
     ) -> (Self, Vec<VerifiedTransaction>) {
@@ -164,7 +164,7 @@ impl PendingSubmission {
         (Self { results: results.collect(), reply }, verified.into_iter().flatten().collect())
     }
 
-    pub(crate) fn send_reply(mut self, height: Height, verdicts: Vec<Result<Inserted, SubmissionError>>) {
+    pub fn send_reply(mut self, height: Height, verdicts: Vec<Result<Inserted, SubmissionError>>) {
         for (result, verdict) in self.results.iter_mut().filter(|result| result.is_ok()).zip(verdicts) {
             *result = verdict.map_err(Refusal::Engine);
         }

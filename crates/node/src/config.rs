@@ -123,8 +123,8 @@ pub(crate) fn count_cores() -> usize {
 
 impl ThreadSection {
     /// By default leaves one core to the threads for which a vote waits.
-    pub fn get_verification_count(&self) -> usize {
-        let default_count = (count_cores() - 1).clamp(1, MAX_DEFAULT_VERIFICATION_THREADS);
+    pub fn get_verification_count(&self, core_count: usize) -> usize {
+        let default_count = (core_count - 1).clamp(1, MAX_DEFAULT_VERIFICATION_THREADS);
         self.verification.map_or(default_count, NonZeroUsize::get)
     }
 }

@@ -23,7 +23,7 @@ use crate::monitoring::Monitor;
 use crate::workers::WorkerQueues;
 
 /// The status is also published after each commit and each change of phase.
-const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// The engine answers a submission at once. If a `Protocol` does not, the oldest is refused.
 const MAX_PENDING_SUBMISSIONS: usize = 4096;
 

@@ -72,18 +72,10 @@ impl FrameHandler for MessageDecoder {
         });
         let events = events.chain(self.undecodable_frames.drain(..));
         self.inbox.push_inputs(events.map(|(event, permit)| {
-            let lane = match &event {
-                Event::Message { .. } if self.channel == Channel::Consensus => Lane::Consensus,
-                Event::Message { message, .. } if matches!(message.as_message(), Message::Gossip(_)) => {
-                    Lane::Gossip
-                }
-                Event::Message { .. } => Lane::BlockData,
-                _ => {
-                    permit.throttle_sender(INVALID_MESSAGE_THROTTLE);
-                    Lane::Gossip
-                }
-            };
-            (lane, Input::Event(event, Some(permit)))
+            if !matches!(event, Event::Message { .. }) {
+                permit.throttle_sender(INVALID_MESSAGE_THROTTLE);
+            }
+            (Lane::for_peer_event(&event), Input::Event(event, Some(permit)))
         }));
     }
 }

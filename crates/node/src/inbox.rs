@@ -4,10 +4,10 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use jonquil_engine::Event;
+use jonquil_engine::{Event, Message};
 use jonquil_network::InboundPermit;
 use jonquil_rpc::Admission;
-use jonquil_types::{TransactionId, VerifiedTransaction};
+use jonquil_types::{Channel, TransactionId, VerifiedTransaction};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -20,7 +20,7 @@ const MAX_ADMISSION_WEIGHT: usize = 4096;
 
 /// Peer messages are bounded by their permits, and worker results by the jobs that the engine started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub enum Lane {
     /// The consensus channel, peer events and the results of workers.
     Consensus,
     /// The bulk channel except gossip: fragments, repair and sync.
@@ -31,7 +31,7 @@ pub(crate) enum Lane {
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
-pub(crate) enum Input {
+pub enum Input {
     /// The permit of a peer message is released once the engine has handled it.
     Event(Event, Option<InboundPermit>),
     Submission {
@@ -47,11 +47,24 @@ pub(crate) struct Inbox {
     admission_drained: Condvar,
 }
 
+/// The queues of the inbox, without its lock.
 #[derive(Default)]
-struct Lanes {
+pub struct Lanes {
     queues: [VecDeque<Input>; 4],
     weights: [usize; 4],
     is_closed: bool,
+}
+
+impl Lane {
+    /// Returns the lane of the event that a peer's frame has become.
+    pub fn for_peer_event(event: &Event) -> Self {
+        let Event::Message { message, .. } = event else { return Self::Gossip };
+        match message.as_message() {
+            message if message.get_channel() == Channel::Consensus => Self::Consensus,
+            Message::Gossip(_) => Self::Gossip,
+            _ => Self::BlockData,
+        }
+    }
 }
 
 impl Input {
@@ -66,6 +79,36 @@ impl Input {
     }
 }
 
+impl Lanes {
+    pub fn is_empty(&self) -> bool {
+        self.weights == [0; 4]
+    }
+
+    pub fn has_admission_capacity(&self) -> bool {
+        self.weights[Lane::Admission as usize] < MAX_ADMISSION_WEIGHT
+    }
+
+    pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
+        for (lane, input) in inputs {
+            self.weights[lane as usize] += input.get_weight();
+            self.queues[lane as usize].push_back(input);
+        }
+    }
+
+    pub fn take_batch(&mut self, batch: &mut Vec<(Lane, Input)>) {
+        for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission] {
+            let mut taken_weight = 0;
+            while taken_weight < BATCH_WEIGHTS[lane as usize]
+                && let Some(input) = self.queues[lane as usize].pop_front()
+            {
+                taken_weight += input.get_weight();
+                batch.push((lane, input));
+            }
+            self.weights[lane as usize] -= taken_weight;
+        }
+    }
+}
+
 impl Inbox {
     /// Never blocks, and wakes the engine thread at most once.
     pub(crate) fn push_inputs(&self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
@@ -73,10 +116,7 @@ impl Inbox {
         if lanes.is_closed {
             return;
         }
-        for (lane, input) in inputs {
-            lanes.weights[lane as usize] += input.get_weight();
-            lanes.queues[lane as usize].push_back(input);
-        }
+        lanes.push_inputs(inputs);
         drop(lanes);
         self.input_added.notify_one();
     }
@@ -86,29 +126,14 @@ impl Inbox {
     }
 
     pub(crate) fn wait_for_admission_capacity(&self) {
-        self.admission_drained.wait_while(&mut self.lanes.lock(), |lanes| {
-            lanes.weights[Lane::Admission as usize] >= MAX_ADMISSION_WEIGHT
-        });
+        self.admission_drained.wait_while(&mut self.lanes.lock(), |lanes| !lanes.has_admission_capacity());
     }
 
     /// Waits for input until `deadline` and appends one batch. Returns `false` once the inbox is closed.
     pub(crate) fn take_batch(&self, deadline: Instant, batch: &mut Vec<(Lane, Input)>) -> bool {
         let mut lanes = self.lanes.lock();
-        self.input_added.wait_while_until(
-            &mut lanes,
-            |lanes| !lanes.is_closed && lanes.weights == [0; 4],
-            deadline,
-        );
-        for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission] {
-            let mut taken_weight = 0;
-            while taken_weight < BATCH_WEIGHTS[lane as usize]
-                && let Some(input) = lanes.queues[lane as usize].pop_front()
-            {
-                taken_weight += input.get_weight();
-                batch.push((lane, input));
-            }
-            lanes.weights[lane as usize] -= taken_weight;
-        }
+        self.input_added.wait_while_until(&mut lanes, |lanes| !lanes.is_closed && lanes.is_empty(), deadline);
+        lanes.take_batch(batch);
         self.admission_drained.notify_all();
         !lanes.is_closed
     }

@@ -29,6 +29,14 @@ mod threads;
 mod validator;
 mod workers;
 
+/// The parts of a validator's threads that need no I/O. The simulator drives them on virtual time.
+pub mod queues {
+    pub use crate::admission::{AdmissionState, BatchSummary, SignatureBatch, SignatureCache};
+    pub use crate::backend::PendingSubmission;
+    pub use crate::engine_thread::STATUS_INTERVAL;
+    pub use crate::inbox::{Input, Lane, Lanes};
+}
+
 pub use config::*;
 pub use home::*;
 pub use jonquil_follower::{FeedConfig, FollowerConfig};

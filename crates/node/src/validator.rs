@@ -29,7 +29,8 @@ impl Node {
         let (chain_id, verifier) = (table.get_committee().chain_id, base.verifier.clone());
         let inbox = Arc::new(Inbox::default());
         let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
-        let verification_thread_count = home.config.threads.get_verification_count();
+        let verification_thread_count =
+            home.config.threads.get_verification_count(crate::config::count_cores());
         let admission = Arc::new(AdmissionVerifier::new(
             transaction_verifier.clone(),
             table.get_committee().validators.get_count(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use foldhash::quality::RandomState;
+use foldhash::quality::SeedableRandomState;
 use jonquil_exchange::classify_payload;
 use jonquil_rpc::Admission;
 use jonquil_types::{Priority, Transaction, ValidatorIndex};
@@ -77,7 +77,7 @@ pub struct Queues {
     job_count: u64,
     /// By the hash of an account: the number of the last job, not urgent, that has one of its transactions.
     last_job_numbers: Vec<u64>,
-    hasher: RandomState,
+    hasher: SeedableRandomState,
 }
 
 impl Job {
@@ -118,7 +118,7 @@ impl JobQueue {
 }
 
 impl Queues {
-    pub fn new(validator_count: usize) -> Self {
+    pub fn new(validator_count: usize, hasher: SeedableRandomState) -> Self {
         Self {
             submissions: JobQueue::default(),
             gossip: (0..validator_count).map(|_| JobQueue::default()).collect(),
@@ -127,7 +127,7 @@ impl Queues {
             gossip_transaction_count: 0,
             job_count: 0,
             last_job_numbers: vec![0; ACCOUNT_SLOT_COUNT],
-            hasher: RandomState::default(),
+            hasher,
         }
     }
 
@@ -248,7 +248,7 @@ mod tests {
 
     #[test]
     fn cancel_passes_only_the_transactions_of_other_accounts() {
-        let (mut queues, now) = (Queues::new(1), Instant::now());
+        let (mut queues, now) = (Queues::new(1, SeedableRandomState::fixed()), Instant::now());
         // Accounts with distinct slots, so that no collision changes the order.
         let mut slots = std::collections::BTreeSet::new();
         let get_slot = |account| queues.hasher.hash_one(derive_account_key(0, account).get_public_key());
@@ -282,7 +282,7 @@ mod tests {
 
     #[test]
     fn flood_is_bounded_and_does_not_displace_another_origin() {
-        let (mut queues, now) = (Queues::new(4), Instant::now());
+        let (mut queues, now) = (Queues::new(4, SeedableRandomState::fixed()), Instant::now());
         let flood = vec![sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &[0; 4_000]); 100];
         let build_client = || Source::Client(oneshot::channel().0);
         let mut push_flood = |source| queues.push_job(Job::new(source, flood.clone(), now));

@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{ChainId, Height, Priority, PublicKey, Timestamp, TransactionVerifier};
 
+use super::capacity::CapacityEstimator;
 use super::queues::Traffic;
+use super::throttle::Throttle;
+use super::usage::AccountUsage;
 use super::*;
+use crate::inbox::Input;
 
 const CHAIN_ID: ChainId = ChainId([1; 32]);
 const STEP_MS: usize = 10;
@@ -62,7 +67,7 @@ fn overload_refuses_single_items_but_not_a_resend() {
 #[test]
 fn rank_prefers_light_accounts_and_high_priority() {
     let now = Instant::now();
-    let (mut usage, account) = (AccountUsage::new(now), PublicKey([1; 32]));
+    let (mut usage, account) = (AccountUsage::new(SeedableRandomState::fixed(), now), PublicKey([1; 32]));
     let idle_rank = usage.compute_rank(account, Priority::Normal);
     (0..50).for_each(|_| usage.record_transaction(account));
     assert!(usage.compute_rank(account, Priority::High) < idle_rank);

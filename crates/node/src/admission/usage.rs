@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use foldhash::quality::RandomState;
+use foldhash::quality::SeedableRandomState;
 use jonquil_types::{Address, Priority};
 
 /// Accounts that share a counter are ranked by their sum. The hash is keyed, so nobody can choose to.
@@ -17,13 +17,13 @@ const RANK_LIMIT: f64 = NORMAL_RANK_OFFSET + u16::BITS as f64 + 1.0;
 
 pub struct AccountUsage {
     counters: Vec<u16>,
-    hasher: RandomState,
+    hasher: SeedableRandomState,
     halved_at: Instant,
 }
 
 impl AccountUsage {
-    pub fn new(now: Instant) -> Self {
-        Self { counters: vec![0; COUNTER_COUNT], hasher: RandomState::default(), halved_at: now }
+    pub fn new(hasher: SeedableRandomState, now: Instant) -> Self {
+        Self { counters: vec![0; COUNTER_COUNT], hasher, halved_at: now }
     }
 
     fn get_counter_index(&self, account: Address) -> usize {
