@@ -16,7 +16,9 @@ mod violation;
 pub use allocations::{Allocations, FILLER_ACCOUNTS};
 pub use arguments::{CheckArguments, LoadArguments, LoadOptions, Shard};
 pub use check::{CheckReport, check_records, run_check};
-pub use driver::{run_load, run_load_command};
+pub use driver::{
+    Request, RequestContent, Schedule, Signer, build_failover_order, list_regions, run_load, run_load_command,
+};
 pub use generator::{Generator, GeneratorConfig};
 pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};
 pub use read_load::{ReadLoadArguments, ReadLoadReport, run_read_load};

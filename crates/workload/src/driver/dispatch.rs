@@ -15,10 +15,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::RunClock;
 use super::endpoints::Endpoints;
-use super::recorder::{Event, RequestEvent, RequestKey, Step};
-use super::schedule::{Batch, ScheduleSummary};
+use super::recorder::{Event, RequestEvent, Step};
+use super::schedule::Batch;
 use super::signing::{Query, Request, RequestContent};
-use crate::surge::FairShareTracker;
+use crate::report::{RequestKey, RunDescription};
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
 const TICK: Duration = Duration::from_millis(1);
@@ -63,8 +63,7 @@ pub(super) fn start_dispatch(
     let threads = thread_endpoints.into_iter().map(start_thread).collect::<Result<_>>()?;
     thread::Builder::new().name("load-dispatch".into()).spawn(move || {
         // The recorder waits for the last event, so a panic must produce one too.
-        let dispatch =
-            std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, threads, account_count, clock));
+        let dispatch = std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, threads, clock));
         let summary =
             std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
         events.send(Event::ScheduleEnded(summary)).ok();
@@ -75,24 +74,18 @@ pub(super) fn start_dispatch(
 fn dispatch_batches(
     batches: &Receiver<Batch>,
     threads: Vec<ClientThread>,
-    account_count: u32,
     clock: RunClock,
-) -> Result<ScheduleSummary> {
-    let mut shares = FairShareTracker::new(account_count);
+) -> Result<RunDescription> {
     let summary = loop {
         let requests = match batches.recv().context("the schedule thread stopped")? {
             Batch::Requests(requests) => requests.recv().context("a signing thread stopped")?,
             Batch::End(summary) => break summary?,
         };
-        for mut request in requests {
-            if matches!(request.content, RequestContent::Transaction(_)) {
-                request.is_fair_cancel =
-                    shares.record_transaction(request.account, request.at_us) && request.is_cancel;
-            }
-            wait_until(clock, request.at_us);
+        for request in requests {
+            wait_until(clock, request.key.at_us);
             // One endpoint has one thread, which keeps each account's order. The factor separates the
             // regions' busiest endpoints.
-            let index = (request.region as usize * 11 + request.endpoint as usize) % threads.len();
+            let index = (request.key.region as usize * 11 + request.endpoint as usize) % threads.len();
             threads[index].requests.blocking_send(request).ok().context("a client thread stopped")?;
         }
     };
@@ -142,8 +135,7 @@ impl Dispatcher {
     }
 
     fn dispatch_request(self: &Arc<Self>, request: Request) -> Result<()> {
-        let Request { at_us, region, endpoint, account, is_cancel, is_fair_cancel, content } = request;
-        let key = RequestKey { at_us, region, account, is_cancel, is_fair_cancel };
+        let Request { key, endpoint, content } = request;
         let transaction_bytes = match &content {
             RequestContent::Transaction(transaction) => Some(transaction.get_size()),
             RequestContent::Read(_) => None,

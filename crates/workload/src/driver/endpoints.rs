@@ -23,7 +23,7 @@ pub(super) struct Endpoints {
 }
 
 /// Returns the region names in order of first appearance, which is what a record's `region` indexes.
-pub(super) fn list_regions(genesis: &Genesis) -> Vec<String> {
+pub fn list_regions(genesis: &Genesis) -> Vec<String> {
     let validators = genesis.validators.as_slice();
     let regions = genesis.validators.group_by_region();
     regions.iter().map(|members| validators[members[0].to_usize()].region.clone()).collect()
@@ -51,7 +51,7 @@ async fn wait_until_active(node: &Client) -> Result<(NodeStatus, Duration)> {
 /// `regions` holds the endpoints of each region, nearest region first; none is empty. The order is: the
 /// endpoint at `position`, the next of its region, and then one endpoint of each region in turn. Starting
 /// at `position` in every region spreads the requests of a failed region over the nearest one.
-fn build_failover_order(regions: &[&[usize]], position: usize) -> Vec<usize> {
+pub fn build_failover_order(regions: &[&[usize]], position: usize) -> Vec<usize> {
     let mut steps = Vec::new();
     for (region_rank, members) in regions.iter().enumerate() {
         for step in 0..members.len() {

@@ -29,18 +29,18 @@ use tokio::sync::oneshot;
 use self::dispatch::start_dispatch;
 use self::endpoints::Endpoints;
 pub(crate) use self::endpoints::fetch_status;
+pub use self::endpoints::{build_failover_order, list_regions};
 use self::monitor::Monitor;
 use self::recorder::{Event, Recorder};
-use self::schedule::{Schedule, ScheduleSummary};
-use self::signing::Signer;
-use crate::report::{Measurements, NodeFigures, NodeObservation, Part, RunDescription, RunWindow};
-use crate::{HistoryWriter, LoadArguments, LoadOptions, Report, Surge};
+pub use self::schedule::Schedule;
+pub use self::signing::{Request, RequestContent, Signer};
+use crate::report::{Measurements, NodeFigures, RunDescription};
+use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
 
 /// Time to sign the first requests, when no start time is given.
 const START_DELAY: Duration = Duration::from_millis(300);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_PER_CLIENT_THREAD: u32 = 10_000;
-const MAX_DEFAULT_WARM_UP_S: u64 = 5;
 const PREFLIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The start of the run on both clocks. After it is set, only the monotonic clock is read.
@@ -131,10 +131,8 @@ fn count_cores() -> usize {
 async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[String]) -> Result<Report> {
     let chain_id = genesis.compute_chain_id();
     let network_seed = find_network_seed(options.network_seed, genesis)?;
-    let region_names = endpoints::list_regions(genesis);
-    let part = Part { region_index: find_region(options, &region_names)?, shard: options.shard };
-    let schedule = Schedule::new(options, genesis.block_interval, part, region_names.len())?;
-    let (account_count, workload) = (schedule.header.account_count, schedule.description.clone());
+    let schedule = Schedule::new(options, genesis)?;
+    let (account_count, part) = (schedule.header.account_count, schedule.part);
     options.create_report_files()?;
     let history =
         options.history.as_ref().map(|path| HistoryWriter::create_file(path, chain_id)).transpose()?;
@@ -150,58 +148,19 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let batches = schedule.start_signing(signer, clock)?;
     let thread_endpoints = endpoints.create_copies(count_client_threads(options), genesis, addresses)?;
     let (events, stop_signal) = start_dispatch(thread_endpoints, batches, account_count, clock)?;
-    let mut recorder = Recorder::new(region_names, history);
-    let summary = record_events(&mut recorder, &events, clock, options).await?;
+    let mut recorder = Recorder::new(list_regions(genesis), history);
+    let run = record_events(&mut recorder, &events, clock, options).await?;
     drop((events, stop_signal));
 
-    let duration = Duration::from_micros(summary.duration_us);
-    let warm_up_s = choose_warm_up(options, duration, &mut warnings);
-    let measured = clock.started_at + Duration::from_secs(warm_up_s)..clock.started_at + duration;
-    let surge = options.get_surge();
-    let nodes = match monitor {
-        Some(monitor) => compute_node_figures(
-            &monitor.stop_polling().await?,
-            RunWindow { started_at: clock.started_at, measured },
-            surge,
-        ),
-        None => NodeFigures::default(),
-    };
-    let ScheduleSummary { transaction_count, duration_us } = summary;
-    let validator_count = genesis.validators.get_count();
-    let run = RunDescription {
-        chain_id,
-        validator_count,
-        workload,
-        transaction_count,
-        duration_us,
-        warm_up_s,
-        surge,
-    };
     let measurements =
         Measurements { run, started_at: clock.started_at, parts: vec![part], warnings, ..Default::default() };
+    let nodes = match monitor {
+        Some(monitor) => NodeFigures::for_run(&monitor.stop_polling().await?, &measurements),
+        None => NodeFigures::default(),
+    };
     let report = Report::new(recorder.complete_measurements(measurements)?, nodes);
     report.write_files(options)?;
     Ok(report)
-}
-
-/// Returns the initial seconds of a run of `duration` that the percentiles leave out.
-fn choose_warm_up(options: &LoadOptions, duration: Duration, warnings: &mut Vec<String>) -> u64 {
-    let warm_up_s = options.warm_up.unwrap_or((duration.as_secs() / 5).min(MAX_DEFAULT_WARM_UP_S));
-    if warm_up_s > 0 && warm_up_s as f64 >= duration.as_secs_f64() {
-        warnings
-            .push(format!("the warm-up of {warm_up_s} s covers the whole run, so there are no percentiles"));
-    }
-    warm_up_s
-}
-
-fn compute_node_figures(nodes: &[NodeObservation], window: RunWindow, surge: Option<Surge>) -> NodeFigures {
-    let mut figures = NodeFigures::new(nodes, &window);
-    if let Some(seconds) = surge.map(|surge| surge.get_seconds()) {
-        let to_time = |second| window.started_at + Duration::from_secs(second);
-        let surge_window = RunWindow { measured: to_time(seconds.start)..to_time(seconds.end), ..window };
-        figures.surge_commit_gap_ms = NodeFigures::new(nodes, &surge_window).commit_gap_ms;
-    }
-    figures
 }
 
 pub(crate) fn find_network_seed(network_seed: Option<u64>, genesis: &Genesis) -> Result<u64> {
@@ -209,15 +168,6 @@ pub(crate) fn find_network_seed(network_seed: Option<u64>, genesis: &Genesis) ->
     network_seed.or_else(chain_seed).with_context(|| {
         format!("chain_name {:?} is not insecure-testnet-SEED; pass --network-seed", genesis.chain_name)
     })
-}
-
-fn find_region(options: &LoadOptions, region_names: &[String]) -> Result<Option<usize>> {
-    let find_index = |region: &String| {
-        (region_names.iter().position(|name| name.eq_ignore_ascii_case(region)))
-            .or_else(|| region.parse().ok().filter(|index| *index < region_names.len()))
-            .with_context(|| format!("--region {region:?} is none of {region_names:?}, nor an index of one"))
-    };
-    options.region.as_ref().map(find_index).transpose()
 }
 
 /// Without this check, a wrong account count or seed would only show as failed receipts.
@@ -247,23 +197,23 @@ async fn record_events(
     events: &crossbeam_channel::Receiver<Event>,
     clock: RunClock,
     options: &LoadOptions,
-) -> Result<ScheduleSummary> {
+) -> Result<RunDescription> {
     let progress = build_progress_bar(options);
     let mut end = None;
     loop {
         tokio::time::sleep(RECORDING_INTERVAL).await;
         for event in events.try_iter().take(events.len()) {
             match event {
-                Event::ScheduleEnded(summary) => end = Some((summary?, Instant::now())),
+                Event::ScheduleEnded(run) => end = Some((run?, Instant::now())),
                 Event::Request(event) => recorder.record_event(event)?,
             }
         }
         progress.set_position(clock.read_elapsed_us() / 1_000_000);
         progress.set_message(recorder.format_progress());
-        if let Some((summary, ended_at)) = end
+        if let Some((run, ended_at)) = &end
             && (recorder.count_outstanding() == 0 || ended_at.elapsed() >= options.drain_timeout)
         {
-            return Ok(summary);
+            return Ok(run.clone());
         }
     }
 }

@@ -2,26 +2,21 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use jonquil_client::{ClientError, Confirmation, Outcome, VerificationError, VerifiedHeader};
 use jonquil_exchange::Receipt;
-use jonquil_types::{Counters, Height, TransactionId};
+use jonquil_types::{Height, TransactionId};
 
-use super::schedule::ScheduleSummary;
 use crate::check::ShownBlocks;
-use crate::report::{Counts, Measurements, Tally};
+use crate::report::{Counts, Measurements, OutcomeTallies, RequestKey, RunDescription};
 use crate::violation::ViolationLog;
 use crate::{HistoryEvent, HistoryWriter, ReceiptDigest, ViolationKind};
-
-/// Finer buckets would make up most of the report.
-const LATENCY_RESOLUTION_US: u64 = 100;
 
 pub(super) enum Event {
     Request(RequestEvent),
     /// Every request has been sent.
-    ScheduleEnded(Result<ScheduleSummary>),
+    ScheduleEnded(Result<RunDescription>),
 }
 
 pub(super) struct RequestEvent {
@@ -29,15 +24,6 @@ pub(super) struct RequestEvent {
     /// When the step happened, which is earlier than when it is recorded.
     pub time_us: u64,
     pub step: Step,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct RequestKey {
-    pub at_us: u64,
-    pub region: u32,
-    pub account: u32,
-    pub is_cancel: bool,
-    pub is_fair_cancel: bool,
 }
 
 pub(super) enum Step {
@@ -66,14 +52,8 @@ pub(super) enum Step {
 
 #[derive(Default)]
 pub(super) struct Recorder {
-    region_names: Vec<String>,
-    /// By scheduled second, then by region.
-    tallies: Vec<Vec<Tally>>,
-    /// The number of confirmations that were verified in each millisecond.
-    confirmation_counts: Vec<u32>,
-    total: Counts,
+    tallies: OutcomeTallies,
     outstanding_count: u64,
-    causes: Counters,
     shown_blocks: ShownBlocks,
     /// Consecutive outcomes mostly share their block, which then needs no second look.
     last_header: Option<Arc<VerifiedHeader>>,
@@ -89,15 +69,9 @@ fn format_cause(error: &ClientError) -> String {
     }
 }
 
-impl RequestKey {
-    fn compute_latency(self, time_us: u64) -> Duration {
-        Duration::from_micros(time_us.saturating_sub(self.at_us).next_multiple_of(LATENCY_RESOLUTION_US))
-    }
-}
-
 impl Recorder {
     pub fn new(region_names: Vec<String>, history: Option<HistoryWriter>) -> Self {
-        Self { region_names, history, ..Self::default() }
+        Self { tallies: OutcomeTallies::new(region_names), history, ..Self::default() }
     }
 
     pub fn count_outstanding(&self) -> u64 {
@@ -105,7 +79,7 @@ impl Recorder {
     }
 
     pub fn format_progress(&self) -> String {
-        let Counts { offered, confirmed, refused, .. } = self.total;
+        let Counts { offered, confirmed, refused, .. } = self.tallies.get_total();
         format!(
             "{offered} sent, {confirmed} confirmed, {refused} refused, {} outstanding",
             self.outstanding_count
@@ -113,32 +87,18 @@ impl Recorder {
     }
 
     pub fn record_event(&mut self, RequestEvent { key, time_us, step }: RequestEvent) -> Result<()> {
-        let delay = key.compute_latency(time_us);
         match step {
             Step::Sent { .. } => self.outstanding_count += 1,
             Step::Dropped | Step::Resolved { .. } | Step::Read { .. } => self.outstanding_count -= 1,
             Step::Audited { .. } => {}
         }
         match step {
-            Step::Sent { transaction_bytes } => {
-                let counts = match transaction_bytes {
-                    Some(size) => Counts {
-                        offered: 1,
-                        offered_bytes: size as u64,
-                        offered_cancels: key.is_cancel.into(),
-                        offered_fair_cancels: key.is_fair_cancel.into(),
-                        ..Counts::default()
-                    },
-                    None => Counts { offered_reads: 1, ..Counts::default() },
-                };
-                self.add_counts(key, counts).send_lag.record_duration(delay);
-            }
-            Step::Dropped => self.count_cause("not sent: too many outstanding requests".into()),
+            Step::Sent { transaction_bytes } => self.tallies.record_send(key, time_us, transaction_bytes),
+            Step::Dropped => self.tallies.count_cause("not sent: too many outstanding requests".into()),
             Step::Resolved { id, outcome, accepted_at_us } => {
                 let is_answered = matches!(outcome, Outcome::Confirmed(_) | Outcome::Refused(_));
                 if let Some(decided_at_us) = accepted_at_us.or(is_answered.then_some(time_us)) {
-                    let latency = key.compute_latency(decided_at_us);
-                    self.add_counts(key, Counts::default()).decision_latency.record_duration(latency);
+                    self.tallies.record_decision(key, decided_at_us);
                 }
                 self.record_outcome(key, time_us, id, outcome)?;
             }
@@ -171,9 +131,7 @@ impl Recorder {
             let detail = format_args!("account {account} read height {height} after {min_height}");
             self.violations.add_violation(ViolationKind::StaleRead, detail);
         }
-        self.add_counts(key, Counts { verified_reads: 1, ..Counts::default() })
-            .read_latency
-            .record_duration(key.compute_latency(time_us.end));
+        self.tallies.record_read(key, time_us.end);
         self.record_block(header)?;
         self.write_event(HistoryEvent::Read {
             account,
@@ -193,14 +151,12 @@ impl Recorder {
         match outcome {
             Outcome::Confirmed(confirmation) => self.record_confirmation(key, time_us, confirmation),
             Outcome::Refused(error) => {
-                let counts =
-                    Counts { refused: 1, refused_cancels: key.is_cancel.into(), ..Counts::default() };
-                self.add_counts(key, counts).refusal_latency.record_duration(key.compute_latency(time_us));
+                self.tallies.record_refusal(key, time_us);
                 self.record_error("refused", &error);
                 self.write_event(HistoryEvent::Refused { id })
             }
             Outcome::Expired => {
-                self.add_counts(key, Counts { expired: 1, ..Counts::default() });
+                self.tallies.record_expiry(key);
                 self.write_event(HistoryEvent::Expired { id })
             }
             Outcome::Unknown(error) => {
@@ -222,20 +178,8 @@ impl Recorder {
             }
             Err(error) => Some(format!("confirmed as failed: {error}")),
         };
-        let counts = Counts { confirmed: 1, failed: failure.is_some().into(), ..Counts::default() };
-        let latency = key.compute_latency(time_us);
-        let tally = self.add_counts(key, counts);
-        tally.confirm_latency.record_duration(latency);
-        if key.is_cancel {
-            tally.cancel_latency.record_duration(latency);
-        }
-        if key.is_fair_cancel {
-            tally.fair_cancel_latency.record_duration(latency);
-        }
-        failure.into_iter().for_each(|cause| self.count_cause(cause));
-        let millisecond = (time_us / 1000) as usize;
-        self.confirmation_counts.resize(self.confirmation_counts.len().max(millisecond + 1), 0);
-        self.confirmation_counts[millisecond] += 1;
+        self.tallies.record_confirmation(key, time_us, failure.is_some());
+        failure.into_iter().for_each(|cause| self.tallies.count_cause(cause));
         let event = HistoryEvent::Confirmed {
             id: confirmation.transaction_id,
             account: key.account,
@@ -259,26 +203,12 @@ impl Recorder {
         Ok(())
     }
 
-    /// Returns the tally of the request, for its latency.
-    fn add_counts(&mut self, key: RequestKey, counts: Counts) -> &mut Tally {
-        let (second, region_count) = ((key.at_us / 1_000_000) as usize, self.region_names.len());
-        self.tallies.resize_with(self.tallies.len().max(second + 1), || vec![Tally::default(); region_count]);
-        self.total.add_counts(&counts);
-        let tally = &mut self.tallies[second][key.region as usize];
-        tally.counts.add_counts(&counts);
-        tally
-    }
-
     fn record_error(&mut self, category: &str, error: &ClientError) {
         if let ClientError::Verification { error: VerificationError::ConflictingCertificates(_), .. } = error
         {
             self.violations.add_violation(ViolationKind::Fork, format_args!("{error}"));
         }
-        self.count_cause(format!("{category}: {}", format_cause(error)));
-    }
-
-    fn count_cause(&mut self, cause: String) {
-        *self.causes.entry(cause).or_default() += 1;
+        self.tallies.count_cause(format!("{category}: {}", format_cause(error)));
     }
 
     fn write_event(&mut self, event: HistoryEvent) -> Result<()> {
@@ -288,22 +218,7 @@ impl Recorder {
     /// Closes the history, and adds all that was recorded to `measurements`, whose `run` is set.
     pub fn complete_measurements(self, mut measurements: Measurements) -> Result<Measurements> {
         self.history.map(HistoryWriter::finish_file).transpose()?;
-        for (second, tallies) in self.tallies.into_iter().enumerate() {
-            let regions = self.region_names.iter().zip(tallies);
-            for (region, tally) in regions.filter(|(_, tally)| tally.counts != Counts::default()) {
-                measurements.add_second(region, second, tally);
-            }
-        }
-        let counts = self.confirmation_counts.iter().take((measurements.run.duration_us / 1000) as usize);
-        measurements.measured_confirmation_count = counts
-            .skip(measurements.run.warm_up_s.saturating_mul(1000) as usize)
-            .copied()
-            .map(u64::from)
-            .sum();
-        Ok(Measurements {
-            causes: self.causes,
-            violations: self.violations.into_violations(),
-            ..measurements
-        })
+        measurements.violations = self.violations.into_violations();
+        Ok(self.tallies.complete_measurements(measurements))
     }
 }

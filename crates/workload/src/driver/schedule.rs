@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, Sender, bounded};
+use jonquil_types::Genesis;
 
 use super::signing::{Request, Signer};
-use super::{RunClock, count_cores};
-use crate::report::Part;
-use crate::trace::{TraceHeader, TraceReader, TraceRecord};
+use super::{RunClock, count_cores, list_regions};
+use crate::report::{Part, RequestKey, RunDescription};
+use crate::surge::FairShareTracker;
+use crate::trace::{TraceHeader, TraceOperation, TraceReader, TraceRecord};
 use crate::{Generator, LoadOptions};
 
 /// Signing runs this far ahead, which absorbs bursts above the signing rate.
@@ -22,33 +24,32 @@ const MAX_QUEUED_BATCHES: usize = 4096;
 const MAX_SIGNING_THREADS: usize = 16;
 const SIGNING_NICENESS: i32 = 5;
 const MAX_SMALL_MACHINE_CORES: usize = 4;
+const MAX_DEFAULT_WARM_UP_S: u64 = 5;
 /// Bounds the per-second tallies, and catches a trace whose `at_us` is an absolute time.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 
-pub(super) struct Schedule {
+pub struct Schedule {
     pub header: TraceHeader,
-    /// Equal in all shards of one workload.
-    pub description: String,
+    pub part: Part,
+    /// Covers the records of all parts that were read so far.
+    run: RunDescription,
     records: Box<dyn Iterator<Item = Result<TraceRecord>> + Send>,
+    /// A record that was read, and belongs to the next batch.
+    next_record: Option<TraceRecord>,
     duration: Option<Duration>,
-    part: Part,
+    warm_up_s: Option<u64>,
     region_count: u32,
-}
-
-/// Describes the whole workload, not only this process's part.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct ScheduleSummary {
-    pub transaction_count: u64,
-    pub duration_us: u64,
+    shares: FairShareTracker,
 }
 
 pub(super) enum Batch {
     /// Yields the requests once a signing thread has prepared them.
     Requests(Receiver<Vec<Request>>),
-    End(Result<ScheduleSummary>),
+    End(Result<RunDescription>),
 }
 
-type SigningJob = (Vec<TraceRecord>, Sender<Vec<Request>>);
+pub(super) type KeyedRecord = (RequestKey, TraceRecord);
+type SigningJob = (Vec<KeyedRecord>, Sender<Vec<Request>>);
 
 /// Whether `part` sends the records of `account` in `region`. The parts of one shard count are disjoint
 /// and complete, and they split a region by account so that each account's order is kept.
@@ -73,21 +74,26 @@ fn lower_signing_priority() {
     }
 }
 
+fn find_region(options: &LoadOptions, region_names: &[String]) -> Result<Option<usize>> {
+    let find_index = |region: &String| {
+        (region_names.iter().position(|name| name.eq_ignore_ascii_case(region)))
+            .or_else(|| region.parse().ok().filter(|index| *index < region_names.len()))
+            .with_context(|| format!("--region {region:?} is none of {region_names:?}, nor an index of one"))
+    };
+    options.region.as_ref().map(find_index).transpose()
+}
+
 impl Schedule {
-    pub fn new(
-        options: &LoadOptions,
-        block_interval: Duration,
-        part: Part,
-        region_count: usize,
-    ) -> Result<Self> {
-        let (duration, region_count) = (options.duration, region_count as u32);
+    pub fn new(options: &LoadOptions, genesis: &Genesis) -> Result<Self> {
+        let (duration, region_names) = (options.duration, list_regions(genesis));
+        let part = Part { region_index: find_region(options, &region_names)?, shard: options.shard };
+        let region_count = region_names.len() as u32;
         ensure!(
             duration.is_none_or(|duration| !duration.is_zero() && duration <= MAX_RUN_DURATION),
             "--duration must be above 0 and at most {}",
             humantime::format_duration(MAX_RUN_DURATION)
         );
-        let (header, description, records): (_, _, Box<dyn Iterator<Item = _> + Send>) = match &options.trace
-        {
+        let (header, workload, records): (_, _, Box<dyn Iterator<Item = _> + Send>) = match &options.trace {
             Some(path) => {
                 let reader = TraceReader::open_file(path)?;
                 (reader.get_header(), format!("{:?}", reader.get_header()), Box::new(reader))
@@ -100,16 +106,24 @@ impl Schedule {
                         "the surge ends at {end_s} s, but --duration is {duration_s} s"
                     );
                 }
-                let config = options.to_generator_config(block_interval);
+                let config = options.to_generator_config(genesis.block_interval);
                 let generator = Generator::new(config)?;
                 (generator.get_header(), format!("{config:?}"), Box::new(generator.map(Ok)))
             }
         };
-        Ok(Self { header, description, records, duration, part, region_count })
+        let run = RunDescription {
+            chain_id: genesis.compute_chain_id(),
+            validator_count: genesis.validators.get_count(),
+            workload,
+            surge: options.get_surge(),
+            ..RunDescription::default()
+        };
+        let (warm_up_s, shares) = (options.warm_up, FairShareTracker::new(header.account_count));
+        Ok(Self { header, part, run, records, next_record: None, duration, warm_up_s, region_count, shares })
     }
 
     /// Returns the batches in order of time. The threads end when the receiver is dropped.
-    pub fn start_signing(self, signer: Signer, clock: RunClock) -> Result<Receiver<Batch>> {
+    pub(super) fn start_signing(self, signer: Signer, clock: RunClock) -> Result<Receiver<Batch>> {
         let (job_sender, jobs) = bounded::<SigningJob>(MAX_QUEUED_BATCHES);
         let signer = Arc::new(signer);
         for _ in 0..count_cores().min(MAX_SIGNING_THREADS) {
@@ -117,16 +131,17 @@ impl Schedule {
             thread::Builder::new().name("load-signer".into()).spawn(move || {
                 lower_signing_priority();
                 for (records, reply) in jobs {
-                    reply.send(signer.prepare_requests(&records)).ok();
+                    reply.send(signer.prepare_requests(&records, rand::random())).ok();
                 }
             })?;
         }
         let (batch_sender, batches) = bounded(MAX_QUEUED_BATCHES);
         thread::Builder::new().name("load-schedule".into()).spawn(move || {
             let summary = self.emit_batches(|records| {
-                let Some(first) = records.first() else { return Ok(()) };
                 thread::sleep(
-                    clock.compute_delay(first.at_us).saturating_sub(Duration::from_micros(LOOKAHEAD_US)),
+                    clock
+                        .compute_delay(records[0].0.at_us)
+                        .saturating_sub(Duration::from_micros(LOOKAHEAD_US)),
                 );
                 let (reply, requests) = bounded(1);
                 let is_sent = job_sender.send((records, reply)).is_ok()
@@ -140,33 +155,59 @@ impl Schedule {
     }
 
     fn emit_batches(
-        self,
-        mut emit_batch: impl FnMut(Vec<TraceRecord>) -> Result<()>,
-    ) -> Result<ScheduleSummary> {
-        let mut summary = ScheduleSummary { transaction_count: 0, duration_us: 0 };
-        let mut batch: Vec<TraceRecord> = Vec::new();
-        for record in self.records {
-            let mut record = record?;
+        mut self,
+        mut emit_batch: impl FnMut(Vec<KeyedRecord>) -> Result<()>,
+    ) -> Result<RunDescription> {
+        while let Some(batch) = self.read_batch()? {
+            emit_batch(batch)?;
+        }
+        Ok(self.describe_run())
+    }
+
+    /// Returns the next record of this part.
+    fn read_record(&mut self) -> Result<Option<TraceRecord>> {
+        while let Some(mut record) = self.records.next().transpose()? {
             let offset = Duration::from_micros(record.at_us);
             if let Some(duration) = self.duration.filter(|duration| offset >= *duration) {
-                summary.duration_us = duration.as_micros() as u64;
+                self.run.duration_us = duration.as_micros() as u64;
+                self.records = Box::new(std::iter::empty());
                 break;
             }
             ensure!(offset < MAX_RUN_DURATION, "at_us {} exceeds {MAX_RUN_DURATION:?}", record.at_us);
-            summary.duration_us = record.at_us + 1;
-            summary.transaction_count += u64::from(!record.operation.is_read());
-            if batch.len() == MAX_BATCH_RECORDS
-                || batch.first().is_some_and(|first| record.at_us - first.at_us > MAX_BATCH_SPAN_US)
-            {
-                emit_batch(std::mem::take(&mut batch))?;
-            }
+            self.run.duration_us = record.at_us + 1;
+            self.run.transaction_count += u64::from(!record.operation.is_read());
             record.region %= self.region_count;
             if contains_record(self.part, self.region_count, record.region, record.account) {
-                batch.push(record);
+                return Ok(Some(record));
             }
         }
-        emit_batch(batch)?;
-        Ok(summary)
+        Ok(None)
+    }
+
+    /// Returns the next records of this part, or `None` at the end. No batch is empty.
+    pub fn read_batch(&mut self) -> Result<Option<Vec<KeyedRecord>>> {
+        let mut batch: Vec<KeyedRecord> = Vec::with_capacity(MAX_BATCH_RECORDS);
+        while batch.len() < MAX_BATCH_RECORDS {
+            if self.next_record.is_none() {
+                self.next_record = self.read_record()?;
+            }
+            let end_us = batch.first().map_or(u64::MAX, |(first, _)| first.at_us + MAX_BATCH_SPAN_US);
+            let Some(record) = self.next_record.take_if(|record| record.at_us <= end_us) else { break };
+            let TraceRecord { at_us, region, account, operation, .. } = record;
+            let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
+            let is_fair = !operation.is_read() && self.shares.record_transaction(account, at_us);
+            batch.push((
+                RequestKey { at_us, region, account, is_cancel, is_fair_cancel: is_fair && is_cancel },
+                record,
+            ));
+        }
+        Ok((!batch.is_empty()).then_some(batch))
+    }
+
+    /// Describes the whole workload once `read_batch` has returned `None`.
+    pub fn describe_run(&self) -> RunDescription {
+        let default_warm_up_s = (self.run.duration_us / 1_000_000 / 5).min(MAX_DEFAULT_WARM_UP_S);
+        RunDescription { warm_up_s: self.warm_up_s.unwrap_or(default_warm_up_s), ..self.run.clone() }
     }
 }
 

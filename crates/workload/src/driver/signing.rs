@@ -14,37 +14,36 @@ use jonquil_types::{
     Address, ChainId, PublicKey, Signature, SignatureDomain, Timestamp, Transaction, build_signed_bytes,
 };
 use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha512};
 
+use super::schedule::KeyedRecord;
 use crate::allocations::derive_scalar;
+use crate::report::RequestKey;
 use crate::trace::{TraceOperation, TraceRecord};
 
 /// Deriving an address costs several times as much as a signature. A new address evicts the one in its slot.
 const MAX_CACHED_ADDRESSES: u32 = 1 << 21;
 
-pub(super) struct Request {
-    pub at_us: u64,
-    pub region: u32,
+pub struct Request {
+    pub key: RequestKey,
     pub endpoint: u32,
-    pub account: u32,
-    pub is_cancel: bool,
-    /// A cancel of an account that is within its fair share. The dispatch thread sets it.
-    pub is_fair_cancel: bool,
     pub content: RequestContent,
 }
 
-pub(super) enum RequestContent {
+pub enum RequestContent {
     Transaction(Transaction),
     Read(Query),
 }
 
-pub(super) enum Query {
+pub enum Query {
     Account(Address),
     Book { market: MarketId, depth: u32 },
 }
 
 /// Shared by the signing threads.
-pub(super) struct Signer {
+pub struct Signer {
     network_seed: u64,
     chain_id: ChainId,
     started_at: Timestamp,
@@ -58,8 +57,8 @@ struct Commitment {
     point: [u8; 32],
 }
 
-fn generate_commitments(count: usize) -> impl Iterator<Item = Commitment> {
-    let first_nonce = Scalar::from_bytes_mod_order(rand::random());
+fn generate_commitments(count: usize, seed: [u8; 32]) -> impl Iterator<Item = Commitment> {
+    let first_nonce = Scalar::from_bytes_mod_order(seed);
     let add_base_point = |point: &EdwardsPoint| Some(point + ED25519_BASEPOINT_POINT);
     let points = std::iter::successors(Some(EdwardsPoint::mul_base(&first_nonce)), add_base_point);
     let encodings = EdwardsPoint::compress_batch_alloc(&points.take(count).collect::<Vec<_>>());
@@ -87,9 +86,13 @@ impl Signer {
         slot.get_or_insert_with(|| (account, derive_address())).1
     }
 
-    /// The transaction nonce is random, not seeded, so that equal records and repeated runs give distinct
-    /// transactions.
-    fn sign_transaction(&self, record: &TraceRecord, payload: &[u8], commitment: &Commitment) -> Transaction {
+    fn sign_transaction(
+        &self,
+        record: &TraceRecord,
+        nonce: u64,
+        payload: &[u8],
+        commitment: &Commitment,
+    ) -> Transaction {
         let address = self.get_address(record.account);
         let sign_message = |message: &[u8]| {
             let signed_bytes = build_signed_bytes(SignatureDomain::Transaction, self.chain_id, message);
@@ -103,31 +106,32 @@ impl Signer {
         };
         let mut window = build_default_window(self.started_at + Duration::from_micros(record.at_us));
         window.expires_at = window.valid_from + self.window_length;
-        Transaction::sign_externally(address, rand::random(), window, payload, sign_message)
+        Transaction::sign_externally(address, nonce, window, payload, sign_message)
             .expect("the record's size is within the limit")
     }
 
-    pub fn prepare_requests(&self, records: &[TraceRecord]) -> Vec<Request> {
-        let prepare_request = |(record, commitment): (&TraceRecord, Commitment)| {
-            let TraceRecord { at_us, region, endpoint, account, operation, .. } = *record;
+    /// The transactions get consecutive nonces from `first_nonce`, which also seeds their memos and signatures.
+    /// The driver draws it at random, so that equal records and repeated runs give distinct transactions.
+    pub fn prepare_requests(&self, records: &[KeyedRecord], first_nonce: u64) -> Vec<Request> {
+        let (mut random, mut nonce) = (ChaCha8Rng::seed_from_u64(first_nonce), first_nonce);
+        let commitments = generate_commitments(records.len(), random.random());
+        let prepare_request = |(&(key, ref record), commitment): (&KeyedRecord, Commitment)| {
+            let TraceRecord { endpoint, account, operation, .. } = *record;
             let content = match (record.to_payload(|to| self.get_address(to)), operation) {
                 (Some(mut payload), _) => {
-                    rand::fill(payload.memo.as_mut_slice());
-                    RequestContent::Transaction(self.sign_transaction(
-                        record,
-                        &payload.to_bytes(),
-                        &commitment,
-                    ))
+                    random.fill(payload.memo.as_mut_slice());
+                    let transaction = self.sign_transaction(record, nonce, &payload.to_bytes(), &commitment);
+                    nonce = nonce.wrapping_add(1);
+                    RequestContent::Transaction(transaction)
                 }
                 (None, TraceOperation::ReadBook { market, depth }) => {
                     RequestContent::Read(Query::Book { market, depth })
                 }
                 (None, _) => RequestContent::Read(Query::Account(self.get_address(account))),
             };
-            let is_cancel = matches!(operation, TraceOperation::Cancel { .. });
-            Request { at_us, region, endpoint, account, is_cancel, is_fair_cancel: false, content }
+            Request { key, endpoint, content }
         };
-        records.iter().zip(generate_commitments(records.len())).map(prepare_request).collect()
+        records.iter().zip(commitments).map(prepare_request).collect()
     }
 }
 
@@ -141,15 +145,19 @@ mod tests {
     fn signatures_verify_under_the_derived_keys() {
         let signer = Signer::new(7, 3, ChainId([1; 32]), Timestamp(1 << 40), Duration::from_secs(30));
         let operation = TraceOperation::Transfer { to: 1, asset: 0, amount: 1 };
-        let build_record =
-            |account| TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), operation };
-        for request in signer.prepare_requests(&[0, 1, 3, 0, 0, 9].map(build_record)) {
+        let build_record = |account| {
+            (
+                RequestKey { account, ..RequestKey::default() },
+                TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), operation },
+            )
+        };
+        for request in signer.prepare_requests(&[0, 1, 3, 0, 0, 9].map(build_record), u64::MAX) {
             let RequestContent::Transaction(transaction) = request.content else {
                 panic!("expected a transaction")
             };
             assert_eq!(
                 transaction.get_signer(),
-                derive_account_key(7, request.account.into()).get_public_key()
+                derive_account_key(7, request.key.account.into()).get_public_key()
             );
             let verifier = jonquil_types::TransactionVerifier::Zebra;
             assert!(verifier.verify_transactions(ChainId([1; 32]), vec![transaction])[0].is_ok());

@@ -7,6 +7,7 @@ mod blocks;
 mod histogram;
 mod html;
 mod nodes;
+mod outcomes;
 mod summary;
 mod surge;
 
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::blocks::BlockFigures;
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::nodes::*;
+pub use self::outcomes::{OutcomeTallies, RequestKey};
 pub use self::surge::SurgeFigures;
 use crate::{LoadOptions, Shard, Surge, Violation};
 
@@ -93,6 +95,9 @@ pub struct Measurements {
     pub region_seconds: BTreeMap<String, Vec<Histogram>>,
     /// Confirmations verified between the end of the warm-up and the end of sending.
     pub measured_confirmation_count: u64,
+    /// The confirmations that were verified in each second.
+    #[serde(default)]
+    pub goodput_per_second: Vec<u64>,
     /// Counts of refusals, failed receipts and failed reads, by cause.
     pub causes: Counters,
     pub violations: Vec<Violation>,
@@ -262,6 +267,9 @@ impl Measurements {
         for (cause, count) in other.causes {
             *self.causes.entry(cause).or_default() += count;
         }
+        for (second, count) in other.goodput_per_second.iter().enumerate() {
+            *get_second_mut(&mut self.goodput_per_second, second) += count;
+        }
         self.measured_confirmation_count += other.measured_confirmation_count;
         self.parts.extend(other.parts);
         self.violations.extend(other.violations);
@@ -279,6 +287,11 @@ impl Report {
         let duration_s = duration_us as f64 / 1e6;
         let offered = total.counts.offered;
         let mut warnings = measurements.warnings.clone();
+        if warm_up_s > 0 && warm_up_s as f64 >= duration_s {
+            warnings.push(format!(
+                "the warm-up of {warm_up_s} s covers the whole run, so there are no percentiles"
+            ));
+        }
         if offered != transaction_count {
             warnings.push(format!("this report covers {offered} of {transaction_count} transactions"));
         }

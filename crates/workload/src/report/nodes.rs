@@ -13,7 +13,7 @@ use jonquil_types::{
 use serde::{Deserialize, Serialize};
 
 use super::blocks::select_around_longest_gap;
-use super::{BlockFigures, Histogram, Percentiles, compute_ratio};
+use super::{BlockFigures, Histogram, Measurements, Percentiles, compute_ratio};
 
 /// A clock offset comes from the lowest round trip among this many polls on either side, which follows
 /// drift.
@@ -239,6 +239,19 @@ impl RunWindow {
 }
 
 impl NodeFigures {
+    /// Covers the run of `measurements` after its warm-up, and its surge.
+    pub fn for_run(observations: &[NodeObservation], measurements: &Measurements) -> Self {
+        let (run, started_at) = (&measurements.run, measurements.started_at);
+        let to_time = |second| started_at + Duration::from_secs(second);
+        let measured = to_time(run.warm_up_s)..started_at + Duration::from_micros(run.duration_us);
+        let mut figures = Self::new(observations, &RunWindow { started_at, measured });
+        if let Some(seconds) = run.surge.map(|surge| surge.get_seconds()) {
+            let window = RunWindow { started_at, measured: to_time(seconds.start)..to_time(seconds.end) };
+            figures.surge_commit_gap_ms = Self::new(observations, &window).commit_gap_ms;
+        }
+        figures
+    }
+
     pub fn new(observations: &[NodeObservation], window: &RunWindow) -> Self {
         let nodes: Vec<_> = observations.iter().filter(|node| !node.polls.is_empty()).collect();
         let mut figures = Self { observed_nodes: nodes.len(), ..Self::default() };
