@@ -31,6 +31,11 @@ enum Command {
     Simulate(simulator::SimulateArguments),
     /// Measure latency on virtual time, with or without lying validators.
     Measure(simulator::MeasureArguments),
+    /// Predict the report of `jonquil load` on a cluster, with modelled cores, threads and costs.
+    #[command(
+        after_help = "Example:\n  jonquil-chaos predict --validators 100 --cores 2 --rate 40000 --duration 10s"
+    )]
+    Predict(Box<simulator::PredictArguments>),
 }
 
 fn run_command(command: Command) -> Result<()> {
@@ -40,6 +45,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => scenario::run_node(arguments),
         Command::Fill(arguments) => scenario::run_fill(&arguments),
         Command::Simulate(arguments) => simulator::run_simulate(&arguments),
+        Command::Predict(arguments) => simulator::run_predict(&arguments),
         Command::Measure(arguments) => simulator::run_measure(&arguments),
     }
 }

@@ -30,6 +30,7 @@ use jonquil_workload::{CheckArguments, LoadArguments, Report, run_check, run_loa
 pub use launcher::{Localnet, LocalnetOptions};
 pub use output::print_output;
 pub use process::{NodeCommand, prepare_process};
+pub use testnet::DEFAULT_BLOCK_INTERVAL;
 
 /// A BFT consensus core with a payments and order-book exchange
 #[derive(Debug, Parser)]

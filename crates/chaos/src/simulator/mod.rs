@@ -18,6 +18,7 @@ mod membership;
 mod network;
 mod node;
 mod plan;
+mod prediction;
 mod restart;
 mod scheduler;
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub use measurement::{
     LatencyReport, MeasureArguments, Percentiles, Placement, measure_latency, run_measure,
 };
 pub use plan::{Fault, RunOptions};
+pub use prediction::{PredictArguments, Prediction, Usage, predict_run, run_predict};
 pub use restart::{RestartConditions, RestartReport};
 pub use simulation::{RunReport, simulate_seed};
 pub use violation::{Violation, ViolationKind};

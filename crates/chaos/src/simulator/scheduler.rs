@@ -51,42 +51,67 @@ pub(super) enum Worker {
     Checkpoint,
 }
 
-pub(super) struct Scheduler {
-    pub now: MonotonicTime,
-    pub rng: ChaCha8Rng,
-    /// `(time, sequence, slot)`: tasks of equal time run in the order of scheduling.
+/// Tasks of equal time leave in the order in which they were added.
+pub(super) struct TaskQueue<T> {
+    /// The time, the sequence number and the slot of each task.
     queue: BinaryHeap<Reverse<(MonotonicTime, u64, usize)>>,
-    slots: Vec<Option<Task>>,
+    slots: Vec<Option<T>>,
     free_slots: Vec<usize>,
     task_count: u64,
 }
 
-impl Scheduler {
-    pub fn new(rng: ChaCha8Rng) -> Self {
-        let (now, queue, slots, free_slots, task_count) = Default::default();
-        Self { now, rng, queue, slots, free_slots, task_count }
-    }
+pub(super) struct Scheduler {
+    pub now: MonotonicTime,
+    pub rng: ChaCha8Rng,
+    tasks: TaskQueue<Task>,
+}
 
-    pub fn schedule_at(&mut self, time: MonotonicTime, task: Task) {
+impl<T> Default for TaskQueue<T> {
+    fn default() -> Self {
+        Self { queue: BinaryHeap::new(), slots: Vec::new(), free_slots: Vec::new(), task_count: 0 }
+    }
+}
+
+impl<T> TaskQueue<T> {
+    pub fn push_task(&mut self, time: MonotonicTime, task: T) {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() - 1
         });
         self.slots[slot] = Some(task);
         self.task_count += 1;
-        self.queue.push(Reverse((time.max(self.now), self.task_count, slot)));
+        self.queue.push(Reverse((time, self.task_count, slot)));
+    }
+
+    pub fn get_next_time(&self) -> Option<MonotonicTime> {
+        self.queue.peek().map(|Reverse((time, ..))| *time)
+    }
+
+    pub fn pop_task(&mut self) -> Option<(MonotonicTime, T)> {
+        let Reverse((time, _, slot)) = self.queue.pop()?;
+        self.free_slots.push(slot);
+        Some((time, self.slots[slot].take()?))
+    }
+}
+
+impl Scheduler {
+    pub fn new(rng: ChaCha8Rng) -> Self {
+        Self { now: MonotonicTime(0), rng, tasks: TaskQueue::default() }
+    }
+
+    pub fn schedule_at(&mut self, time: MonotonicTime, task: Task) {
+        self.tasks.push_task(time.max(self.now), task);
     }
 
     /// Advances the time to the next task.
     pub fn pop_task(&mut self) -> Option<Task> {
-        let Reverse((time, _, slot)) = self.queue.pop()?;
+        let (time, task) = self.tasks.pop_task()?;
         self.now = time;
-        self.free_slots.push(slot);
-        self.slots[slot].take()
+        Some(task)
     }
 
     pub fn get_task_count(&self) -> u64 {
-        self.task_count
+        self.tasks.task_count
     }
 
     pub fn draw_delay(&mut self, max_delay: Duration) -> Duration {

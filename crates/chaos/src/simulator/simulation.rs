@@ -28,7 +28,7 @@ use super::violation::{Checked, require};
 use super::{Fault, RunOptions, Violation, ViolationKind};
 
 /// The true wall-clock time at the start of every run.
-const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+pub(super) const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RunReport {

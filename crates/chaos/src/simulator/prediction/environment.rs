@@ -1,0 +1,93 @@
+//! What all machines of a run share.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use jonquil_engine::{BootState, Verifier};
+use jonquil_exchange::Exchange;
+use jonquil_node::NodeConfig;
+use jonquil_state::State;
+use jonquil_storage::{SimulatedDisk, VoteLog};
+use jonquil_types::testing::{REGION_NAMES, get_reference_delay};
+use jonquil_types::{ChainId, Genesis, MonotonicTime, Now, Transaction, VerifiedTransaction};
+use jonquil_workers::{BootParameters, StorageConfig, Workers, boot_workers};
+use parking_lot::Mutex;
+
+use super::costs::Costs;
+use super::ledger::Ledger;
+use super::packet::TransactionIndex;
+use crate::simulator::simulation::START_TIME;
+
+/// No block is written to a simulated disk, so a segment of the default size would only take memory.
+const SEGMENT_BYTES: u64 = 1 << 16;
+
+pub(super) struct Environment {
+    pub genesis: Genesis,
+    pub chain_id: ChainId,
+    pub config: NodeConfig,
+    pub costs: Costs,
+    pub verifier: Verifier,
+    pub ledger: Mutex<Ledger>,
+    /// The load that is signed so far.
+    pub transactions: Vec<VerifiedTransaction>,
+    /// The index in `REGION_NAMES` of each validator. Client `i` is in region `i`.
+    pub regions: Vec<usize>,
+    /// The one-way delays between regions.
+    pub delays: [[Duration; REGION_NAMES.len()]; REGION_NAMES.len()],
+    /// Stands for virtual time zero in code that takes an `Instant`.
+    origin: Instant,
+}
+
+pub(super) fn boot_empty_node(
+    genesis: &Genesis,
+    state: &State,
+    config: &NodeConfig,
+    seed: u64,
+) -> Result<(BootState, Workers<Exchange>)> {
+    let disk = SimulatedDisk::new();
+    VoteLog::create_for_new_key(&disk)?;
+    let storage = &StorageConfig { segment_bytes: SEGMENT_BYTES, ..StorageConfig::default() };
+    let parameters =
+        BootParameters { disk: disk.to_shared(), genesis, storage, mempool: &config.engine.mempool, seed };
+    Ok(boot_workers(parameters, || Ok(state.clone()))?)
+}
+
+/// All clocks are exact.
+pub(super) fn read_clock(monotonic: MonotonicTime) -> Now {
+    Now { monotonic, wall: START_TIME + (monotonic - MonotonicTime(0)) }
+}
+
+impl Environment {
+    pub fn new(genesis: Genesis, state: &State, config: NodeConfig, costs: Costs) -> Result<Self> {
+        let validators = genesis.validators.as_slice().iter();
+        let regions =
+            validators.filter_map(|validator| REGION_NAMES.iter().position(|name| *name == validator.region));
+        Ok(Self {
+            chain_id: genesis.compute_chain_id(),
+            verifier: Verifier::new(genesis.to_committee()),
+            ledger: Mutex::new(Ledger::new(boot_empty_node(&genesis, state, &config, 0)?.1)),
+            transactions: Vec::new(),
+            regions: regions.collect(),
+            delays: REGION_NAMES
+                .map(|from| REGION_NAMES.map(|to| get_reference_delay(from, to).unwrap_or_default())),
+            origin: Instant::now(),
+            genesis,
+            config,
+            costs,
+        })
+    }
+
+    /// Returns `None` for a transaction that a Byzantine validator has made or altered.
+    pub fn find_transaction(&self, transaction: &Transaction) -> Option<TransactionIndex> {
+        let index = transaction.get_nonce() as usize;
+        (**self.transactions.get(index)? == *transaction).then_some(index)
+    }
+
+    pub fn to_instant(&self, time: MonotonicTime) -> Instant {
+        self.origin + (time - MonotonicTime(0))
+    }
+
+    pub fn to_virtual_time(&self, instant: Instant) -> MonotonicTime {
+        MonotonicTime(0) + (instant - self.origin)
+    }
+}

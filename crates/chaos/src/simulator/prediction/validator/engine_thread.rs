@@ -1,0 +1,191 @@
+//! The engine thread: the order of the node's loop, and what each event and action costs it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use jonquil_engine::{Action, Event, ExecutionJob, TransactionSource};
+use jonquil_node::Protocol;
+use jonquil_node::queues::{Input, Lane, PendingSubmission, STATUS_INTERVAL};
+use jonquil_types::{Counters, MonotonicTime, NodePhase, Transaction, ValidatorIndex};
+
+use super::{Step, Validator};
+use crate::simulator::prediction::costs::Costs;
+use crate::simulator::prediction::environment::{Environment, read_clock};
+
+/// One part of a pass of the loop.
+#[expect(clippy::large_enum_variant, reason = "most operations are inputs")]
+enum Operation {
+    HandleInput(Input),
+    HandleTimeout,
+    FlushFrames,
+    FlushOutputs,
+}
+
+pub(super) struct EngineThread {
+    protocol: Box<dyn Protocol>,
+    /// What remains of the current pass.
+    operations: VecDeque<Operation>,
+    wake_at: MonotonicTime,
+    status_due_at: MonotonicTime,
+    published_phase: NodePhase,
+    gossip_jobs: Vec<(ValidatorIndex, Vec<Transaction>)>,
+    pending_submissions: BTreeMap<u64, PendingSubmission>,
+    next_token: u64,
+}
+
+fn compute_event_cost(event: &Event, costs: &Costs) -> f64 {
+    let inserted_count = match event {
+        Event::Submit { transactions, .. } => transactions.len(),
+        Event::TransactionsVerified { results, .. } => results.len(),
+        _ => 0,
+    };
+    costs.engine_event + inserted_count as f64 * costs.pool_insert
+}
+
+/// Returns the cost of the work inside the engine that `action` is the result of.
+fn compute_action_cost(action: &Action, costs: &Costs) -> f64 {
+    let (transaction_count, cost) = match action {
+        Action::VerifyTransactions { transactions, .. } => (transactions.len(), costs.received_transaction),
+        Action::Execute(ExecutionJob::Execute(block)) => {
+            (block.get_transactions().len(), costs.block_transaction)
+        }
+        Action::Execute(ExecutionJob::Commit(certified)) => {
+            (certified.block.get_transactions().len(), costs.pool_commit)
+        }
+        _ => return 0.0,
+    };
+    transaction_count as f64 * cost
+}
+
+impl EngineThread {
+    pub fn new(protocol: Box<dyn Protocol>) -> Self {
+        Self {
+            protocol,
+            operations: VecDeque::new(),
+            wake_at: MonotonicTime(0),
+            status_due_at: MonotonicTime(0),
+            published_phase: NodePhase::default(),
+            gossip_jobs: Vec::new(),
+            pending_submissions: BTreeMap::new(),
+            next_token: 0,
+        }
+    }
+
+    pub fn get_wake_time(&self) -> MonotonicTime {
+        self.wake_at
+    }
+
+    pub fn get_phase(&self) -> NodePhase {
+        self.published_phase
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.protocol.get_status().counters
+    }
+
+    fn convert_input(&mut self, input: Input) -> Option<Event> {
+        match input {
+            Input::Event(event, _) => self.protocol.get_engine().get_peer_table().convert_event(event),
+            Input::Submission { results, reply } => {
+                let (submission, transactions) = PendingSubmission::new(results, reply);
+                self.next_token += 1;
+                self.pending_submissions.insert(self.next_token, submission);
+                Some(Event::Submit { token: self.next_token, transactions })
+            }
+        }
+    }
+}
+
+impl Validator {
+    pub(super) fn run_engine(&mut self, environment: &Environment) -> Option<Step> {
+        if self.engine.operations.is_empty() && (!self.inbox.is_empty() || self.engine.wake_at <= self.now) {
+            self.begin_pass();
+        }
+        let engine = &mut self.engine;
+        let event = loop {
+            let event = match engine.operations.pop_front()? {
+                Operation::HandleInput(input) => engine.convert_input(input),
+                Operation::HandleTimeout => {
+                    (engine.protocol.get_next_deadline() <= self.now).then_some(Event::Timeout)
+                }
+                Operation::FlushFrames if !self.network.has_queued_frames() => None,
+                Operation::FlushFrames => {
+                    return Some(Step::new(0.0, |validator, _| validator.network.flush_frames()));
+                }
+                Operation::FlushOutputs => return Some(Step::new(0.0, Self::flush_outputs)),
+            };
+            if let Some(event) = event {
+                break event;
+            }
+        };
+        let event_cost = compute_event_cost(&event, &environment.costs);
+        engine.protocol.handle_event(event, read_clock(self.now));
+        let actions = engine.protocol.drain_actions();
+        let action_cost: f64 =
+            actions.iter().map(|action| compute_action_cost(action, &environment.costs)).sum();
+        Some(Step::new(event_cost + action_cost, |validator, environment| {
+            actions.into_iter().for_each(|action| validator.dispatch_action(action, environment));
+        }))
+    }
+
+    fn begin_pass(&mut self) {
+        let mut batch = Vec::new();
+        self.inbox.take_batch(&mut batch);
+        self.deliver_verified_batches();
+        let consensus_count = batch.partition_point(|(lane, _)| *lane == Lane::Consensus);
+        let mut inputs = batch.into_iter().map(|(_, input)| Operation::HandleInput(input));
+        let operations = &mut self.engine.operations;
+        operations.extend(inputs.by_ref().take(consensus_count));
+        operations.extend([Operation::HandleTimeout, Operation::FlushFrames]);
+        operations.extend(inputs.chain([Operation::FlushOutputs]));
+    }
+
+    fn flush_outputs(&mut self, environment: &Environment) {
+        let (engine, now) = (&mut self.engine, environment.to_instant(self.now));
+        self.network.flush_frames();
+        self.verification.admission.queue_gossip(engine.gossip_jobs.drain(..), now);
+        let phase = engine.protocol.get_phase();
+        if phase != engine.published_phase || engine.status_due_at <= self.now {
+            self.verification.admission.record_status(&engine.protocol.get_status(), now);
+            (engine.published_phase, engine.status_due_at) = (phase, self.now + STATUS_INTERVAL);
+        }
+        engine.wake_at = engine.protocol.get_next_deadline().min(engine.status_due_at);
+    }
+
+    /// The validator set never changes, so a peer's index in the engine is also its index in the cluster.
+    fn dispatch_action(&mut self, action: Action, environment: &Environment) {
+        match action {
+            Action::Send { to, message } => self.queue_message(&to, message, environment),
+            Action::SetPeers(table) => {
+                table.get_quarantined_peers().keys().for_each(|peer| self.close_session(peer.to_usize()))
+            }
+            Action::VerifyTransactions { source: TransactionSource::Gossip { origin }, transactions } => {
+                self.engine.gossip_jobs.push((origin, transactions));
+            }
+            Action::VerifyTransactions { source, transactions } => {
+                self.verification.repairs.push_back((source, transactions))
+            }
+            Action::VerifyCertificate { block_id, certificate } => {
+                self.verification.certificates.push_back((block_id, certificate))
+            }
+            Action::WriteVoteLog { sequence, .. } => self.workers.vote_log_sequence = Some(sequence),
+            Action::WriteBlockLog { sequence, record } => self.workers.block_log.push((sequence, record)),
+            Action::Execute(job) => {
+                if matches!(job, ExecutionJob::Commit(_)) {
+                    self.engine.status_due_at = self.now;
+                }
+                self.workers.execution.push_back(job);
+            }
+            Action::Serve { to, request } => self.workers.sync_requests.push_back((to, request)),
+            Action::Admitted { token, height, results } => {
+                if let Some(submission) = self.engine.pending_submissions.remove(&token) {
+                    submission.send_reply(height, results);
+                }
+            }
+            Action::RecordTimeline(timeline) => self.observation.record_timelines(vec![timeline]),
+            // No node restores a snapshot, so none lacks a block.
+            Action::Backfill(_) | Action::StoreEvidence(_) => {}
+            Action::Halt(reason) if self.is_honest => self.failure = Some(reason.into()),
+            Action::Halt(_) => self.frozen_at = self.now,
+        }
+    }
+}

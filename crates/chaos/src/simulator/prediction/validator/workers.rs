@@ -1,0 +1,95 @@
+//! The execution, log and serving threads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest};
+use jonquil_node::ResponseFilter;
+use jonquil_types::{BlockRecord, Height, ValidatorIndex};
+
+use super::{Step, Validator};
+use crate::simulator::prediction::costs::Costs;
+use crate::simulator::prediction::environment::Environment;
+
+pub(super) struct WorkerQueues {
+    /// Only the newest state of the vote log needs writing.
+    pub vote_log_sequence: Option<u64>,
+    pub block_log: Vec<(u64, BlockRecord)>,
+    pub execution: VecDeque<ExecutionJob>,
+    pub sync_requests: VecDeque<(ValidatorIndex, SyncRequest)>,
+    response_filter: ResponseFilter,
+    committed_height: Height,
+}
+
+fn build_fsync_step(byte_count: usize, event: Event, costs: &Costs) -> Step {
+    let step = Step::with_event(costs.fsync + byte_count as f64 * costs.logged_byte, event);
+    Step { delay: Duration::from_micros(costs.fsync_delay as u64), ..step }
+}
+
+impl WorkerQueues {
+    pub fn new(response_filter: ResponseFilter) -> Self {
+        let (vote_log_sequence, block_log, execution, sync_requests, committed_height) = Default::default();
+        Self { vote_log_sequence, block_log, execution, sync_requests, response_filter, committed_height }
+    }
+}
+
+impl Validator {
+    pub(super) fn write_vote_log(&mut self, environment: &Environment) -> Option<Step> {
+        Some(build_fsync_step(
+            0,
+            Event::VoteLogSynced(self.workers.vote_log_sequence.take()?),
+            &environment.costs,
+        ))
+    }
+
+    pub(super) fn write_block_log(&mut self, environment: &Environment) -> Option<Step> {
+        let event = Event::BlockLogSynced(self.workers.block_log.last()?.0);
+        let sizes = self.workers.block_log.drain(..).map(|(_, record)| match record {
+            BlockRecord::Body(block) => block.get_header().body_bytes as usize,
+            BlockRecord::Commit { output: Some(output), .. } => output.receipts.get_size(),
+            _ => 0,
+        });
+        Some(build_fsync_step(sizes.sum(), event, &environment.costs))
+    }
+
+    pub(super) fn run_execution_job(&mut self, environment: &Environment) -> Option<Step> {
+        let job = self.workers.execution.pop_front()?;
+        self.build_execution_step(job, environment).map_err(|error| self.failure = Some(error)).ok()
+    }
+
+    fn build_execution_step(&mut self, job: ExecutionJob, environment: &Environment) -> Result<Step> {
+        let mut ledger = environment.ledger.lock();
+        Ok(match job {
+            ExecutionJob::Execute(block) => {
+                let executed = ledger.execute_block(&block, environment)?;
+                Step::with_event(
+                    executed.cost,
+                    Event::Executed { block_id: block.get_id(), output: executed.output.clone() },
+                )
+            }
+            ExecutionJob::Commit(certified) => {
+                let executed = ledger.execute_block(&certified.block, environment)?;
+                self.workers.committed_height = certified.block.get_height();
+                ledger.commit_block(certified)?;
+                Step::new(executed.cost * environment.costs.apply_share, |validator, _| {
+                    validator.rpc.committed_blocks.push_back(executed)
+                })
+            }
+            ExecutionJob::Discard(_) | ExecutionJob::DeferCheckpoints(_) => Step::new(0.0, |_, _| {}),
+            job => bail!("no validator serves a snapshot, but the engine started {job:?}"),
+        })
+    }
+
+    pub(super) fn serve_sync_request(&mut self, environment: &Environment) -> Option<Step> {
+        let (to, request) = self.workers.sync_requests.pop_front()?;
+        let response = environment.ledger.lock().serve_request(request, self.workers.committed_height);
+        let message = Message::SyncResponse((self.workers.response_filter)(response));
+        // Reading a block decodes and hashes it, as receiving it does.
+        let byte_count = borsh::object_length(&message).expect("every message has an encoding");
+        Some(Step::new(byte_count as f64 * environment.costs.received_byte, move |validator, environment| {
+            validator.queue_message(&[to], message, environment);
+            validator.network.flush_frames();
+        }))
+    }
+}

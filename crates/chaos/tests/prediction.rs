@@ -1,0 +1,46 @@
+//! The simulation with cores and costs: its determinism, its conditions, and that costs limit the throughput.
+
+use clap::{Args, Command, FromArgMatches};
+use jonquil_chaos::simulator::{PredictArguments, Prediction, predict_run};
+
+fn run_prediction(options: &str) -> anyhow::Result<Prediction> {
+    let line = format!("predict --validators 7 --accounts 1000 --rate 1000 --duration 5s {options}");
+    let matches = PredictArguments::augment_args(Command::new("predict"))
+        .try_get_matches_from(line.split_whitespace())?;
+    predict_run(&PredictArguments::from_arg_matches(&matches)?)
+}
+
+#[test]
+fn healthy_run_confirms_everything_and_does_not_depend_on_the_thread_count() {
+    let prediction = run_prediction("--threads 1").unwrap();
+    let total = prediction.report.total;
+    assert_eq!((total.counts.confirmed, total.counts.verified_reads), (5000, 250));
+    assert!((250.0..500.0).contains(&total.confirm_latency_ms.p50.unwrap()), "{prediction}");
+    assert_eq!(prediction.usage_per_second.iter().map(|usage| usage.submitted_txs).sum::<u64>(), 5000);
+    assert!(prediction.usage.sent_frames["Votes"] > 0.0);
+    assert!(prediction == run_prediction("--threads 3").unwrap());
+}
+
+#[test]
+fn execution_cost_bounds_the_goodput() {
+    let prediction =
+        run_prediction("--threads 1 --cost executed_transaction=2000 --drain-timeout 1s").unwrap();
+    let goodput = &prediction.report.measurements.goodput_per_second;
+    assert!((1..500 * goodput.len() as u64).contains(&goodput.iter().sum()), "{prediction}");
+}
+
+#[test]
+fn clients_fail_over_from_frozen_and_lying_validators() {
+    for condition in ["--frozen 2 --freeze-at 1s", "--behavior dropped-submissions"] {
+        let prediction = run_prediction(&format!("--threads 1 --faulty-region us-east {condition}")).unwrap();
+        assert_eq!(prediction.report.total.counts.confirmed, 5000, "{prediction}");
+        assert!(prediction.usage_per_second.iter().skip(1).all(|usage| usage.validator_seconds == 5.0));
+    }
+}
+
+#[test]
+fn unknown_keys_are_named() {
+    for option in ["--set engine.consensus.no_such_key=40ms", "--cost no_such_key=1"] {
+        assert!(format!("{:#}", run_prediction(option).unwrap_err()).contains("no_such_key"));
+    }
+}
