@@ -44,14 +44,13 @@ impl<T: Serialize> ToRpcParams for NamedParameters<T> {
 }
 
 impl Connection {
-    /// Connects to `url` and subscribes to confirmations.
+    /// Performs the WebSocket handshake for `url` on `stream`, and subscribes to confirmations.
     pub async fn connect_to(
+        stream: TcpStream,
         url: &Url,
         endpoint_name: &str,
         config: &ClientConfig,
     ) -> Result<(Arc<Self>, Subscription<ConfirmationBatch>), ConnectError> {
-        let port = url.port_or_known_default().unwrap_or_default();
-        let stream = TcpStream::connect(format!("{}:{port}", url.host_str().unwrap_or_default())).await?;
         stream.set_nodelay(true)?;
         let received_bytes = Arc::new(AtomicU64::new(0));
         let counter = received_bytes.clone();

@@ -11,6 +11,7 @@ use jonquil_api::limits::{MAX_SUBMISSION_BYTES, MAX_SUBMISSION_COUNT};
 use jonquil_api::{
     Base64, ErrorKind, NodeStatus, SendTransactionsParameters, SubmissionResult, TransactionStatus, methods,
 };
+use jonquil_dial::HostDialer;
 use jonquil_types::{NodePhase, Transaction};
 use jsonrpsee::client_transport::ws::Url;
 use parking_lot::Mutex;
@@ -48,6 +49,7 @@ pub(crate) struct Endpoint {
     /// Notified when the endpoint becomes suspended: its pending submissions then move on.
     pub suspension_signal: Notify,
     url: Url,
+    dialer: HostDialer,
     connection: Mutex<Option<Arc<Connection>>>,
     /// Held while connecting. Callers that waited for a failed attempt share its error.
     last_connect_failure: tokio::sync::Mutex<Option<(Instant, ClientError)>>,
@@ -88,7 +90,9 @@ impl Endpoint {
         let name = text.trim().to_owned();
         let url = parse_url(&name)
             .map_err(|reason| ClientError::InvalidEndpoint { endpoint: name.clone(), reason })?;
+        let port = url.port_or_known_default().unwrap_or_default();
         Ok(Arc::new(Self {
+            dialer: HostDialer::new(format!("{}:{port}", url.host_str().unwrap_or_default())),
             name,
             context,
             suspension_signal: Notify::new(),
@@ -192,11 +196,12 @@ impl Endpoint {
             return Err(error.clone());
         }
         let config = &self.context.config;
-        let attempt =
-            timeout(config.connect_timeout, Connection::connect_to(&self.url, &self.name, config)).await;
-        match attempt
-            .unwrap_or_else(|_| Err(format!("no handshake within {:?}", config.connect_timeout).into()))
-        {
+        let handshake = |stream| async {
+            timeout(config.connect_timeout, Connection::connect_to(stream, &self.url, &self.name, config))
+                .await
+                .unwrap_or_else(|_| Err(format!("no handshake within {:?}", config.connect_timeout).into()))
+        };
+        match self.dialer.dial_host(config.connect_timeout, handshake).await {
             Ok((connection, subscription)) => {
                 *self.connection.lock() = Some(connection.clone());
                 tokio::spawn(receive_confirmations(

@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use jonquil_dial::HostDialer;
 use jonquil_engine::{Message, SyncResponse};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -49,9 +49,10 @@ impl std::fmt::Display for Rejection {
 impl Upstreams {
     pub(super) async fn maintain_session(self: Arc<Self>, index: usize) {
         let member = &self.members[index];
+        let dialer = HostDialer::new(member.address.clone());
         let mut last_message = String::new();
         loop {
-            let Err(error) = self.run_session(index).await else { return };
+            let Err(error) = self.run_session(index, &dialer).await else { return };
             let was_connected = {
                 let mut state = member.state.lock();
                 let UpstreamState { suspended_until, open_request_count, .. } = *state;
@@ -74,10 +75,10 @@ impl Upstreams {
     }
 
     /// Returns `Ok` once the synchronizer has stopped.
-    async fn run_session(&self, index: usize) -> Result<()> {
+    async fn run_session(&self, index: usize, dialer: &HostDialer) -> Result<()> {
         let member = &self.members[index];
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.address)).await??;
-        let (reader, writer) = open_connection(stream, self.trusted.chain_id, MAX_MESSAGE_BYTES).await?;
+        let handshake = |stream| open_connection(stream, self.trusted.chain_id, MAX_MESSAGE_BYTES);
+        let (reader, writer) = dialer.dial_host(CONNECT_TIMEOUT, handshake).await?;
         let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let (push_sender, pushes) = mpsc::channel(MAX_QUEUED_PUSHES);
         member.state.lock().commands = Some(command_sender);

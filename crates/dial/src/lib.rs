@@ -1,0 +1,118 @@
+//! Connects to a `host:port`, for validators, followers and clients. Neither a slow name lookup nor an
+//! unresponsive IP address consumes the timeout of another address.
+
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+/// How long an attempt or a repeated lookup runs alone before the next address is tried.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+type LookupResult = io::Result<Vec<SocketAddr>>;
+type Resolver = Box<dyn Fn(String) -> BoxFuture<'static, LookupResult> + Send + Sync>;
+
+/// Dials one `host:port`. Keep it between dials, because it caches the result of the name lookup.
+pub struct HostDialer {
+    address: String,
+    resolver: Resolver,
+    cache: Mutex<LookupCache>,
+}
+
+#[derive(Default)]
+struct LookupCache {
+    /// The result of the last successful lookup.
+    socket_addresses: Vec<SocketAddr>,
+    /// A lookup outlives the dial that started it, so that the next dial can use its result.
+    pending_lookup: Option<JoinHandle<LookupResult>>,
+}
+
+/// Opens a TCP connection to one IP address, or fails with `ErrorKind::TimedOut` after `connect_timeout`.
+pub async fn connect_socket(address: SocketAddr, connect_timeout: Duration) -> io::Result<TcpStream> {
+    let build_error = |_| {
+        io::Error::new(ErrorKind::TimedOut, format!("no connection to {address} within {connect_timeout:?}"))
+    };
+    timeout(connect_timeout, TcpStream::connect(address)).await.map_err(build_error)?
+}
+
+impl HostDialer {
+    pub fn new(address: String) -> Self {
+        let resolver: Resolver =
+            Box::new(|address| Box::pin(async { Ok(lookup_host(address).await?.collect()) }));
+        Self { address, resolver, cache: Mutex::default() }
+    }
+
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Connects to the IP addresses of the host in overlapping attempts, and returns the first result of
+    /// `handshake` that succeeds.
+    ///
+    /// Each TCP connection has `connect_timeout`, and `handshake` must limit its own duration. Only the system
+    /// resolver limits the first lookup. A cancelled dial does not lose that lookup.
+    pub async fn dial_host<T, E: From<io::Error>, Handshake: Future<Output = Result<T, E>>>(
+        &self,
+        connect_timeout: Duration,
+        handshake: impl Fn(TcpStream) -> Handshake,
+    ) -> Result<T, E> {
+        let handshake = &handshake;
+        self.race_attempts(|address| async move {
+            Ok(handshake(connect_socket(address, connect_timeout).await?).await)
+        })
+        .await
+    }
+
+    /// An attempt's outer error is that of its connection, and the inner one is that of its handshake.
+    /// A handshake error says more, so it is preferred.
+    async fn race_attempts<T, E: From<io::Error>, Attempt: Future<Output = io::Result<Result<T, E>>>>(
+        &self,
+        start_attempt: impl Fn(SocketAddr) -> Attempt,
+    ) -> Result<T, E> {
+        let mut untried_addresses = self.resolve_addresses().await?.into_iter();
+        let mut attempts = FuturesUnordered::new();
+        let mut connect_error = io::Error::new(ErrorKind::NotFound, "the host has no IP address");
+        let mut handshake_error = None;
+        loop {
+            attempts.extend(untried_addresses.next().map(&start_attempt));
+            tokio::select! {
+                biased;
+                result = attempts.next() => match result {
+                    Some(Ok(Ok(connection))) => return Ok(connection),
+                    Some(Ok(Err(error))) => handshake_error = Some(error),
+                    Some(Err(error)) => connect_error = error,
+                    None => return Err(handshake_error.unwrap_or_else(|| connect_error.into())),
+                },
+                () = sleep(ATTEMPT_DELAY), if untried_addresses.len() > 0 => {}
+            }
+        }
+    }
+
+    /// Looks the host up again. If that is slow or fails, returns the previous result, if there is one.
+    async fn resolve_addresses(&self) -> LookupResult {
+        let LookupCache { socket_addresses, pending_lookup } = &mut *self.cache.lock().await;
+        let lookup =
+            pending_lookup.get_or_insert_with(|| tokio::spawn((self.resolver)(self.address.clone())));
+        let result = tokio::select! {
+            biased;
+            result = lookup => result,
+            () = sleep(ATTEMPT_DELAY), if !socket_addresses.is_empty() => return Ok(socket_addresses.clone()),
+        };
+        *pending_lookup = None;
+        match result? {
+            Ok(resolved_addresses) => *socket_addresses = resolved_addresses,
+            Err(error) if socket_addresses.is_empty() => return Err(error),
+            Err(_) => {}
+        }
+        Ok(socket_addresses.clone())
+    }
+}
