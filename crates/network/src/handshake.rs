@@ -2,13 +2,16 @@
 //!
 //! 1. TLS: both keys are proven, and ALPN agrees on the wire version, the chain ID and the channel.
 //! 2. The dialer sends a random session ID, the same on both channels.
-//! 3. Once it holds both channels of that session, the listener sends one byte on each. TLS 1.3
+//! 3. Once it holds both channels of that session, the listener confirms it with one byte on each. TLS 1.3
 //!    itself does not tell a client that its key was accepted.
+//! 4. The confirmation of the side with the lower index selects the session. If that side is the dialer, it
+//!    therefore answers with a confirmation of its own.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_dial::{HostDialer, connect_socket};
 use jonquil_types::{ChainId, Channel, PublicKey, ValidatorIndex};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,7 +26,7 @@ use crate::tls::{PinnedKeys, TlsIdentity};
 const WIRE_VERSION: u32 = 1;
 /// Ends a dial before the kernel's SYN retransmissions are more than a second apart.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_900);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds how long sent data may stay unacknowledged or blocked by a closed receive window.
 const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps an idle bulk connection in the tables of firewalls and NATs.
@@ -34,7 +37,7 @@ const KEEPALIVE: TcpKeepalive =
 pub(crate) type Stream = Box<TlsStream<TcpStream>>;
 
 pub(crate) struct Dialer {
-    address: String,
+    host: HostDialer,
     connectors: [TlsConnector; 2],
 }
 
@@ -95,22 +98,29 @@ impl Dialer {
             let config = identity.build_client_config(server.clone(), build_protocol_name(chain_id, channel));
             config.map(|config| TlsConnector::from(Arc::new(config))).map_err(io::Error::other)
         });
-        Ok(Self { address, connectors: [consensus?, bulk?] })
+        Ok(Self { host: HostDialer::new(address), connectors: [consensus?, bulk?] })
     }
 
     pub(crate) fn get_address(&self) -> &str {
-        &self.address
+        self.host.get_address()
     }
 
-    /// Returns the connections in the order of `CHANNELS`.
+    /// Returns the connections in the order of `CHANNELS`, once the listener has confirmed them.
     pub(crate) async fn dial_session(&self) -> io::Result<[Stream; 2]> {
-        let session_id = rand::random();
-        let [consensus, bulk] = CHANNELS.map(|channel| Box::pin(self.dial_channel(channel, session_id)));
+        self.host.dial_host(CONNECT_TIMEOUT, |socket| self.open_session(socket)).await
+    }
+
+    async fn open_session(&self, consensus_socket: TcpStream) -> io::Result<[Stream; 2]> {
+        let (address, session_id) = (consensus_socket.peer_addr()?, rand::random());
+        let consensus = self.open_channel(consensus_socket, Channel::Consensus, session_id);
+        let bulk = async {
+            self.open_channel(connect_socket(address, CONNECT_TIMEOUT).await?, Channel::Bulk, session_id)
+                .await
+        };
         Ok(tokio::try_join!(consensus, bulk)?.into())
     }
 
-    async fn dial_channel(&self, channel: Channel, session_id: u64) -> io::Result<Stream> {
-        let socket = limit_duration("connecting", CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await?;
+    async fn open_channel(&self, socket: TcpStream, channel: Channel, session_id: u64) -> io::Result<Stream> {
         configure_socket(&socket)?;
         let handshake = async {
             let server_name = socket.peer_addr()?.ip().into();
@@ -159,12 +169,21 @@ impl Acceptor {
     }
 }
 
-/// Completes the listener's side of a session.
-pub(crate) async fn confirm_session(streams: &mut [Stream; 2]) -> io::Result<()> {
+pub(crate) async fn send_confirmation(streams: &mut [Stream; 2]) -> io::Result<()> {
     let confirmation = async {
         for stream in streams {
             stream.write_u8(1).await?;
             stream.flush().await?;
+        }
+        Ok(())
+    };
+    limit_duration("the confirmation", HANDSHAKE_TIMEOUT, confirmation).await
+}
+
+pub(crate) async fn receive_confirmation(streams: &mut [Stream; 2]) -> io::Result<()> {
+    let confirmation = async {
+        for stream in streams {
+            stream.read_u8().await?;
         }
         Ok(())
     };

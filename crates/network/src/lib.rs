@@ -15,6 +15,7 @@ mod framing;
 mod handshake;
 mod mailbox;
 mod quota;
+mod session;
 mod tls;
 
 use std::io;
@@ -89,8 +90,8 @@ pub struct Peer {
     /// Names the peer in frames and events. All nodes agree on it, and no other key ever gets it.
     pub index: ValidatorIndex,
     pub public_key: PublicKey,
-    /// Each is `host:port`, resolved on each dial. They are dialled in turn until one authenticates as `public_key`.
-    /// Of each pair, the validator with the lower index dials.
+    /// Each is `host:port`, resolved on each dial. All are dialled until one authenticates as `public_key`.
+    /// Without any, the peer must dial this node.
     pub addresses: Vec<String>,
     /// Emulated one-way delay of the frames sent to this peer; zero in production.
     pub emulated_delay: Duration,

@@ -186,7 +186,9 @@ fn unknown_key_or_other_chain_is_rejected() {
 #[test]
 fn silent_connections_are_evicted_and_do_not_block_a_validator() {
     let addresses = allocate_addresses(2);
-    let listener = TestNode::start_validator(build_config(&addresses, SECOND));
+    let mut listener_config = build_config(&addresses, SECOND);
+    listener_config.peers[0].addresses.clear();
+    let listener = TestNode::start_validator(listener_config);
     let mut sockets: Vec<_> = (0..200).map(|_| TcpStream::connect(addresses[1]).unwrap()).collect();
     let _dialer = TestNode::start_validator(build_config(&addresses, FIRST));
     assert_eq!(listener.receive_event(), Connected(FIRST));
@@ -266,6 +268,7 @@ fn silent_session_times_out_and_a_newer_one_replaces_it() {
     let (addresses, generation) = (allocate_addresses(2), Arc::new(AtomicU64::new(0)));
     let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
     dialer.peers[1].addresses = vec![start_proxy(addresses[1], generation.clone()).to_string()];
+    listener.peers[0].addresses.clear();
     listener.transport.peer_timeout = Duration::from_secs(3600);
     let peer_timeout = dialer.transport.peer_timeout;
     let [listener, dialer] = [listener, dialer].map(TestNode::start_validator);
@@ -306,7 +309,60 @@ fn a_peer_is_reached_at_whichever_of_its_addresses_is_right() {
     for wrong_position in [0, 1] {
         // The own listener accepts the connection, and has another key.
         start_mesh(2, |config| {
+            config.peers[0].addresses.clear();
             config.peers[1].addresses.insert(wrong_position, config.listen_address.to_string())
         });
     }
+}
+
+/// Sends a frame from every node to every other node on both channels, and waits for all of them.
+fn exchange_frames(nodes: &[TestNode]) {
+    let list_peers = |own_index| -> Vec<_> {
+        (0..nodes.len() as u16).filter(|index| *index != own_index).map(ValidatorIndex).collect()
+    };
+    for channel in [Channel::Consensus, Channel::Bulk] {
+        (0..).zip(nodes).for_each(|(index, node)| node.send_frame(&list_peers(index), channel, "frame"));
+        for (index, node) in (0..).zip(nodes) {
+            let mut senders: Vec<_> = (1..nodes.len()).map(|_| node.receive_frame(channel).0).collect();
+            senders.sort();
+            assert_eq!(senders, list_peers(index));
+        }
+    }
+}
+
+#[test]
+fn validator_that_cannot_be_dialled_joins() {
+    // It completes TCP handshakes, and never answers.
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    for addresses in [vec![], vec![silent_listener.local_addr().unwrap().to_string()]] {
+        for index in 0..3 {
+            exchange_frames(&start_mesh(3, |config| config.peers[index].addresses = addresses.clone()));
+        }
+    }
+}
+
+#[test]
+fn simultaneous_dials_give_one_session_that_is_never_replaced() {
+    let addresses = allocate_addresses(12);
+    let mut peers = build_config(&addresses, FIRST).peers;
+    for (peer, address) in peers.iter_mut().zip(&addresses) {
+        peer.addresses.push(address.to_string());
+    }
+    let start_without_peers = |peer: &Peer| {
+        TestNode::start_validator(NetworkConfig {
+            peers: vec![peer.clone()],
+            ..build_config(&addresses, peer.index)
+        })
+    };
+    let nodes: Vec<_> = peers.iter().map(start_without_peers).collect();
+    nodes.iter().for_each(|node| node.network.get_membership().set_peers(peers.clone()));
+    for node in &nodes {
+        (1..nodes.len()).for_each(|_| assert!(matches!(node.receive_event(), Connected(_))));
+    }
+    // This exceeds the longest delay between two dials.
+    thread::sleep(Duration::from_secs(1));
+    exchange_frames(&nodes);
+    assert!(
+        nodes.iter().all(|node| node.events.is_empty() && node.get_counter("network_disconnections") == 0)
+    );
 }
