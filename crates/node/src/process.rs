@@ -79,11 +79,16 @@ fn listen_for_signals(is_started: Arc<AtomicBool>) -> Result<oneshot::Receiver<(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let _context = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // A closed terminal and log rotation tools send it, and its default action ends the process.
+    let mut hangup = signal(SignalKind::hangup())?;
     let (sender, receiver) = oneshot::channel();
     let forward_signal = async move {
-        let signal_name = tokio::select! {
-            _ = terminate.recv() => "SIGTERM",
-            _ = interrupt.recv() => "SIGINT",
+        let signal_name = loop {
+            tokio::select! {
+                _ = terminate.recv() => break "SIGTERM",
+                _ = interrupt.recv() => break "SIGINT",
+                _ = hangup.recv() => tracing::info!("ignoring SIGHUP: a changed setting needs a restart"),
+            }
         };
         tracing::info!("stopping on {signal_name}");
         if !is_started.load(Ordering::SeqCst) {

@@ -65,7 +65,11 @@ impl Operator {
     }
 
     pub fn send_sigterm(&self) {
-        kill_process(Pid::from_child(self.process.as_ref().unwrap()), Signal::TERM).unwrap();
+        self.send_signal(Signal::TERM);
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
     }
 
     pub fn wait_for_exit(&mut self) -> ExitStatus {
@@ -112,6 +116,13 @@ impl Operator {
     pub fn edit_config(&self, workspace: &Workspace, edit: impl FnOnce(String) -> String) {
         let path = workspace.get_path(&self.home).join("config.toml");
         fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
+    pub fn wait_for_log_text(&self, workspace: &Workspace, expected: &str) {
+        let path = workspace.get_path(&self.home).join("node.log");
+        wait_until(&format!("{} logs {expected:?}", self.home), || {
+            fs::read_to_string(&path).unwrap().contains(expected)
+        });
     }
 
     /// Returns the lines of the log of the last run, each of which must be JSON.

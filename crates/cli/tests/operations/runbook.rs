@@ -39,6 +39,18 @@ fn sigterm_during_the_start_is_a_clean_stop() {
 }
 
 #[test]
+fn node_survives_sighup_and_reports_unreachable_peers() {
+    let mut network = Network::create_homes();
+    network.start_nodes([0]);
+    let (operator, workspace) = (&mut network.operators[0], &network.workspace);
+    operator.wait_for_readiness("recovering");
+    operator.send_signal(rustix::process::Signal::HUP);
+    operator.wait_for_log_text(workspace, "ignoring SIGHUP");
+    operator.wait_for_log_text(workspace, "has been unreachable for 10s");
+    operator.stop_node();
+}
+
+#[test]
 fn chain_resumes_after_one_and_after_two_lost_disks() {
     let mut network = start_network();
     let height = network.send_payment()["height"].as_f64().unwrap();
