@@ -6,7 +6,7 @@ use std::time::Duration;
 use jonquil_consensus::{Rotation, Schedule, has_complaint, update_reputation};
 use jonquil_types::{
     Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Header, Height, ReputationEntry,
-    Round, SignedVote, Timestamp, ValidatorIndex,
+    Round, RulesVersion, SignedVote, Timestamp, ValidatorIndex,
 };
 
 /// Largest accepted difference between a new block's time and the local clock, in round 0.
@@ -124,7 +124,12 @@ impl Chain {
             certificate,
             has_complaint,
         );
-        Some(BlockMetadata { certificate: certificate.cloned(), reputation, validator_change: None })
+        Some(BlockMetadata {
+            rules_version: RulesVersion::LATEST,
+            certificate: certificate.cloned(),
+            reputation,
+            validator_change: None,
+        })
     }
 
     /// Whether the header and metadata of `block` follow from the tip. The signatures of the included
@@ -136,7 +141,9 @@ impl Chain {
         let (certificate, parent_reputation) =
             (metadata.certificate.as_ref(), self.get_reputation(self.get_tip()));
         let is_accused = |validator| has_complaint(parent_reputation, &metadata.reputation, validator);
+        let tip_version = self.get_tip().map_or(RulesVersion::V1, Block::get_rules_version);
         header.height == self.get_next_height()
+            && (tip_version..=RulesVersion::LATEST).contains(&metadata.rules_version)
             && header.parent_id == self.get_tip_id()
             && header.time > self.get_tip_time()
             && header.proposer == schedule.get_proposer(header.round)
@@ -146,9 +153,16 @@ impl Chain {
                 == update_reputation(parent_reputation, schedule, header.round, certificate, is_accused)
     }
 
+    /// Whether a valid child of the tip may be prevoted without an earlier prevote quorum. A block with older
+    /// rules is valid but not fresh, because validators may have locked on it before an upgrade.
+    pub(crate) fn is_fresh_child(&self, block: &Block, arrived_at: Timestamp) -> bool {
+        block.get_rules_version() == RulesVersion::LATEST
+            && self.is_timely_child(block.get_header(), arrived_at)
+    }
+
     /// Whether the time of a child of the tip is plausible for a block that arrived at `arrived_at`.
     /// The smallest possible time always is, so that a step back of all clocks does not halt the chain.
-    pub(crate) fn is_timely_child(&self, header: &Header, arrived_at: Timestamp) -> bool {
+    fn is_timely_child(&self, header: &Header, arrived_at: Timestamp) -> bool {
         let tolerance = CLOCK_TOLERANCE + CLOCK_TOLERANCE_PER_ROUND * header.round.0;
         let latest_time = (arrived_at + tolerance).max(self.get_tip_time() + MIN_BLOCK_TIME_STEP);
         (arrived_at - tolerance..=latest_time).contains(&header.time)

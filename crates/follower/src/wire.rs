@@ -17,7 +17,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-pub const FEED_VERSION: u16 = 1;
+pub const FEED_VERSION: u16 = 2;
 /// Above the largest batch of a forwarder. A longer frame closes the connection.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Both ends send a frame at least this often.

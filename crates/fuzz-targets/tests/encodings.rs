@@ -94,7 +94,8 @@ fn header_encoding_and_block_id_are_stable() {
         parent_id: BlockId([0xaa; 32]),
         time: Timestamp(5),
     };
-    let block = Block::new(position, BlockMetadata::default(), vec![build_transaction()]);
+    let metadata = BlockMetadata { rules_version: RulesVersion::V1, ..Default::default() };
+    let block = Block::new(position, metadata, vec![build_transaction()]);
     assert_bytes(
         &encode_value(block.get_header()),
         "0700000000000000 02000000 0300
@@ -103,6 +104,27 @@ fn header_encoding_and_block_id_are_stable() {
          34c09f93c6da9d2aeebd6d0f5c3de356cb1ca07e4926427d35d1e8fef6e99aa8",
     );
     assert_bytes(&block.get_id().0, "1366e863c82f5e2e3c1d64690165dade30019d6ca243f18809a0c0b3a064af32");
+}
+
+#[test]
+fn rules_version_is_encoded_and_hashed_as_a_reputation_entry() {
+    let encodings = [
+        (1, "00 01000000 0300 0000 00 0000000000000000 00 00"),
+        (2, "00 02000000 0300 0000 00 0000000000000000 00 ffff 0200 00 0000000000000000 00 00"),
+        (9, "00 02000000 0300 0000 00 0000000000000000 00 ffff 0900 00 0000000000000000 00 00"),
+    ];
+    for (version, expected) in encodings {
+        let reputation = vec![ReputationEntry { validator: ValidatorIndex(3), ..Default::default() }];
+        let metadata =
+            BlockMetadata { rules_version: RulesVersion(version), reputation, ..Default::default() };
+        let bytes = encode_value(&metadata);
+        assert_bytes(&bytes, expected);
+        assert_eq!(borsh::from_slice::<BlockMetadata>(&bytes).unwrap(), metadata);
+        // This is how a client that knows no rules version verifies the metadata.
+        let (certificate, entries, _): (Option<Certificate>, Vec<ReputationEntry>, Option<SignedChange>) =
+            borsh::from_slice(&bytes).unwrap();
+        assert_eq!(metadata.compute_hash(), hash_value("metadata", &(certificate, entries)));
+    }
 }
 
 #[test]

@@ -13,7 +13,9 @@ pub type StorageResult<T> = Result<T, StorageError>;
 pub enum StorageError {
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: String, cause: io::Error },
-    #[error("{path} has format version {version}, but this build supports only version {supported_version}")]
+    #[error(
+        "{path} has format version {version}, but this build supports versions up to {supported_version}"
+    )]
     UnsupportedVersion { path: String, version: u32, supported_version: u32 },
     #[error("{path} is damaged: {reason}")]
     Damaged { path: String, reason: String },

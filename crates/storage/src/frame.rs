@@ -21,6 +21,7 @@ type HeaderBytes = [u8; HEADER_BYTES as usize];
 #[derive(Clone, Copy)]
 pub(crate) struct FileFormat {
     pub magic: [u8; 4],
+    /// New files have this version. Files of earlier versions are read too.
     pub version: u32,
 }
 
@@ -161,7 +162,7 @@ impl FrameReader {
         if magic.to_le_bytes() != format.magic {
             return Err(reader.build_damage_error("the magic number is of another file type".to_owned()));
         }
-        if version != format.version {
+        if !(1..=format.version).contains(&version) {
             let supported_version = format.version;
             return Err(StorageError::UnsupportedVersion { path: reader.path, version, supported_version });
         }

@@ -7,10 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
 use crate::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
-use crate::validator_change::hash_change_metadata;
 use crate::{
-    BlockId, Certificate, Hash, Height, Round, SignedChange, Timestamp, Transaction, TransactionId,
-    ValidatorIndex, hash_value,
+    BlockId, BlockMetadata, Certificate, Hash, Height, Round, RulesVersion, Timestamp, Transaction,
+    TransactionId, ValidatorIndex, hash_value,
 };
 
 /// The part of a header that the proposer chooses; the rest follows from the content.
@@ -37,32 +36,6 @@ pub struct Header {
     /// See [`hash_fragment_list`].
     pub fragments_hash: Hash,
     pub metadata_hash: Hash,
-}
-
-/// The record of one validator in the proposer election. A validator without an entry has a clean record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReputationEntry {
-    pub validator: ValidatorIndex,
-    /// Consecutive included certificates that lack its precommit.
-    pub absence_count: u16,
-    /// Failed rounds as proposer, less the successful ones long after its suspension.
-    pub failure_count: u8,
-    /// A failed round suspends it as proposer up to this height.
-    pub suspended_until: Height,
-    /// Rises with each proposer that found its blocks late or incomplete, and falls with each other one.
-    pub complaint_count: u8,
-}
-
-/// Input to the proposer election and to the next validator set, certified through `Header::metadata_hash`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BlockMetadata {
-    /// Commit certificate of the grandparent block, with late precommits; `None` in the first two
-    /// blocks of an epoch.
-    pub certificate: Option<Certificate>,
-    /// In ascending order of validator.
-    pub reputation: Vec<ReputationEntry>,
-    /// Makes this block the last of its epoch.
-    pub validator_change: Option<Arc<SignedChange>>,
 }
 
 /// A run of consecutive transactions with its hash.
@@ -135,24 +108,6 @@ impl Header {
             return Err(BlockError::Oversized { transaction_count, body_bytes });
         }
         Ok(())
-    }
-}
-
-impl BlockMetadata {
-    pub fn compute_hash(&self) -> Hash {
-        let remainder_hash = self.compute_remainder_hash();
-        let signed = self.validator_change.as_ref();
-        signed.map_or(remainder_hash, |signed| hash_change_metadata(&signed.change, remainder_hash))
-    }
-
-    /// Covers all that a change proof omits.
-    pub(crate) fn compute_remainder_hash(&self) -> Hash {
-        match &self.validator_change {
-            None => hash_value("metadata", &(&self.certificate, &self.reputation)),
-            Some(signed) => {
-                hash_value("remainder", &(&self.certificate, &self.reputation, &signed.approvals))
-            }
-        }
     }
 }
 
@@ -237,6 +192,10 @@ impl Block {
 
     pub fn get_metadata(&self) -> &BlockMetadata {
         &self.metadata
+    }
+
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.metadata.rules_version
     }
 
     pub fn get_transactions(&self) -> &[Transaction] {

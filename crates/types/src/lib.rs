@@ -2,6 +2,7 @@
 
 mod backoff;
 mod block;
+mod block_metadata;
 mod block_nonces;
 mod caching_verifier;
 mod certificate;
@@ -34,6 +35,7 @@ mod vote;
 
 pub use backoff::*;
 pub use block::*;
+pub use block_metadata::*;
 pub use block_nonces::*;
 pub use caching_verifier::*;
 pub use certificate::*;

@@ -2,7 +2,7 @@
 
 use jonquil_state::{ApplyError, ParentMismatch, SnapshotError};
 use jonquil_storage::StorageError;
-use jonquil_types::Hash;
+use jonquil_types::{Hash, Height, RulesVersion};
 
 #[derive(Debug, thiserror::Error)]
 pub enum WorkerError {
@@ -12,6 +12,12 @@ pub enum WorkerError {
     ParentMismatch(#[from] ParentMismatch),
     #[error(transparent)]
     Apply(#[from] ApplyError),
+    #[error(
+        "block {height} has execution rules version {version}, but this build supports versions up to {}: \
+         upgrade the node",
+        RulesVersion::LATEST
+    )]
+    UnsupportedRules { height: Height, version: RulesVersion },
     #[error("snapshot: {0}")]
     Snapshot(#[from] SnapshotError),
     #[error("a snapshot restore was finished without having begun")]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
 use jonquil_state::{Application, Overlay, SnapshotChunk, SnapshotRestorer, State, execute_block};
 use jonquil_types::merkle::MerkleTree;
-use jonquil_types::{Block, BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
+use jonquil_types::{Block, BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, RulesVersion};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::{CheckpointJob, WorkerError};
@@ -187,6 +187,10 @@ impl<A: Application> ExecutionWorker<A> {
     }
 
     fn take_or_execute(&mut self, block: &Block) -> Result<(Overlay, Arc<ExecutionOutput>), WorkerError> {
+        let version = block.get_rules_version();
+        if version > RulesVersion::LATEST {
+            return Err(WorkerError::UnsupportedRules { height: block.get_height(), version });
+        }
         match self.take_overlay(block.get_id()) {
             Some(executed) => Ok(executed),
             None => Ok(execute_block::<A>(&self.committed.read_committed().state, block)?),

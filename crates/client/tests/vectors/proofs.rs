@@ -89,7 +89,8 @@ impl Fixture {
 
     fn commit_block(mut state: State, position: BlockPosition, transactions: Vec<Transaction>) -> Self {
         let (chain_id, height) = (GENESIS.compute_chain_id(), position.height);
-        let block = Block::new(position, BlockMetadata::default(), transactions);
+        let metadata = BlockMetadata { rules_version: RulesVersion::V1, ..Default::default() };
+        let block = Block::new(position, metadata, transactions);
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
         let certificate = sign_vote(chain_id, vote, &[0, 1, 3]);

@@ -73,8 +73,8 @@ impl BlockPipeline {
             return self.reject_candidate(key, context);
         }
         let arrival_time = candidate.timeline.first_shard_at.unwrap_or(context.now.wall);
-        let is_timely = self.chain.is_timely_child(block.get_header(), arrival_time);
-        candidate.verdict = Verdict::Valid { fresh_round: is_timely.then_some(block.get_header().round) };
+        let is_fresh = self.chain.is_fresh_child(block, arrival_time);
+        candidate.verdict = Verdict::Valid { fresh_round: is_fresh.then_some(block.get_header().round) };
         self.changed_keys.push_back(key);
         self.start_execution(key, context);
     }

@@ -33,13 +33,15 @@ pub struct Node {
     pub is_block_log_paused: bool,
     /// The result of executing any block.
     pub result: ExecutionResult,
+    /// The version of the blocks that the peers decide.
+    pub rules_version: RulesVersion,
     /// Across all starts.
     pub sent_votes: Vec<Vote>,
     pub sent_proposals: Vec<Proposal>,
     pub challenge: Hash,
     sent_answer_count: usize,
     unsynced_writes: Vec<Action>,
-    genesis: Genesis,
+    pub genesis: Genesis,
     now: Now,
 }
 
@@ -71,6 +73,7 @@ impl Node {
             is_vote_log_paused: false,
             is_block_log_paused: false,
             result: ExecutionResult::default(),
+            rules_version: RulesVersion::LATEST,
             sent_votes: Vec::new(),
             sent_proposals: Vec::new(),
             challenge: Hash::default(),
@@ -230,7 +233,8 @@ impl Node {
         let build_block = |height| {
             let position =
                 BlockPosition { height, parent_id, time: Timestamp(height.0), ..BlockPosition::default() };
-            let block = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
+            let metadata = BlockMetadata { rules_version: self.rules_version, ..Default::default() };
+            let block = Arc::new(Block::new(position, metadata, Vec::new()));
             parent_id = block.get_id();
             let decision = Decision { block_id: block.get_id(), result_hash: self.result.compute_hash() };
             let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };

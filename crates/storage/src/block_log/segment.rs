@@ -17,7 +17,8 @@ use crate::error::{IoContext, StorageResult};
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_file};
 
 pub(super) const DIRECTORY: &str = "blocks";
-pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 1 };
+/// Version 2 has the layout of version 1, whose readers would execute every block under the first rules.
+pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 2 };
 /// Segments from this sequence on are backfilled: their records are in descending order of height.
 pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };

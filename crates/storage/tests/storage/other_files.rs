@@ -48,12 +48,17 @@ fn unknown_version_of_any_file_is_an_error_that_names_the_file() {
     use_all_files(&disk).unwrap();
     assert_eq!(disk.list_file_sizes().len(), 7);
     for (path, _) in disk.list_file_sizes() {
+        let mut version = 0;
         let newer_disk = copy_with_edit(&disk, &path, |bytes| {
-            bytes[4] = 2;
+            bytes[4] += 1;
+            version = bytes[4];
             let checksum = crc32fast::hash(&[&[0; 8], &bytes[..8]].concat());
             bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
         });
-        let expected = format!("{path} has format version 2, but this build supports only version 1");
+        let expected = format!(
+            "{path} has format version {version}, but this build supports versions up to {}",
+            version - 1
+        );
         assert_eq!(use_all_files(&newer_disk).unwrap_err().to_string(), expected);
     }
 }

@@ -196,3 +196,19 @@ fn node_restarts_from_the_real_disk() {
         node.advance_to(next_height).unwrap();
     }
 }
+
+#[test]
+fn certified_block_with_unknown_rules_stops_the_start_and_is_kept() {
+    let chain = Chain::new(3, 3);
+    let disk = chain.build_disk(2);
+    let version = RulesVersion(RulesVersion::LATEST.0 + 1);
+    let position = chain.get_block(3).block.get_header().get_position();
+    let block =
+        Block::new(position, BlockMetadata { rules_version: version, ..Default::default() }, Vec::new());
+    let certified = chain.certify_block(block.into(), Default::default());
+    chain.boot_node(&disk).write_record(BlockRecord::Commit { certified, output: None }).unwrap();
+    for _ in 0..2 {
+        let message = chain.boot_from(disk.to_shared()).map(drop).unwrap_err().to_string();
+        assert!(message.starts_with(&format!("block 3 has execution rules version {version},")), "{message}");
+    }
+}

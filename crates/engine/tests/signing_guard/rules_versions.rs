@@ -1,0 +1,55 @@
+//! Which versions of the execution rules a validator votes for.
+
+use jonquil_consensus::Rotation;
+use jonquil_engine::Message;
+use jonquil_propagation::{AnnouncedIds, Announcement, ErasureCode, PropagationMessage, ShardSet};
+use jonquil_types::testing::derive_validator_key;
+use jonquil_types::*;
+
+use crate::node::{Disk, Node};
+use crate::{build_prevote, finish_handshake};
+
+/// Commits a block with `parent_version`, and delivers the proposal of a child with `rules_version`.
+fn propose_child(parent_version: RulesVersion, rules_version: RulesVersion) -> (Node, BlockId) {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    node.rules_version = parent_version;
+    finish_handshake(&mut node, 0);
+    node.sync_chain(1);
+    let (height, round, parent_id) = (Height(2), Round(0), node.disk.blocks[0].block.get_id());
+    let proposer = Rotation::new(&node.genesis.validators).build_schedule(height, &[]).get_proposer(round);
+    let position = BlockPosition { height, round, proposer, parent_id, time: Timestamp(2) };
+    let metadata = BlockMetadata { rules_version, ..Default::default() };
+    let block = Block::new(position, metadata.clone(), Vec::new());
+    let (header, block_id) = (block.get_header().clone(), block.get_id());
+    let ids = AnnouncedIds::Full(Vec::new());
+    let payload = encode_value(&Announcement { header, metadata, ids, fragment_hashes: Vec::new() });
+    let code = ErasureCode::new(&Topology::new(&node.genesis.validators));
+    let shards = ShardSet::new(code.encode_payload(&payload));
+    let announcement = shards.build_commitment(&payload);
+    let proposal = Proposal { height, round, parent_id, block_id, valid_round: None, announcement };
+    let proposal = proposal.sign_as(proposer, &derive_validator_key(0, proposer), node.get_chain_id());
+    let bundle = shards.build_bundle(&code.assign_shards(1).next().unwrap()).unwrap();
+    node.deliver_message(proposer, Message::Propagation(PropagationMessage::Shards { proposal, bundle }));
+    (node, block_id)
+}
+
+#[test]
+fn a_new_block_needs_the_latest_rules() {
+    let unknown_version = RulesVersion(RulesVersion::LATEST.0 + 1);
+    for version in [RulesVersion::V1, RulesVersion::LATEST, unknown_version] {
+        let (node, block_id) = propose_child(RulesVersion::V1, version);
+        let expected = build_prevote(2, 0, (version == RulesVersion::LATEST).then_some(block_id));
+        assert_eq!(node.sent_votes.last(), Some(&expected), "version {version}");
+    }
+}
+
+#[test]
+fn a_prevote_quorum_from_before_an_upgrade_counts_unless_the_version_decreases() {
+    for (parent_version, is_precommit_expected) in [(RulesVersion::V1, true), (RulesVersion::V2, false)] {
+        let (mut node, block_id) = propose_child(parent_version, RulesVersion::V1);
+        node.deliver_certificate(build_prevote(2, 0, Some(block_id)));
+        let has_precommit =
+            node.sent_votes.iter().any(|vote| matches!(vote.ballot, Ballot::Precommit(Some(_))));
+        assert_eq!(has_precommit, is_precommit_expected, "parent version {parent_version}");
+    }
+}
