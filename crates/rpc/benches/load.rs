@@ -1,7 +1,8 @@
 //! Costs under sustained load, which a per-iteration benchmark cannot show. Linux only.
 //!
 //!     cargo bench -p jonquil-rpc --bench load -- index [TRANSACTION_COUNT]
-//!     cargo bench -p jonquil-rpc --bench load -- confirm [TRANSACTIONS_PER_S] [READS_PER_S]
+//!     cargo bench -p jonquil-rpc --bench load -- confirm [TRANSACTIONS_PER_S] [READS_PER_S] [FLOOD_CALL_COUNT]
+//!     cargo bench -p jonquil-rpc --bench load -- sequential [CALLER_COUNT]
 //!     cargo bench -p jonquil-rpc --bench load -- subscribers [CONNECTION_COUNT] [VALIDATOR_COUNT]
 
 #[allow(dead_code, reason = "shared with the tests")]
@@ -12,13 +13,17 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::{SinkExt, StreamExt};
-use jonquil_client::{Client, ClientConfig};
+use jonquil_client::{BlockDetail, Client, ClientConfig};
 use jonquil_rpc::index::TransactionIndex;
 use jonquil_types::{Height, Timestamp, TransactionId, hash_value};
 use mock_chain::*;
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
 use tokio_tungstenite::tungstenite::protocol::{Message, WebSocketConfig};
+
+/// The allocator of the `jonquil` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCK_TRANSACTIONS: u64 = 4000;
 const LOAD_SECONDS: u64 = 10;
@@ -74,14 +79,14 @@ fn print_percentiles(name: &str, mut samples: Vec<Duration>) {
     }
 }
 
-fn build_runtime(name: &str) -> Runtime {
-    Builder::new_multi_thread().worker_threads(2).thread_name(name).enable_all().build().unwrap()
+fn build_runtime(name: &str, thread_count: usize) -> Runtime {
+    Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build().unwrap()
 }
 
 /// Inserts blocks at 25 times the rate of a chain that commits 20,000 transactions a second.
 fn measure_index(transaction_count: u64) {
     let chain = Chain::new(1);
-    let runtime = build_runtime("server");
+    let runtime = build_runtime("server", 2);
     let node = runtime.block_on(chain.start_node());
     let (directory, chain_id) = (node.directory.path().join("measured"), chain.genesis.compute_chain_id());
     let (index, writer) =
@@ -131,10 +136,42 @@ async fn run_open_loop<F: Future<Output: Send> + Send + 'static>(
     tasks.join_all().await
 }
 
-/// One node of 100 validators, without signature checks, and one client, on two threads each.
-fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
+/// Repeats one read: an ID list, as in an expiry scan, if `index` is a multiple of 8, and else an account.
+async fn flood_reads(client: Client, index: u64) {
+    loop {
+        if index.is_multiple_of(8) {
+            let _ = client.get_block(None, BlockDetail::TransactionIds).await;
+        } else {
+            let _ = client.get_account(get_address(1)).await;
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Each caller on the one connection awaits its reply before its next call.
+fn measure_sequential_calls(caller_count: u64) {
+    const DURATION: Duration = Duration::from_secs(2);
+    let (chain, server_runtime) = (Chain::new(4), build_runtime("server", 1));
+    let node = server_runtime.block_on(chain.start_node());
+    chain.commit_block(Vec::new());
+    let (client, start) = (chain.build_client(&[node.get_endpoint()]), Instant::now());
+    let count_calls = async |_| {
+        let mut call_count = 0;
+        while start.elapsed() < DURATION {
+            client.get_account(get_address(1)).await.unwrap();
+            call_count += 1;
+        }
+        call_count
+    };
+    let counts = build_runtime("client", 2)
+        .block_on(futures_util::future::join_all((0..caller_count).map(count_calls)));
+    println!("{caller_count} callers: {} calls/s", counts.iter().sum::<u64>() / DURATION.as_secs());
+}
+
+/// One node of 100 validators on one thread, without signature checks, and one client on two threads.
+fn measure_confirmations(transaction_rate: u64, read_rate: u64, flood_call_count: u64) {
     let chain = Chain::new(100);
-    let (server_runtime, client_runtime) = (build_runtime("server"), build_runtime("client"));
+    let (server_runtime, client_runtime) = (build_runtime("server", 1), build_runtime("client", 2));
     let node = server_runtime.block_on(chain.start_node());
     node.backend.behavior.lock().skips_signatures = true;
     let (signer, transfer, now) = (chain.build_signer(0), build_transfer(1), Timestamp::read_system_clock());
@@ -149,6 +186,7 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
     // Keeps the socket open until its counters are read.
     let _connection_owner = client.clone();
     chain.commit_block(Vec::new());
+    (0..flood_call_count).for_each(|index| _ = client_runtime.spawn(flood_reads(client.clone(), index)));
     let submissions = client_runtime.spawn(run_open_loop(transaction_rate, move || {
         let outcome = client.submit_transaction(transactions.pop().unwrap());
         async move { (expect_confirmed(outcome.await).get_height(), Instant::now()) }
@@ -175,7 +213,7 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64) {
 
 /// One node on two threads. The subscribers are a second process, which has its own open-file limit.
 fn measure_subscribers(connection_count: u64, validator_count: u64) {
-    let (chain, runtime) = (Chain::new(validator_count as usize), build_runtime("server"));
+    let (chain, runtime) = (Chain::new(validator_count as usize), build_runtime("server", 2));
     let node = runtime.block_on(chain.start_node());
     chain.commit_block(Vec::new());
     let arguments = ["subscribe".to_owned(), connection_count.to_string(), node.get_endpoint()];
@@ -237,6 +275,7 @@ fn main() {
         Some("subscribe") => {
             Runtime::new().unwrap().block_on(receive_blocks(get_number(1, 0), &arguments[2]))
         }
-        _ => measure_confirmations(get_number(1, 6000), get_number(2, 5000)),
+        Some("sequential") => measure_sequential_calls(get_number(1, 1)),
+        _ => measure_confirmations(get_number(1, 6000), get_number(2, 5000), get_number(3, 0)),
     }
 }
