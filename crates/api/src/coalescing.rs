@@ -3,15 +3,18 @@
 //! Writes go into a bounded buffer that a task copies to the socket. After an idle period the task
 //! makes [`MAX_BURST_WRITES`] socket writes without delay, and then one per [`FLUSH_INTERVAL`]. The
 //! write of a full buffer does not count, so the rate limit does not bound the throughput.
+//!
+//! A caller that awaits its replies writes nothing during a delay, which then only slows it down. So each delay
+//! that ends in silence exempts the next writes from the limit, twice as many as the previous one did.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use jonquil_types::TokenBucket;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
@@ -23,6 +26,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub const FLUSH_INTERVAL: Duration = Duration::from_millis(4);
 /// Socket writes that are not delayed after an idle period.
 pub const MAX_BURST_WRITES: u32 = 4;
+/// Socket writes of a caller that awaits its replies, between two delays.
+pub const MAX_EXEMPT_WRITES: u32 = 1024;
 /// Buffered bytes, not counting the socket write in progress. Further writes wait.
 pub const MAX_BUFFERED_BYTES: usize = 128 << 10;
 /// Bytes that the socket has not accepted this long after the writer was dropped are discarded.
@@ -32,36 +37,49 @@ pub const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 pub type CoalescingStream = Join<OwnedReadHalf, CoalescingWriter>;
 
 /// Wraps `stream`, which should have `TCP_NODELAY` set. See [`CoalescingWriter::new`].
-pub fn wrap_stream(stream: TcpStream, is_rate_limited: Arc<AtomicBool>) -> CoalescingStream {
+pub fn wrap_stream(stream: TcpStream) -> CoalescingStream {
     let (reader, writer) = stream.into_split();
-    tokio::io::join(reader, CoalescingWriter::new(writer, is_rate_limited))
+    tokio::io::join(reader, CoalescingWriter::new(writer))
+}
+
+/// The times of the first and the last write in the buffer.
+type WriteTimes = Mutex<Option<(Instant, Instant)>>;
+
+struct RateLimiter {
+    bucket: TokenBucket<Instant>,
+    exempt_write_count: u32,
+    /// The `exempt_write_count` after the next delay that ends in silence.
+    next_exemption: u32,
 }
 
 /// `flush` does not wait for the socket, since WebSocket libraries flush after each message.
 /// `shutdown` does. A socket error is returned by the next write or by `shutdown`.
 pub struct CoalescingWriter {
     buffer: DuplexStream,
+    write_times: Arc<WriteTimes>,
     /// `None` once its result has been returned.
     task: Option<JoinHandle<io::Result<()>>>,
     _drop_signal: oneshot::Sender<()>,
 }
 
 impl CoalescingWriter {
-    /// Spawns the task on the current Tokio runtime. No write is delayed while `is_rate_limited` is false.
-    pub fn new(socket: impl AsyncWrite + Send + Unpin + 'static, is_rate_limited: Arc<AtomicBool>) -> Self {
+    /// Spawns the task on the current Tokio runtime.
+    pub fn new(socket: impl AsyncWrite + Send + Unpin + 'static) -> Self {
         let (buffer, source) = tokio::io::duplex(MAX_BUFFERED_BYTES);
         let (drop_signal, dropped) = oneshot::channel();
+        let write_times = Arc::<WriteTimes>::default();
+        let task_write_times = write_times.clone();
         let task = tokio::spawn(async move {
             let linger = async {
                 let _ = dropped.await;
                 sleep(LINGER_TIMEOUT).await;
             };
             tokio::select! {
-                result = copy_to_socket(source, socket, &is_rate_limited) => result,
+                result = copy_to_socket(source, socket, &task_write_times) => result,
                 () = linger => Err(io::ErrorKind::TimedOut.into()),
             }
         });
-        Self { buffer, task: Some(task), _drop_signal: drop_signal }
+        Self { buffer, write_times, task: Some(task), _drop_signal: drop_signal }
     }
 
     fn poll_task(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -78,6 +96,8 @@ impl AsyncWrite for CoalescingWriter {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        let now = Instant::now();
+        self.write_times.lock().get_or_insert((now, now)).1 = now;
         let result = ready!(Pin::new(&mut self.buffer).poll_write(context, bytes));
         if result.is_err() {
             // The task has closed the buffer, and holds the error of the socket.
@@ -96,24 +116,45 @@ impl AsyncWrite for CoalescingWriter {
     }
 }
 
+impl RateLimiter {
+    /// Returns the time until which the next socket write must wait, if any.
+    fn record_write(&mut self, now: Instant) -> Option<Instant> {
+        if self.exempt_write_count > 0 {
+            self.exempt_write_count -= 1;
+            return None;
+        }
+        self.bucket.add_cost(FLUSH_INTERVAL, now);
+        let delay = self.bucket.get_debt(now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
+        (!delay.is_zero()).then(|| now + delay)
+    }
+
+    /// Takes the times of the first and the last write that waited for `deadline`.
+    fn record_delay(&mut self, (first, last): (Instant, Instant), deadline: Instant) {
+        if deadline - last > last - first {
+            self.exempt_write_count = self.next_exemption;
+            self.next_exemption = MAX_EXEMPT_WRITES.min(2 * self.next_exemption);
+        } else {
+            self.next_exemption = MAX_BURST_WRITES.max(self.next_exemption / 2);
+        }
+    }
+}
+
 /// Runs until `source` ends. While it sleeps, writes to `source` wake no task.
 async fn copy_to_socket(
     mut source: DuplexStream,
     mut socket: impl AsyncWrite + Unpin,
-    is_rate_limited: &AtomicBool,
+    write_times: &WriteTimes,
 ) -> io::Result<()> {
-    let mut bucket = TokenBucket::new(Instant::now());
+    let bucket = TokenBucket::new(Instant::now());
+    let mut limiter = RateLimiter { bucket, exempt_write_count: 0, next_exemption: MAX_BURST_WRITES };
     // The end of `source` is its only error.
     while let Ok(first_byte) = source.read_u8().await {
+        *write_times.lock() = None;
         if write_chunk(first_byte, &mut source, &mut socket).await? < MAX_BUFFERED_BYTES
-            && is_rate_limited.load(Ordering::Relaxed)
+            && let Some(deadline) = limiter.record_write(Instant::now())
         {
-            let now = Instant::now();
-            bucket.add_cost(FLUSH_INTERVAL, now);
-            let delay = bucket.get_debt(now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
-            if !delay.is_zero() {
-                sleep_until(now + delay).await;
-            }
+            sleep_until(deadline).await;
+            write_times.lock().inspect(|times| limiter.record_delay(*times, deadline));
         }
     }
     socket.shutdown().await

@@ -1,7 +1,6 @@
 //! `CoalescingWriter` on paused time, over an in-memory socket.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::coalescing::*;
@@ -11,9 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
-fn create_writer(socket_capacity: usize, is_rate_limited: bool) -> (CoalescingWriter, DuplexStream) {
+fn create_writer(socket_capacity: usize) -> (CoalescingWriter, DuplexStream) {
     let (socket, peer) = duplex(socket_capacity);
-    (CoalescingWriter::new(socket, Arc::new(is_rate_limited.into())), peer)
+    (CoalescingWriter::new(socket), peer)
 }
 
 /// Returns the time since this call and the bytes of each read of `peer`, up to the end of the stream.
@@ -29,8 +28,8 @@ fn record_reads(mut peer: DuplexStream) -> JoinHandle<Vec<(Duration, Vec<u8>)>> 
 }
 
 /// Writes one byte per `period`. Returns the number of socket writes and the longest delay of a byte.
-async fn measure_writes(count: u8, period: Duration, is_rate_limited: bool) -> (u32, Duration) {
-    let (mut writer, peer) = create_writer(1024, is_rate_limited);
+async fn measure_writes(count: u8, period: Duration) -> (u32, Duration) {
+    let (mut writer, peer) = create_writer(1024);
     let reads = record_reads(peer);
     for index in 0..count {
         writer.write_u8(index).await.unwrap();
@@ -48,28 +47,34 @@ async fn measure_writes(count: u8, period: Duration, is_rate_limited: bool) -> (
 
 #[tokio::test(start_paused = true)]
 async fn writes_within_the_rate_limit_are_not_delayed() {
-    assert_eq!(measure_writes(50, FLUSH_INTERVAL, true).await, (50, Duration::ZERO));
-    assert_eq!(
-        measure_writes(MAX_BURST_WRITES as u8, MILLISECOND, true).await,
-        (MAX_BURST_WRITES, Duration::ZERO)
-    );
+    assert_eq!(measure_writes(50, FLUSH_INTERVAL).await, (50, Duration::ZERO));
+    assert_eq!(measure_writes(MAX_BURST_WRITES as u8, MILLISECOND).await, (MAX_BURST_WRITES, Duration::ZERO));
 }
 
 #[tokio::test(start_paused = true)]
 async fn frequent_writes_are_coalesced_with_a_bounded_delay() {
-    let (write_count, max_delay) = measure_writes(200, MILLISECOND, true).await;
+    let (write_count, max_delay) = measure_writes(200, MILLISECOND).await;
     assert!(write_count <= 200 / FLUSH_INTERVAL.as_millis() as u32 + MAX_BURST_WRITES, "{write_count}");
     assert!(max_delay <= FLUSH_INTERVAL, "{max_delay:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_write_is_delayed_without_the_rate_limit() {
-    assert_eq!(measure_writes(200, MILLISECOND, false).await, (200, Duration::ZERO));
+async fn callers_that_await_their_replies_are_not_rate_limited() {
+    for caller_count in [1, 8] {
+        let ((mut writer, mut peer), start) = (create_writer(1024), Instant::now());
+        for _ in 0..10 * MAX_EXEMPT_WRITES {
+            for _ in 0..caller_count {
+                writer.write_u8(0).await.unwrap();
+            }
+            peer.read_exact(&mut vec![0; caller_count]).await.unwrap();
+        }
+        assert!(start.elapsed() <= FLUSH_INTERVAL * 20, "{:?}", start.elapsed());
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn full_buffers_are_not_rate_limited() {
-    let (mut writer, peer) = create_writer(MAX_BUFFERED_BYTES, true);
+    let (mut writer, peer) = create_writer(MAX_BUFFERED_BYTES);
     let reads = record_reads(peer);
     let expected: Vec<_> = (0..MAX_BUFFERED_BYTES * 20 + 7).map(|index| (index % 251) as u8).collect();
     writer.write_all(&expected).await.unwrap();
@@ -81,7 +86,7 @@ async fn full_buffers_are_not_rate_limited() {
 
 #[tokio::test(start_paused = true)]
 async fn blocked_socket_blocks_writes_and_shutdown() {
-    let (mut writer, _peer) = create_writer(1, true);
+    let (mut writer, _peer) = create_writer(1);
     let mut accepted_bytes = 0;
     while let Ok(result) = timeout(LINGER_TIMEOUT * 2, writer.write(&[0; 1000])).await {
         accepted_bytes += result.unwrap();
@@ -92,7 +97,7 @@ async fn blocked_socket_blocks_writes_and_shutdown() {
 
 #[tokio::test(start_paused = true)]
 async fn socket_error_reaches_a_blocked_write_and_shutdown() {
-    let (mut writer, peer) = create_writer(1, true);
+    let (mut writer, peer) = create_writer(1);
     let bytes = vec![0; 3 * MAX_BUFFERED_BYTES];
     let (result, ()) = tokio::join!(writer.write_all(&bytes), async {
         sleep(FLUSH_INTERVAL).await;
@@ -101,7 +106,7 @@ async fn socket_error_reaches_a_blocked_write_and_shutdown() {
     assert_eq!(result.unwrap_err().kind(), ErrorKind::BrokenPipe);
     assert!(writer.write_u8(0).await.is_err());
 
-    let (mut writer, _) = create_writer(1, true);
+    let (mut writer, _) = create_writer(1);
     writer.write_u8(0).await.unwrap();
     assert_eq!(writer.shutdown().await.unwrap_err().kind(), ErrorKind::BrokenPipe);
 }
@@ -109,7 +114,7 @@ async fn socket_error_reaches_a_blocked_write_and_shutdown() {
 #[tokio::test(start_paused = true)]
 async fn dropped_writer_delivers_its_buffer_until_the_linger_timeout() {
     for (read_delay, expected) in [(LINGER_TIMEOUT / 2, "abc"), (LINGER_TIMEOUT * 2, "a")] {
-        let (mut writer, mut peer) = create_writer(1, true);
+        let (mut writer, mut peer) = create_writer(1);
         writer.write_all(b"abc").await.unwrap();
         drop(writer);
         sleep(read_delay).await;

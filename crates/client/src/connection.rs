@@ -55,7 +55,7 @@ impl Connection {
         let received_bytes = Arc::new(AtomicU64::new(0));
         let counter = received_bytes.clone();
         let count_bytes = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let stream = InspectReader::new(wrap_stream(stream, Arc::new(true.into())), count_bytes);
+        let stream = InspectReader::new(wrap_stream(stream), count_bytes);
         let mut url = url.clone();
         url.query_pairs_mut().extend_pairs([jonquil_api::NO_OUTCOMES_QUERY]);
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
