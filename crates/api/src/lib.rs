@@ -7,6 +7,7 @@ pub mod coalescing;
 mod encoding;
 mod error;
 pub mod limits;
+mod options;
 mod parameters;
 mod results;
 mod streams;
@@ -15,13 +16,11 @@ mod validators;
 pub use accounts::*;
 pub use encoding::{Base64, DecodeError, Encoded};
 pub use error::{ErrorData, ErrorKind, RetryHint, RpcError};
+pub use options::ConnectionOptions;
 pub use parameters::*;
 pub use results::*;
 pub use streams::*;
 pub use validators::*;
-
-/// A connection with this name and value in the query of its URL gets no decoded receipts.
-pub const NO_OUTCOMES_QUERY: (&str, &str) = ("outcomes", "false");
 
 /// Method names.
 pub mod methods {

@@ -57,7 +57,7 @@ impl Connection {
         let count_bytes = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let stream = InspectReader::new(wrap_stream(stream), count_bytes);
         let mut url = url.clone();
-        url.query_pairs_mut().extend_pairs([jonquil_api::NO_OUTCOMES_QUERY]);
+        url.query_pairs_mut().extend_pairs(jonquil_api::ConnectionOptions::LIBRARY_QUERY);
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
         let (sender, receiver) = WsTransportClientBuilder::default()
             .max_request_size(MAX_REQUEST_BYTES)

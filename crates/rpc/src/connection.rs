@@ -1,12 +1,11 @@
 //! What the server keeps for one client connection.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use futures_util::future::{AbortHandle, AbortRegistration};
 use jonquil_api::methods::{CONFIRMATIONS, SubscriptionMethods};
-use jonquil_api::{ConfirmationBatch, ErrorKind, Notification, RpcError};
+use jonquil_api::{ConfirmationBatch, ConnectionOptions, ErrorKind, Notification, RpcError};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -22,7 +21,7 @@ pub struct Connection {
     pub memory: Arc<MemoryAccount>,
     pub outbox: Outbox,
     /// Set by each HTTP request, the last of which may open a WebSocket.
-    has_outcomes: AtomicBool,
+    options: Mutex<ConnectionOptions>,
     subscriptions: Mutex<Subscriptions>,
     next_sequence: watch::Sender<u64>,
     bulk_read_lock: tokio::sync::Mutex<()>,
@@ -55,7 +54,7 @@ impl Connection {
         Self {
             memory,
             outbox: Outbox::default(),
-            has_outcomes: true.into(),
+            options: Mutex::default(),
             subscriptions: Mutex::default(),
             next_sequence: watch::Sender::new(0),
             bulk_read_lock: tokio::sync::Mutex::default(),
@@ -67,13 +66,12 @@ impl Connection {
         &self.permit.quota
     }
 
-    /// Whether receipts are also sent decoded.
-    pub fn has_outcomes(&self) -> bool {
-        self.has_outcomes.load(Ordering::Relaxed)
+    pub fn get_options(&self) -> ConnectionOptions {
+        *self.options.lock()
     }
 
-    pub fn set_outcomes(&self, has_outcomes: bool) {
-        self.has_outcomes.store(has_outcomes, Ordering::Relaxed);
+    pub fn set_options(&self, options: ConnectionOptions) {
+        *self.options.lock() = options;
     }
 
     pub fn encode_json(&self, value: &impl Serialize) -> Result<Json, RpcError> {

@@ -1,17 +1,23 @@
-//! The confirmation path: from a commit to one notification for each connection.
+//! The confirmation path: from a commit to the notifications of each connection.
 
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
+use foldhash::HashMap;
+use jonquil_api::ConnectionOptions;
 use jonquil_types::{BlockTimeline, Timestamp};
 
 use crate::CommittedBlock;
+use crate::connection::Connection;
 use crate::limits::{MAX_QUEUED_BLOCKS, MAX_TIMELINES};
 use crate::receipts::BlockReceipts;
 use crate::service::Service;
+use crate::tracker::Tracker;
 
 /// In block time.
 const EXPIRY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection with split confirmations gets a part as soon as this many of its transactions are found.
+const PART_TRANSACTION_COUNT: usize = 256;
 
 /// Where the node reports what it commits. No method waits for a client or for the disk.
 #[derive(Clone)]
@@ -83,10 +89,46 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
         Vec::new()
     };
     service.index.insert_block(block.summary.height, &block.ids, accounts);
-    for (connection, indexes) in service.tracker.remove_committed(&block.ids) {
-        if let Some(connection) = connection.upgrade() {
-            connection.send_confirmations(&block.build_confirmations(&indexes, connection.has_outcomes()));
+    send_confirmations(&service.tracker, &block);
+    service.dispatched_height.send_replace(block.summary.height);
+}
+
+fn send_confirmations(tracker: &Tracker, block: &BlockReceipts) {
+    let (mut receivers, mut subscribers) = (HashMap::default(), Vec::new());
+    for (chunk_index, ids) in block.ids.chunks(PART_TRANSACTION_COUNT).enumerate() {
+        tracker.remove_committed(ids, &mut subscribers);
+        for (offset, subscriber) in subscribers.drain(..) {
+            let receiver = receivers.entry(subscriber.as_ptr()).or_insert_with(|| Receiver::new(subscriber));
+            receiver.indexes.push(chunk_index * PART_TRANSACTION_COUNT + offset);
+            if receiver.options.splits_confirmations && receiver.indexes.len() == PART_TRANSACTION_COUNT {
+                receiver.send_part(block);
+            }
         }
     }
-    service.dispatched_height.send_replace(block.summary.height);
+    receivers.values_mut().for_each(|receiver| receiver.send_part(block));
+}
+
+/// One connection that has transactions in the block that is being dispatched.
+struct Receiver {
+    connection: Weak<Connection>,
+    options: ConnectionOptions,
+    /// The indexes in the block of the transactions whose confirmations are not yet sent.
+    indexes: Vec<usize>,
+    has_header: bool,
+}
+
+impl Receiver {
+    fn new(connection: Weak<Connection>) -> Self {
+        let options = connection.upgrade().map(|connection| connection.get_options()).unwrap_or_default();
+        Self { connection, options, indexes: Vec::new(), has_header: false }
+    }
+
+    fn send_part(&mut self, block: &BlockReceipts) {
+        if let Some(connection) = self.connection.upgrade().filter(|_| !self.indexes.is_empty()) {
+            let mut batch = block.build_confirmations(&self.indexes, self.options.has_outcomes);
+            batch.certified_header.take_if(|_| std::mem::replace(&mut self.has_header, true));
+            connection.send_confirmations(&batch);
+        }
+        self.indexes.clear();
+    }
 }

@@ -161,7 +161,7 @@ impl Service {
                     &inclusion,
                     height,
                     needs_header,
-                    connection.has_outcomes(),
+                    connection.get_options().has_outcomes,
                 ));
             }
             // Only an acceptance by the own engine rules out a commit without the index.
@@ -189,7 +189,8 @@ impl Service {
         let latest_height =
             self.begin_read(min_height.max(height.unwrap_or_default()), &known_heights).await?;
         let height = height.map_or_else(|| self.check_recency().map(|()| latest_height), Ok)?;
-        let (is_header_known, has_outcomes) = (known_heights.contains(&height), connection.has_outcomes());
+        let (is_header_known, has_outcomes) =
+            (known_heights.contains(&height), connection.get_options().has_outcomes);
         let encode_result = move |service: &Self, mut result: BlockResult| {
             result.certified_header.take_if(|_| is_header_known);
             service.memory.encode_json(&result)

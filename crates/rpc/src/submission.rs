@@ -174,7 +174,7 @@ impl Service {
                 admission,
                 std::mem::replace(&mut candidates, held),
                 results,
-                connection.has_outcomes(),
+                connection.get_options().has_outcomes,
             )
             .await;
             if candidates.is_empty() {

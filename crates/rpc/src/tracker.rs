@@ -48,9 +48,13 @@ pub struct Registration<'a> {
     gap_count: u64,
 }
 
+fn get_shard_index(id: &TransactionId) -> usize {
+    usize::from(id.0[0]) % SHARD_COUNT
+}
+
 impl Tracker {
     fn get_shard(&self, id: &TransactionId) -> &Mutex<Shard> {
-        &self.shards[usize::from(id.0[0]) % SHARD_COUNT]
+        &self.shards[get_shard_index(id)]
     }
 
     /// Returns `None` if the tracker is full.
@@ -94,16 +98,15 @@ impl Tracker {
         }
     }
 
-    /// Forgets the committed `ids`, and returns each subscriber with the indexes of its own.
-    pub fn remove_committed(&self, ids: &[TransactionId]) -> Vec<(Weak<Connection>, Vec<usize>)> {
-        let mut groups: HashMap<*const Connection, (Weak<Connection>, Vec<usize>)> = HashMap::default();
+    /// Forgets the committed `ids`, and appends each of their subscribers with the index of the ID.
+    pub fn remove_committed(&self, ids: &[TransactionId], subscribers: &mut Vec<(usize, Weak<Connection>)>) {
+        // A lock for each ID would keep the cache misses of the lookups from overlapping.
+        let mut shards = self.shards.each_ref().map(Mutex::lock);
         for (index, id) in ids.iter().enumerate() {
-            let tracked = self.get_shard(id).lock().pending.remove(id);
-            for subscriber in tracked.into_iter().flat_map(|tracked| tracked.subscribers) {
-                groups.entry(subscriber.as_ptr()).or_insert_with(|| (subscriber, Vec::new())).1.push(index);
+            if let Some(tracked) = shards[get_shard_index(id)].pending.remove(id) {
+                subscribers.extend(tracked.subscribers.into_iter().map(|subscriber| (index, subscriber)));
             }
         }
-        groups.into_values().collect()
     }
 
     /// Makes every pending transaction unknown, after a gap in the feed. It may be in a skipped block,

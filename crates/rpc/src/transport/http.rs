@@ -13,7 +13,7 @@ use hyper::service::service_fn;
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use jonquil_api::NO_OUTCOMES_QUERY;
+use jonquil_api::ConnectionOptions;
 use jonquil_api::limits::MAX_REQUEST_BYTES;
 use parking_lot::Mutex;
 use soketto::handshake::http::{Server, is_upgrade_request};
@@ -47,9 +47,7 @@ pub async fn serve_requests(
 ) -> Option<TokioIo<Upgraded>> {
     let upgrade = Mutex::new(None);
     let handle_request = |request: HttpRequest| async {
-        let (name, value) = NO_OUTCOMES_QUERY;
-        let mut options = request.uri().query().unwrap_or_default().split('&');
-        connection.set_outcomes(!options.any(|option| option.split_once('=') == Some((name, value))));
+        connection.set_options(ConnectionOptions::from_query(request.uri().query().unwrap_or_default()));
         let result = if is_upgrade_request(&request) {
             accept_websocket(request, &upgrade)
         } else {

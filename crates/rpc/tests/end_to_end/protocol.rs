@@ -163,6 +163,25 @@ async fn a_connection_gets_one_notification_with_its_own_transactions_in_sequenc
 }
 
 #[tokio::test]
+async fn confirmations_are_split_only_on_request() {
+    for (query, expected_counts) in [("/", &[600][..]), ("/?splitConfirmations=true", &[256, 256, 88])] {
+        let chain = Chain::new(4);
+        let node = chain.start_node().await;
+        let mut connection = RawConnection::connect_to(&(node.get_endpoint() + query)).await;
+        connection.call_method("subscribeConfirmations", json!([])).await;
+        let transactions: Vec<_> = (0..600).map(|_| encode_transaction(&chain.sign_transfer(1))).collect();
+        connection.call_method("sendTransactions", json!({"transactions": transactions})).await;
+        chain.commit_block(Vec::new());
+        for (index, expected_count) in expected_counts.iter().enumerate() {
+            let part = connection.receive_json().await["params"]["result"].take();
+            assert_eq!(part["transactions"].as_array().unwrap().len(), *expected_count);
+            assert_eq!(part["transactions"][0]["index"], 256 * index);
+            assert_eq!(part["certifiedHeader"].is_string(), index == 0);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_subscriber_that_does_not_read_its_responses_is_disconnected() {
     const CALL_COUNT: usize = 1500;
     const MAX_HEIGHT: Height = Height(2000);

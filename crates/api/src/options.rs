@@ -1,0 +1,24 @@
+//! The options of a connection. They are in the query of its URL, where a node ignores what it does not know.
+
+const OMIT_OUTCOMES: (&str, &str) = ("outcomes", "false");
+const SPLIT_CONFIRMATIONS: (&str, &str) = ("splitConfirmations", "true");
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ConnectionOptions {
+    /// Whether receipts are also sent decoded.
+    pub has_outcomes: bool,
+    /// Sends the confirmations of one block in parts, so that the client verifies one while the node encodes the
+    /// next. Off by default, because only the first part has the certified header; set it in a client that caches
+    /// headers. See `journal/rpc-transport.md`.
+    pub splits_confirmations: bool,
+}
+
+impl ConnectionOptions {
+    /// The names and values that the client library sets.
+    pub const LIBRARY_QUERY: [(&str, &str); 2] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS];
+
+    pub fn from_query(query: &str) -> Self {
+        let has_pair = |pair| query.split('&').any(|option| option.split_once('=') == Some(pair));
+        Self { has_outcomes: !has_pair(OMIT_OUTCOMES), splits_confirmations: has_pair(SPLIT_CONFIRMATIONS) }
+    }
+}
