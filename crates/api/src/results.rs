@@ -110,7 +110,7 @@ pub struct BlockResult {
 }
 
 /// The result of `getStatus`. None of it is certified.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct NodeStatus {
     #[serde(flatten)]
@@ -119,7 +119,7 @@ pub struct NodeStatus {
     /// `None` for a node that is not a validator.
     pub validator_index: Option<ValidatorIndex>,
     pub region: String,
-    /// The lowest height from which the node has every block.
+    /// The lowest height from which the node has every block with its receipts.
     pub earliest_height: Height,
     /// The wall clock of the node when it answered.
     pub time: Timestamp,

@@ -54,7 +54,7 @@ pub enum Command {
     #[command(after_help = "Example:\n  jonquil node --home net/validator-0")]
     Node(node::NodeArguments),
     /// Repair the blocks or the vote log of a stopped node
-    #[command(subcommand, after_help = recover::BLOCKS_EXAMPLE)]
+    #[command(subcommand, after_help = recover::PRUNE_EXAMPLE)]
     Recover(recover::RecoverCommand),
     /// Sign and submit a transaction, and wait for its verified confirmation
     #[command(subcommand, after_help = transaction::TRANSFER_EXAMPLE)]

@@ -60,8 +60,9 @@ pub struct ConsensusConfig {
 pub struct SyncConfig {
     /// A node that is more blocks behind than this restores a snapshot instead of executing them.
     pub snapshot_threshold: u64,
-    /// The rate at which a validator fetches the blocks and receipts that a snapshot skipped.
-    pub backfill_bytes_per_second: NonZeroU64,
+    /// Limits the rate of the backfill, which saves bandwidth on a metered or narrow link. Off by default,
+    /// because a validator is not ready until its backfill ends. See `journal/backfill.md`.
+    pub backfill_bytes_per_second: Option<NonZeroU64>,
 }
 
 impl Default for ConsensusConfig {
@@ -82,10 +83,7 @@ impl Default for ConsensusConfig {
 
 impl Default for SyncConfig {
     fn default() -> Self {
-        Self {
-            snapshot_threshold: 1024,
-            backfill_bytes_per_second: const { NonZeroU64::new(8_000_000).unwrap() },
-        }
+        Self { snapshot_threshold: 1024, backfill_bytes_per_second: None }
     }
 }
 

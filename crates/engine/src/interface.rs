@@ -88,12 +88,19 @@ pub enum Event {
     /// Answers `ExecutionJob::FinishRestore`: a restart now resumes from this height or a later one.
     RestoreSynced(Height),
     /// Answers `Action::Backfill`.
-    BackfillJobFinished {
-        /// The next height to fetch. It is 0 once every height is durably stored.
-        missing_height: Height,
-        /// Set for `BackfillJob::StorePage`.
-        verdict: Option<PageVerdict>,
-    },
+    BackfillJobFinished(BackfillReport),
+}
+
+/// A height is missing if this node should keep it, and lacks a durable, intact copy of its block or receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackfillReport {
+    /// The next height to fetch; 0 if the pass has none left.
+    pub target_height: Height,
+    /// The highest missing height, or 0.
+    pub missing_height: Height,
+    pub missing_count: u64,
+    /// Set for `BackfillJob::StorePage`.
+    pub verdict: Option<PageVerdict>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,12 +114,14 @@ pub enum PageVerdict {
 
 #[derive(Clone, Debug)]
 pub enum BackfillJob {
-    /// Finds the highest height that lacks its block or its receipts.
+    /// Ends the pass, and finds the segments that lack receipts or a file.
     Scan,
-    /// Verifies and stores the parts of the page that starts at the missing height.
+    /// Verifies the checksums of the next few stored commits.
+    Scrub,
+    /// Makes the stored commits durable and readable, and targets the highest missing height up to this one.
+    Seek(Height),
+    /// Verifies and stores the parts of the page that starts at the target height.
     StorePage(Vec<Vec<u8>>),
-    /// No peer has the missing height: makes the stored commits durable and readable.
-    Suspend,
 }
 
 #[derive(Clone, Debug)]

@@ -25,7 +25,10 @@ mod sync;
 mod verifier;
 mod vote_relay;
 
-pub use backfill::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PAGE_PART_BYTES};
+pub use backfill::{
+    ABSENT_HOLDER_TIMEOUT, Backfill, BackfillAction, BackfillContext, FULL_PAGE_BLOCKS, FULL_PAGE_BYTES,
+    PAGE_PART_BYTES,
+};
 pub use config::*;
 pub use engine::{Engine, MAX_ACTIVE_LAG, compute_stall_timeout};
 pub use interface::*;

@@ -94,6 +94,12 @@ pub enum SyncResponse {
     /// Of consecutive epochs. Validators also send it unrequested, to a peer in an earlier epoch.
     ChangeProofs(Vec<ChangeProof>),
     Page(PagePart),
+    /// The sender lacks the block or the receipts of each height above `next_height`, up to `height`. It has
+    /// `next_height`, unless that is 0. If the two are equal, the sender could not read its disk.
+    PageUnavailable {
+        height: Height,
+        next_height: Height,
+    },
 }
 
 /// Unverified until the backfill worker has the whole page.
@@ -101,7 +107,7 @@ pub enum SyncResponse {
 pub struct PagePart {
     pub height: Height,
     pub offset: u32,
-    /// The size of the whole page; 0 if the sender lacks the block at `height` or its receipts.
+    /// The size of the whole page.
     pub page_bytes: u32,
     pub bytes: Vec<u8>,
 }

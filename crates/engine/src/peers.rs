@@ -46,7 +46,6 @@ pub(crate) struct Peer {
     /// For the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
-    pub(crate) backfill_limiter: RateLimiter,
     pub(crate) proof_limiter: RateLimiter,
     /// For the requests of blocks for which `has_committed` is true.
     pub(crate) redundant_sync_limiter: RateLimiter,
@@ -203,12 +202,6 @@ impl Peers {
         let selected: Vec<_> = ranks.filter(is_eligible).take(count).collect();
         self.cursor = selected.last().copied().unwrap_or(self.cursor);
         selected.into_iter().map(|rank| self.order[rank]).collect()
-    }
-
-    /// Returns the next reachable peer that is not in `excluded`.
-    pub(crate) fn select_other_peer(&mut self, excluded: &[ValidatorIndex]) -> Option<ValidatorIndex> {
-        let candidates = (0..=excluded.len()).map_while(|_| self.select_peers(1, |_| true).pop());
-        candidates.into_iter().find(|peer| !excluded.contains(peer))
     }
 }
 

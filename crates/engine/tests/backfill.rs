@@ -1,163 +1,257 @@
-//! The choice of peers and the rate of a backfill. The test stands in for the peers and the worker.
-
-#[allow(dead_code, reason = "these tests deliver messages with their own clock")]
-mod fixture;
+//! The choice of peers, the rate and the end of a backfill. The test stands in for the peers and the worker.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
+use std::time::Duration;
 
 use jonquil_engine::*;
 use jonquil_types::*;
 
-use self::fixture::Fixture;
-
-const TICK_MS: u64 = 50;
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const ROUND_TRIP_TIME: Duration = Duration::from_millis(30);
+const STORE_DURATION: Duration = Duration::from_millis(20);
 const VALID_BYTE: u8 = 1;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Peer {
     Honest,
+    /// Honest, with only the heights up to this one.
+    Partial(u64),
+    Disconnected,
     Silent,
-    Pruned,
+    /// Answers shortly before the timeout.
+    Slow,
     Forging,
-    Oversized,
+    /// Announces a page of this size, and sends invalid parts of it.
+    Oversized(usize),
     /// Sends valid pages that are short.
     Minimal,
+    /// Denies each height, and offers the next lower one.
+    FalseOffer,
 }
+
+const EMPTY_PEER: Peer = Peer::Partial(0);
 
 /// Each page holds one height.
 struct Harness {
-    fixture: Fixture,
+    backfill: Backfill,
     peers: [Peer; 3],
     page_bytes: usize,
-    missing_height: Height,
-    now_ms: u64,
-    /// The time and the peer of each request.
-    requests: Vec<(u64, u16)>,
-    suspension_count: usize,
+    missing_heights: BTreeSet<Height>,
+    target_height: Height,
+    is_caught_up: bool,
+    now: MonotonicTime,
+    /// The peer and the offset of each request.
+    requests: Vec<(Peer, u32)>,
 }
 
 impl Harness {
     fn new(peers: [Peer; 3], page_bytes: usize, missing_height: u64) -> Self {
-        let (fixture, missing_height) = (Fixture::new(4), Height(missing_height));
         Self {
-            fixture,
+            backfill: Backfill::new(&SyncConfig::default()),
             peers,
             page_bytes,
-            missing_height,
-            now_ms: 0,
+            missing_heights: (1..=missing_height).map(Height).collect(),
+            target_height: Height(0),
+            is_caught_up: true,
+            now: MonotonicTime(0),
             requests: Vec::new(),
-            suspension_count: 0,
         }
     }
 
-    fn deliver_event(&mut self, event: Event) {
-        let now = Now { monotonic: MonotonicTime(self.now_ms * 1000), ..Now::default() };
-        self.fixture.engine.handle_event(event, now);
-        for action in self.fixture.engine.drain_actions() {
-            match action {
-                Action::Send { to, message } => {
-                    to.iter().for_each(|peer| self.answer_message(*peer, &message))
-                }
-                Action::Backfill(job) => self.run_job(job),
-                _ => {}
-            }
-        }
-    }
-
-    fn deliver_message(&mut self, from: ValidatorIndex, message: Message) {
-        let events = Verifier::new(self.fixture.committee.clone()).verify_messages(vec![(from, message)]);
-        events.into_iter().for_each(|event| self.deliver_event(event));
-    }
-
-    fn answer_message(&mut self, peer: ValidatorIndex, message: &Message) {
-        let answer = match *message {
-            Message::Challenge(challenge) => {
-                let answer = ChallengeAnswer { challenge, certificate: None, vote: None, proposal: None };
-                Message::ChallengeAnswer(Box::new(answer))
-            }
-            Message::SyncRequest(SyncRequest::Page { height, offset }) => {
-                self.requests.push((self.now_ms, peer.0));
-                let (page_bytes, byte) = match self.peers[peer.to_usize() - 1] {
-                    Peer::Honest => (self.page_bytes, VALID_BYTE),
-                    Peer::Silent => return,
-                    Peer::Pruned => (0, VALID_BYTE),
-                    Peer::Forging => (self.page_bytes, 0),
-                    Peer::Oversized => (1 << 30, VALID_BYTE),
-                    Peer::Minimal => (1, VALID_BYTE),
-                };
-                let bytes = vec![byte; (page_bytes - offset as usize).min(PAGE_PART_BYTES)];
-                let part = PagePart { height, offset, page_bytes: page_bytes as u32, bytes };
-                Message::SyncResponse(SyncResponse::Page(part))
-            }
-            _ => return,
+    fn answer_request(&mut self, peer: Peer, height: Height, offset: u32) -> Option<SyncResponse> {
+        self.requests.push((peer, offset));
+        self.now = self.now + if peer == Peer::Slow { Duration::from_secs(9) } else { ROUND_TRIP_TIME };
+        let deny_height = |next_height| Some(SyncResponse::PageUnavailable { height, next_height });
+        let (page_bytes, first_byte) = match peer {
+            Peer::Silent | Peer::Disconnected => return None,
+            Peer::Partial(last_height) if height.0 > last_height => return deny_height(Height(last_height)),
+            Peer::FalseOffer => return deny_height(height - 1),
+            Peer::Honest | Peer::Partial(_) | Peer::Slow => (self.page_bytes, VALID_BYTE),
+            Peer::Forging => (self.page_bytes, 0),
+            Peer::Oversized(page_bytes) => (page_bytes, 0),
+            Peer::Minimal => (1, VALID_BYTE),
         };
-        self.deliver_message(peer, answer);
+        let mut bytes = vec![0; (page_bytes - offset as usize).min(PAGE_PART_BYTES)];
+        bytes[0] = first_byte;
+        Some(SyncResponse::Page(PagePart { height, offset, page_bytes: page_bytes as u32, bytes }))
     }
 
-    fn run_job(&mut self, job: BackfillJob) {
-        self.suspension_count += usize::from(matches!(job, BackfillJob::Suspend));
-        let verdict = match job {
-            BackfillJob::StorePage(parts) if parts[0][0] != VALID_BYTE => Some(PageVerdict::Invalid),
+    fn find_missing_height(&self, limit: Height) -> Height {
+        self.missing_heights.range(..=limit).next_back().copied().unwrap_or_default()
+    }
+
+    fn run_job(&mut self, job: BackfillJob) -> BackfillReport {
+        let (limit, verdict) = match job {
+            BackfillJob::Scan | BackfillJob::Scrub => (Height(0), None),
+            BackfillJob::Seek(height) => (height, None),
+            BackfillJob::StorePage(parts) if parts[0][0] != VALID_BYTE => {
+                (self.target_height, Some(PageVerdict::Invalid))
+            }
             BackfillJob::StorePage(parts) => {
-                self.missing_height = self.missing_height - 1;
+                self.now = self.now + STORE_DURATION;
+                self.missing_heights.remove(&self.target_height);
                 let is_full = parts.iter().map(Vec::len).sum::<usize>() == self.page_bytes;
-                Some(if is_full { PageVerdict::Full } else { PageVerdict::Short })
+                (self.target_height, Some(if is_full { PageVerdict::Full } else { PageVerdict::Short }))
             }
-            BackfillJob::Scan | BackfillJob::Suspend => None,
         };
-        self.deliver_event(Event::BackfillJobFinished { missing_height: self.missing_height, verdict });
+        self.target_height = self.find_missing_height(limit);
+        BackfillReport {
+            target_height: self.target_height,
+            missing_height: self.find_missing_height(Height(u64::MAX)),
+            missing_count: self.missing_heights.len() as u64,
+            verdict,
+        }
+    }
+
+    fn build_context(&self) -> BackfillContext {
+        let is_connected = |peer: &ValidatorIndex| self.peers[peer.to_usize()] != Peer::Disconnected;
+        BackfillContext {
+            now: self.now,
+            is_caught_up: self.is_caught_up,
+            epoch: Epoch(0),
+            member_count: 4,
+            fault_tolerance: 1,
+            own_index: Some(ValidatorIndex(3)),
+            connected_peers: (0..3).map(ValidatorIndex).filter(is_connected).collect(),
+        }
     }
 
     fn run_for(&mut self, seconds: u64) {
-        for _ in 0..seconds * 1000 / TICK_MS {
-            self.now_ms += TICK_MS;
-            (1..4).for_each(|peer| {
-                self.deliver_message(ValidatorIndex(peer), Message::Status(Progress::default()))
-            });
-            self.deliver_event(Event::Timeout);
+        let deadline = self.now + Duration::from_secs(seconds);
+        while self.now < deadline {
+            match self.backfill.poll_action(&self.build_context()) {
+                Some(BackfillAction::RunJob(job)) => {
+                    let report = self.run_job(job);
+                    self.backfill.finish_job(report);
+                }
+                Some(BackfillAction::SendRequest(peer, request)) => {
+                    let SyncRequest::Page { height, offset } = request else { panic!("{request:?}") };
+                    if let Some(response) = self.answer_request(self.peers[peer.to_usize()], height, offset) {
+                        self.backfill.handle_response(peer, response, self.now);
+                    }
+                }
+                None => self.now = self.now + TICK_INTERVAL,
+            }
         }
     }
 
-    fn get_reported_height(&self) -> u64 {
-        self.fixture.engine.get_status().counters["backfill_height"]
+    /// Returns the reported number of missing blocks, and whether the backfill is pending.
+    fn get_progress(&self) -> (u64, bool) {
+        let mut counters = Counters::new();
+        self.backfill.add_counters(&mut counters, Height(0));
+        (counters["backfill_missing_blocks"], counters["backfill_pending"] == 1)
     }
+
+    fn count_requests(&self, peer: Peer) -> usize {
+        self.requests.iter().filter(|request| request.0 == peer).count()
+    }
+}
+
+/// Returns each arrangement of one honest peer among faulty ones.
+fn list_arrangements(faulty: Peer) -> [[Peer; 3]; 3] {
+    [[Peer::Honest, faulty, faulty], [faulty, Peer::Honest, faulty], [faulty, faulty, Peer::Honest]]
 }
 
 #[test]
 fn faulty_peer_costs_one_request() {
-    for faulty in [Peer::Silent, Peer::Pruned, Peer::Forging, Peer::Oversized, Peer::Minimal] {
-        for honest_index in 0..3 {
-            let mut peers = [faulty; 3];
-            peers[honest_index] = Peer::Honest;
+    for faulty in
+        [Peer::Silent, Peer::Slow, EMPTY_PEER, Peer::Forging, Peer::Oversized(1 << 30), Peer::Minimal]
+    {
+        for peers in list_arrangements(faulty) {
             let mut harness = Harness::new(peers, 1000, 20);
-            assert_ne!(harness.get_reported_height(), 0);
+            assert!(harness.get_progress().1);
             harness.run_for(25);
-            assert_eq!((harness.get_reported_height(), harness.suspension_count), (0, 0));
-            let faulty_requests =
-                harness.requests.iter().filter(|(_, peer)| usize::from(*peer) != honest_index + 1);
-            assert!(faulty_requests.count() <= 2, "{:?}", harness.requests);
+            assert_eq!(harness.get_progress(), (0, false));
+            assert!(harness.count_requests(faulty) <= 2, "{:?}", harness.requests);
         }
     }
+}
+
+#[test]
+fn default_rate_is_bound_only_by_the_peer_and_the_worker() {
+    let mut harness = Harness::new([Peer::Honest; 3], FULL_PAGE_BYTES, 1000);
+    harness.run_for(10);
+    let expected_count = 10_000 / (ROUND_TRIP_TIME + STORE_DURATION).as_millis() as u64;
+    assert_eq!(harness.get_progress(), (1000 - expected_count, true));
 }
 
 #[test]
 fn large_pages_arrive_in_parts_at_the_configured_rate() {
     let mut harness = Harness::new([Peer::Honest; 3], 10_000_000, 100);
+    let backfill_bytes_per_second = NonZeroU64::new(8_000_000);
+    harness.backfill = Backfill::new(&SyncConfig { backfill_bytes_per_second, ..SyncConfig::default() });
     harness.run_for(10);
-    assert!((92..=93).contains(&harness.get_reported_height()), "{:?}", harness.requests);
+    assert!((92..=93).contains(&harness.get_progress().0), "{:?}", harness.requests);
 }
 
 #[test]
-fn unavailable_height_is_retried_rarely_at_every_peer() {
-    let mut harness = Harness::new([Peer::Pruned; 3], 1000, 5);
+fn huge_commit_arrives_and_a_faulty_peer_supplies_no_second_part() {
+    for page_bytes in [20 << 20, 134 << 20] {
+        for faulty in [Peer::Oversized(600 << 20), Peer::Slow] {
+            for peers in list_arrangements(faulty) {
+                let mut harness = Harness::new(peers, page_bytes, 1);
+                harness.run_for(25);
+                assert_eq!(harness.get_progress(), (0, false), "{:?}", harness.requests);
+                assert!(harness.requests.iter().all(|(peer, offset)| *peer != faulty || *offset == 0));
+            }
+        }
+    }
+}
+
+#[test]
+fn heights_that_every_peer_denies_are_skipped_and_retried_rarely() {
+    let mut harness = Harness::new([EMPTY_PEER, Peer::Partial(10), Peer::Partial(4)], 1000, 15);
+    harness.run_for(2);
+    assert_eq!(harness.get_progress(), (5, false));
     harness.run_for(70);
     harness.requests.clear();
     harness.run_for(60);
-    assert_eq!(harness.requests.len(), 3);
-    assert_eq!(harness.requests.iter().map(|(_, peer)| *peer).collect::<BTreeSet<_>>(), [1, 2, 3].into());
-    harness.peers[1] = Peer::Honest;
+    assert_eq!(harness.peers.map(|peer| harness.count_requests(peer)), [1; 3]);
+
+    // A later outage does not revoke a denial.
+    harness.peers[0] = Peer::Disconnected;
     harness.run_for(62);
-    assert_eq!(harness.get_reported_height(), 0);
+    assert_eq!(harness.get_progress(), (5, false));
+    harness.peers[0] = Peer::Honest;
+    harness.run_for(62);
+    assert_eq!(harness.get_progress(), (0, false));
+}
+
+#[test]
+fn possible_holder_keeps_the_backfill_pending_until_the_timeout() {
+    for absent in [Peer::Disconnected, Peer::Silent, Peer::Forging, Peer::FalseOffer] {
+        let mut harness = Harness::new([EMPTY_PEER, absent, EMPTY_PEER], 1000, 100_000);
+        for _ in 0..ABSENT_HOLDER_TIMEOUT.as_secs() / 10 - 1 {
+            harness.run_for(10);
+            assert_eq!(harness.get_progress(), (100_000, true), "{absent:?}");
+        }
+        harness.run_for(120);
+        assert_eq!(harness.get_progress(), (100_000, false), "{absent:?}");
+
+        harness.missing_heights.insert(Height(200_000));
+        harness.run_for(60);
+        assert_eq!(harness.get_progress(), (100_001, true), "{absent:?}");
+    }
+}
+
+#[test]
+fn backfill_stays_pending_without_denials_from_a_quorum() {
+    let mut harness = Harness::new([EMPTY_PEER, Peer::Silent, Peer::Disconnected], 1000, 5);
+    harness.run_for(2 * ABSENT_HOLDER_TIMEOUT.as_secs());
+    assert_eq!(harness.get_progress(), (5, true));
+}
+
+#[test]
+fn restore_makes_the_backfill_pending_at_once() {
+    let mut harness = Harness::new([Peer::Honest; 3], 1000, 0);
+    harness.run_for(1);
+    assert_eq!(harness.get_progress(), (0, false));
+    harness.missing_heights.insert(Height(7));
+    harness.backfill.record_restore();
+    assert!(harness.get_progress().1);
+    harness.run_for(1);
+    assert_eq!((harness.get_progress(), harness.requests.len()), ((0, false), 1));
 }
 
 #[test]
@@ -165,10 +259,7 @@ fn backfill_pauses_while_the_node_is_behind() {
     let mut harness = Harness::new([Peer::Honest; 3], 1000, 1000);
     harness.run_for(2);
     assert!(!std::mem::take(&mut harness.requests).is_empty());
-    let ballot =
-        Ballot::Precommit(Some(Decision { block_id: BlockId([1; 32]), result_hash: Hash::default() }));
-    let certificate = harness.fixture.sign_certificate(Vote { height: Height(50), round: Round(0), ballot });
-    harness.deliver_message(ValidatorIndex(1), Message::Certificate(certificate));
+    harness.is_caught_up = false;
     harness.run_for(2);
     assert_eq!(harness.requests, []);
 }

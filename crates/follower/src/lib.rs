@@ -7,6 +7,7 @@
 //!
 //! Neither end trusts the other, so the connection needs no identity.
 
+mod backfill;
 mod config;
 mod feed;
 mod forwarding;
@@ -14,6 +15,7 @@ mod sync;
 mod upstream;
 pub mod wire;
 
+pub use backfill::BackfillDriver;
 pub use config::{FeedConfig, FollowerConfig};
 pub use feed::{FeedServer, Publisher};
 pub use forwarding::{Forwarder, SubmissionQueue};

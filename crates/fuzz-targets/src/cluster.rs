@@ -175,7 +175,9 @@ impl Cluster {
                     }
                 }
             }
-            Action::Backfill(job) => events.push_back(workers.backfill.handle_job(job)?),
+            Action::Backfill(job) => {
+                events.push_back(Event::BackfillJobFinished(workers.backfill.handle_job(job)?))
+            }
             Action::Serve { to, request } => {
                 let message = Message::SyncResponse(workers.serving.handle_request(request));
                 self.in_flight.push(Envelope { from, to, message });

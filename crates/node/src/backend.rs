@@ -114,6 +114,10 @@ impl Backend for NodeBackend {
         self.block_reader.get_earliest_height().unwrap_or(Height(1))
     }
 
+    fn get_earliest_output_height(&self) -> Height {
+        self.block_reader.find_missing_height(self.block_reader.get_last_height().unwrap_or_default()) + 1
+    }
+
     fn get_lowest_height(&self) -> Height {
         self.block_reader.get_lowest_height().unwrap_or(Height(1))
     }

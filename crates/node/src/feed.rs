@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::Home;
 use crate::backend::NodeBackend;
-use crate::threads::{ThreadPriority, lower_thread_priority};
+use crate::threads::{ThreadPriority, set_thread_priority};
 
 /// The feed of one node, and the thread on which all of its connections run.
 pub(crate) struct FeedService {
@@ -32,11 +32,7 @@ impl FeedService {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("feed")
-            .on_thread_start(move || {
-                if priority == ThreadPriority::Background {
-                    lower_thread_priority();
-                }
-            })
+            .on_thread_start(move || set_thread_priority(priority))
             .enable_all()
             .build()
             .context("cannot start the feed thread")?;

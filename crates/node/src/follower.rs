@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use jonquil_follower::{
-    FollowerConfig, Forwarder, SubmissionQueue, SyncParameters, SyncPorts, Synchronizer, Upstreams,
-    check_trusted_checkpoint,
+    BackfillDriver, FollowerConfig, Forwarder, SubmissionQueue, SyncParameters, SyncPorts, Synchronizer,
+    Upstreams, check_trusted_checkpoint,
 };
 use jonquil_rpc::Admission;
 use jonquil_types::{
@@ -23,7 +23,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::backend::SubmissionSink;
 use crate::node::{NodeBase, Observers, Role};
-use crate::threads::ThreadPriority;
+use crate::threads::ThreadPriority::{self, Idle, Normal};
 use crate::workers::{ExecutionStage, spawn_storage};
 use crate::{KeylessHome, Node};
 
@@ -43,7 +43,7 @@ impl Node {
     pub fn start_follower(home: &KeylessHome) -> Result<Self> {
         let config = home.config.follower.as_ref().context("config.toml has no [follower] table")?;
         let chain_id = home.genesis.compute_chain_id();
-        let (base, boot_state, workers) = NodeBase::open_home(home, ThreadPriority::Normal)?;
+        let (base, boot_state, mut workers) = NodeBase::open_home(home, Normal)?;
         let trusted = load_trusted_checkpoint(home, config, &boot_state.history)?;
         let handle = base.follower_feed.runtime.handle().clone();
         let (upstreams, pushes) =
@@ -52,6 +52,11 @@ impl Node {
         let forwarder =
             Forwarder::new(upstreams.clone(), transaction_verifier, base.follower_feed.publisher.clone());
         let (sessions, queue) = (upstreams.clone(), forwarder.get_queue());
+        let backfill = Arc::new(BackfillDriver::new(upstreams.clone(), home.config.engine.sync.clone()));
+        let counted_backfill = backfill.clone();
+        if !config.archive {
+            workers.backfill.limit_to_stored_range();
+        }
         let (stop_sender, stop_signal) = watch::channel(false);
         let role = Role {
             region: config.region.clone(),
@@ -59,6 +64,7 @@ impl Node {
             add_counters: Box::new(move |counters| {
                 sessions.add_counters(counters);
                 queue.add_counters(counters);
+                counted_backfill.add_counters(counters);
             }),
             close_queues: Box::new(move || _ = stop_sender.send_replace(true)),
             validator: None,
@@ -69,6 +75,8 @@ impl Node {
         let Observers { feed, monitor, publisher, status } = observers;
         let (block_log, checkpoints) =
             spawn_storage(&mut node.threads, workers.block_log, workers.checkpoint, drop)?;
+        let maintain_history = backfill.maintain_history(workers.backfill, status.clone());
+        node.spawn_task_thread("backfill", Idle, &handle, &stop_signal, maintain_history)?;
         let stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
         let ports = build_sync_ports(stage, block_log, workers.block_reader, status, handle.clone());
         let parameters = build_sync_parameters(home, config, boot_state.recent_blocks.last());
@@ -77,8 +85,8 @@ impl Node {
             crate::workers::start_execution_helpers()?;
             synchronizer.follow_chain().await
         };
-        node.spawn_task_thread("execution", &handle, &stop_signal, follow_chain)?;
-        node.spawn_task_thread("forwarding", &handle, &stop_signal, forwarder.forward_submissions())?;
+        node.spawn_task_thread("execution", Normal, &handle, &stop_signal, follow_chain)?;
+        node.spawn_task_thread("forwarding", Normal, &handle, &stop_signal, forwarder.forward_submissions())?;
         let rpc_address = node.get_rpc_address();
         tracing::info!(upstreams = ?config.upstreams, %chain_id, %rpc_address, "started as a follower");
         Ok(node)
@@ -88,12 +96,13 @@ impl Node {
     fn spawn_task_thread(
         &mut self,
         name: &'static str,
+        priority: ThreadPriority,
         runtime: &Handle,
         stop_signal: &watch::Receiver<bool>,
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) -> Result<()> {
         let (runtime, mut stop_signal) = (runtime.clone(), stop_signal.clone());
-        self.threads.spawn_thread(name, ThreadPriority::Normal, move || {
+        self.threads.spawn_thread(name, priority, move || {
             runtime.block_on(async {
                 tokio::select! {
                     result = task => result,

@@ -6,14 +6,14 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Error, Result, anyhow};
 use tokio::sync::mpsc;
 
-/// Gives a background thread a third of the CPU share of a normal one when both are runnable.
-#[cfg(target_os = "linux")]
-const BACKGROUND_NICENESS: i32 = 5;
-
+/// The discriminant is the nice value.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ThreadPriority {
-    Normal,
-    Background,
+    Normal = 0,
+    /// A background thread gets a third of the CPU share of a normal one when both are runnable.
+    Background = 5,
+    /// An idle thread gets a tenth, which keeps it from starving while it holds a lock.
+    Idle = 10,
 }
 
 pub(crate) struct ThreadSet {
@@ -37,9 +37,7 @@ impl ThreadSet {
     ) -> Result<()> {
         let failure_sender = self.failure_sender.clone();
         let handle = thread::Builder::new().name(name.into()).spawn(move || {
-            if priority == ThreadPriority::Background {
-                lower_thread_priority();
-            }
+            set_thread_priority(priority);
             if let Err(error) = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(anyhow!("panic")))
             {
                 let _ = failure_sender.try_send(error.context(format!("the {name} thread failed")));
@@ -60,10 +58,11 @@ impl ThreadSet {
     }
 }
 
-pub(crate) fn lower_thread_priority() {
+pub(crate) fn set_thread_priority(priority: ThreadPriority) {
     // Only on Linux does the nice value belong to the thread and not to the process.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(priority as i32)
+    {
         tracing::warn!("cannot lower the priority of a thread: {error}");
     }
 }

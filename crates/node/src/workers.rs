@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, never, select_biased};
-use jonquil_engine::{
-    BackfillJob, Event, ExecutionJob, Message, SyncRequest, SyncResponse, TransactionSource, Verifier,
-};
+use jonquil_engine::{BackfillJob, Event, ExecutionJob, Message, SyncRequest, TransactionSource, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_follower::Publisher;
 use jonquil_network::FrameSender;
@@ -32,7 +30,7 @@ use crate::engine_thread::queue_message;
 use crate::inbox::Inbox;
 use crate::monitoring::Monitor;
 use crate::request_queue::RequestQueue;
-use crate::threads::ThreadPriority::{Background, Normal};
+use crate::threads::ThreadPriority::{Background, Idle, Normal};
 use crate::threads::ThreadSet;
 
 /// Of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
@@ -45,10 +43,8 @@ const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 const MAX_EXECUTION_HELPERS: usize = 3;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
-/// Limit on the sync responses to all peers together, so that they cannot fill the uplink.
+/// Limit on the responses of one serving thread to all peers together, so that requests cannot fill the uplink.
 const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
-/// The same for backfill pages, which have their own thread so that they delay no peer that is catching up.
-const MAX_SERVED_PAGE_BYTES_PER_SECOND: f64 = 16e6;
 
 pub(crate) struct WorkerQueues {
     pub(crate) vote_log: Sender<(u64, SigningState)>,
@@ -139,8 +135,11 @@ pub(crate) fn spawn_workers(
 
     let ((backfill, jobs), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
     let mut worker = workers.backfill;
-    threads.spawn_thread("backfill", Background, move || {
-        Ok(jobs.iter().try_for_each(|job| worker.handle_job(job).map(|event| inbox.push_event(event)))?)
+    threads.spawn_thread("backfill", Idle, move || {
+        for job in jobs {
+            inbox.push_event(Event::BackfillJobFinished(worker.handle_job(job)?));
+        }
+        Ok(())
     })?;
 
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
@@ -152,10 +151,11 @@ pub(crate) fn spawn_workers(
         Ok(())
     })?;
 
+    // Pages have their own thread, so that they delay no peer that is catching up.
     let (page_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (worker, store) = (workers.serving.create_copy(), workers.evidence.clone());
-    threads.spawn_thread("serving-pages", Background, move || {
-        run_serving(worker, &requests, page_port, MAX_SERVED_PAGE_BYTES_PER_SECOND, &store, &never())
+    threads.spawn_thread("serving-pages", Idle, move || {
+        run_serving(worker, &requests, page_port, MAX_SERVED_BYTES_PER_SECOND, &store, &never())
     })?;
 
     let (sync_requests, requests) = bounded(MAX_QUEUED_SMALL_JOBS);
@@ -291,10 +291,8 @@ fn run_serving(
                 let Some((to, request)) = queue.pop_request() else { continue };
                 let started_at = Instant::now();
                 let response = response_filter(worker.handle_request(request));
-                // A part costs the read of its whole page.
-                let read_bytes = if let SyncResponse::Page(part) = &response { part.page_bytes } else { 0 };
                 let sent_bytes = queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(response));
-                let byte_count = sent_bytes.max(read_bytes as usize);
+                let byte_count = worker.take_cost_bytes(sent_bytes);
                 next_response_at = started_at + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
                 frame_sender.flush_frames();
             }

@@ -42,6 +42,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the lowest height from which the block log has every block up to its last.
     fn get_earliest_height(&self) -> Height;
 
+    /// Like `get_earliest_height`, but also above each block that lacks its receipts or is known to be damaged.
+    fn get_earliest_output_height(&self) -> Height {
+        self.get_earliest_height()
+    }
+
     /// Returns the lowest stored height, which may precede a gap. The index is pruned below it.
     fn get_lowest_height(&self) -> Height {
         self.get_earliest_height()

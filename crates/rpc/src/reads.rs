@@ -260,7 +260,7 @@ impl Service {
             chain_id: self.config.chain_id,
             validator_index,
             region: validator.map_or(&self.config.region, |validator| &validator.region).clone(),
-            earliest_height: self.get_earliest_height(),
+            earliest_height: self.backend.get_earliest_output_height().max(self.index.get_first_height()),
             time: Timestamp::read_system_clock(),
             started_at: self.started_at,
             cpu_seconds,

@@ -186,13 +186,32 @@ impl FrameReader {
         self.file.sync_data().add_context("sync", &self.path)
     }
 
+    pub fn get_path(&self) -> &str {
+        &self.path
+    }
+
     pub fn read_payload(&self, offset: u64) -> StorageResult<Vec<u8>> {
         let [length, checksum] = self.read_header(offset)?;
         let payload = self.read_range(offset + HEADER_BYTES, length.into())?;
-        if crc32fast::hash(&payload) != checksum {
+        self.compare_checksums(offset, crc32fast::hash(&payload), checksum).map(|()| payload)
+    }
+
+    /// Checks the frame at `offset` without holding its payload in memory, and returns the payload's size.
+    pub fn verify_payload(&self, offset: u64) -> StorageResult<u64> {
+        const CHUNK_BYTES: u64 = 256 << 10;
+        let [length, checksum] = self.read_header(offset)?;
+        let (length, mut hasher) = (u64::from(length), crc32fast::Hasher::new());
+        for start in (0..length).step_by(CHUNK_BYTES as usize) {
+            hasher.update(&self.read_range(offset + HEADER_BYTES + start, CHUNK_BYTES.min(length - start))?);
+        }
+        self.compare_checksums(offset, hasher.finalize(), checksum).map(|()| length)
+    }
+
+    fn compare_checksums(&self, offset: u64, actual: u32, expected: u32) -> StorageResult<()> {
+        if actual != expected {
             return Err(self.build_damage_error(format!("payload checksum mismatch at offset {offset}")));
         }
-        Ok(payload)
+        Ok(())
     }
 
     pub fn read_value<T: BorshDeserialize>(&self, offset: u64) -> StorageResult<T> {
@@ -239,7 +258,7 @@ impl FrameReader {
     }
 
     /// The file size limits the allocation.
-    fn read_range(&self, offset: u64, length: u64) -> StorageResult<Vec<u8>> {
+    pub fn read_range(&self, offset: u64, length: u64) -> StorageResult<Vec<u8>> {
         if offset.saturating_add(length) > self.size {
             return Err(
                 self.build_damage_error(format!("{length} bytes at offset {offset} exceed the file size"))

@@ -17,7 +17,8 @@ mod simulated_disk;
 mod vote_log;
 
 pub use block_log::{
-    BackfillWriter, BlockLog, BlockReader, DEFAULT_SEGMENT_BYTES, StoredCommit, remove_segments_below,
+    BackfillWriter, BlockLog, BlockReader, CommitExtents, DEFAULT_SEGMENT_BYTES, StoredCommit,
+    remove_segments_below,
 };
 pub use chain_marker::bind_chain;
 pub use change_proofs::ChangeProofStore;

@@ -3,6 +3,8 @@
 //! The leaves partition all topics into ranges, and only the first topic of a range can have events. So one
 //! leaf proves either all events of a topic or that it has none, and idle topics cost nothing.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{MerkleTree, hash_leaf, verify_proof};
@@ -11,8 +13,11 @@ use crate::{Hash, encode_value, hash_parts};
 /// The application defines the topics and the encoding of their events.
 pub type EventTopic = u32;
 
+/// Topics with events in one block. An empty topic takes several times its encoded size in memory.
+const MAX_TOPIC_COUNT: u32 = 1 << 16;
+
 /// The encoded events of each topic that has any, by ascending topic.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct BlockEvents(Vec<(EventTopic, Vec<u8>)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +46,21 @@ pub struct EventProof {
 impl TopicRange {
     fn compute_leaf(&self) -> Hash {
         hash_leaf([&encode_value(self), &[]])
+    }
+}
+
+impl BorshDeserialize for BlockEvents {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let topic_count = u32::deserialize_reader(reader)?;
+        if topic_count > MAX_TOPIC_COUNT {
+            return Err(io::Error::other(format!(
+                "{topic_count} topics exceed the limit of {MAX_TOPIC_COUNT}"
+            )));
+        }
+        (0..topic_count)
+            .map(|_| BorshDeserialize::deserialize_reader(reader))
+            .collect::<Result<_, _>>()
+            .map(Self)
     }
 }
 

@@ -35,3 +35,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn decoding_admits_one_topic_per_market_and_no_more() {
+    let is_decodable = |topic_count: u32| {
+        let topics: Vec<_> = (0..topic_count).map(|topic| (topic, vec![1u8])).collect();
+        borsh::from_slice::<BlockEvents>(&borsh::to_vec(&topics).unwrap()).is_ok()
+    };
+    assert_eq!([65_536, 65_537].map(is_decodable), [true, false]);
+}

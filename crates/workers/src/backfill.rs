@@ -1,12 +1,19 @@
-//! The worker for `Action::Backfill`, and the pages that it consumes.
+//! The worker for `Action::Backfill`: finds the missing heights, and verifies and stores their pages.
 //!
-//! A page is the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for descending heights. Each block
-//! must have the ID that the stored block above it names, so not even retired keys can forge one.
+//! Each block must have the ID that the stored block above it names, so not even retired keys can forge one.
+//! Only below a height that no peer has does a block rest on its certificate alone, as it does for a client.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_engine::{BackfillJob, Event, FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PageVerdict};
-use jonquil_storage::{BackfillWriter, BlockReader, ChangeProofStore, StorageResult, discard_damage};
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+use jonquil_engine::{BackfillJob, BackfillReport, PageVerdict};
+use jonquil_storage::{BackfillWriter, BlockLog, BlockReader, ChangeProofStore, StorageResult};
+use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
+
+use crate::BootParameters;
+use crate::page::is_full_page;
+use crate::scrubber::Scrubber;
 
 type PageEntry = (CertifiedBlock, ExecutionOutput);
 
@@ -14,112 +21,167 @@ type PageEntry = (CertifiedBlock, ExecutionOutput);
 #[derive(Clone, Copy)]
 struct Target {
     height: Height,
-    block_id: BlockId,
+    /// `None` if no stored header names it.
+    block_id: Option<BlockId>,
 }
 
 pub struct BackfillWorker {
     writer: BackfillWriter,
     blocks: BlockReader,
     change_proofs: ChangeProofStore,
+    scrubber: Scrubber,
     retained_blocks: Option<u64>,
+    /// Whether heights below the lowest stored one count as missing.
+    extends_history: bool,
     target: Option<Target>,
-    /// The last height that was logged as unavailable.
-    unavailable_height: Option<Height>,
+    /// The number of missing heights at the end of the last pass or scrub.
+    logged_missing_count: u64,
+    /// Whether a skipped height was logged since that number last changed.
+    has_logged_skip: bool,
 }
 
-fn is_full_page(block_count: u64, byte_count: usize) -> bool {
-    block_count >= FULL_PAGE_BLOCKS || byte_count >= FULL_PAGE_BYTES
+fn decode_entry(page: &mut &[u8]) -> io::Result<PageEntry> {
+    // A decoded block is larger than its encoding, so it must not span a page of the maximum size.
+    let certified = CertifiedBlock::deserialize_reader(&mut page.take(MAX_MESSAGE_BYTES as u64))?;
+    Ok((certified, ExecutionOutput::deserialize(page)?))
 }
 
-/// Returns the page that starts at `height`. It ends before a commit that is missing, damaged or without receipts.
-pub(crate) fn read_page(blocks: &BlockReader, height: Height) -> StorageResult<Vec<u8>> {
-    let (mut page, mut block_count) = (Vec::new(), 0);
-    while !is_full_page(block_count, page.len())
-        && let Some(output) = discard_damage(blocks.read_output(height - block_count))?.flatten()
-        && let Some(certified) = discard_damage(blocks.read_block(height - block_count))?.flatten()
-    {
-        PageEntry::serialize(&(certified, output), &mut page).expect("writing to a Vec cannot fail");
-        block_count += 1;
-    }
-    Ok(page)
+/// Frees each part once it is copied.
+fn join_parts(parts: Vec<Vec<u8>>) -> Vec<u8> {
+    let mut page = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+    parts.into_iter().for_each(|part| page.extend(part));
+    page
 }
 
 impl BackfillWorker {
-    pub(crate) fn new(
-        writer: BackfillWriter,
-        blocks: BlockReader,
-        change_proofs: ChangeProofStore,
-        retained_blocks: Option<u64>,
-    ) -> Self {
-        Self { writer, blocks, change_proofs, retained_blocks, target: None, unavailable_height: None }
+    pub(crate) fn new(log: &BlockLog, change_proofs: ChangeProofStore, parameters: &BootParameters) -> Self {
+        Self {
+            writer: log.create_backfill_writer(),
+            blocks: log.get_reader().clone(),
+            change_proofs,
+            scrubber: Scrubber::new(log.get_reader(), parameters.seed),
+            retained_blocks: parameters.storage.retained_blocks,
+            extends_history: true,
+            target: None,
+            logged_missing_count: 0,
+            has_logged_skip: false,
+        }
     }
 
-    /// Returns `Event::BackfillJobFinished`.
-    pub fn handle_job(&mut self, job: BackfillJob) -> StorageResult<Event> {
-        let (mut verdict, had_target) = (None, self.target.is_some());
+    /// Fetches nothing below the lowest stored height.
+    pub fn limit_to_stored_range(&mut self) {
+        self.extends_history = false;
+    }
+
+    pub fn handle_job(&mut self, job: BackfillJob) -> StorageResult<BackfillReport> {
+        let mut verdict = None;
         match job {
             BackfillJob::Scan => {
-                self.writer.seal_segment()?;
-                self.target = self.find_target(self.blocks.get_last_height().unwrap_or_default())?;
-                if let Some(Target { height, .. }) = self.target {
-                    tracing::info!(%height, "the backfill of missing blocks and receipts starts");
-                }
+                self.seek_target(Height(0))?;
+                self.blocks.probe_segments()?;
             }
-            BackfillJob::StorePage(parts) => verdict = Some(self.store_page(&parts.concat())?),
-            BackfillJob::Suspend => self.suspend_backfill()?,
+            BackfillJob::Scrub => self.scrubber.run_step(&self.blocks),
+            BackfillJob::Seek(height) => {
+                self.log_skipped_target();
+                self.seek_target(height)?;
+            }
+            BackfillJob::StorePage(parts) => verdict = Some(self.store_page(&join_parts(parts))?),
         }
+        let (first_height, last_height) = (self.get_first_height(), self.get_last_height());
+        let missing_count = self.blocks.count_missing_heights(first_height, last_height);
+        let missing_height =
+            if missing_count == 0 { Height(0) } else { self.blocks.find_missing_height(last_height) };
         if self.target.is_none() {
-            self.writer.seal_segment()?;
-            if had_target {
-                tracing::info!("the backfill is complete");
-            }
+            self.log_missing_heights(missing_count, missing_height);
         }
-        let missing_height = self.target.map_or(Height(0), |target| target.height);
-        Ok(Event::BackfillJobFinished { missing_height, verdict })
+        let target_height = self.target.map_or(Height(0), |target| target.height);
+        Ok(BackfillReport { target_height, missing_height, missing_count, verdict })
     }
 
-    /// Whether `retained_blocks` keeps `height`.
-    fn is_retained(&self, height: Height) -> bool {
-        let last_height = self.blocks.get_last_height().unwrap_or_default();
-        height > self.retained_blocks.map_or(Height(0), |block_count| last_height - block_count)
+    fn log_skipped_target(&mut self) {
+        if let Some(Target { height, .. }) = self.target
+            && !std::mem::replace(&mut self.has_logged_skip, true)
+        {
+            tracing::warn!(%height, "no connected peer supplies this block with its receipts; the backfill will retry");
+        }
     }
 
-    /// Finds the highest missing block up to `height`. If the commit that names its ID is damaged, that comes first.
-    fn find_target(&self, height: Height) -> StorageResult<Option<Target>> {
-        let missing_height = self.blocks.find_missing_height(height)?;
-        if !self.is_retained(missing_height) {
-            return Ok(None);
+    fn log_missing_heights(&mut self, missing_count: u64, highest_height: Height) {
+        let previous_count = std::mem::replace(&mut self.logged_missing_count, missing_count);
+        self.has_logged_skip &= missing_count == previous_count;
+        if missing_count > previous_count {
+            tracing::info!(missing_count, %highest_height, "the backfill of missing blocks and receipts starts");
+        } else if missing_count == 0 && previous_count > 0 {
+            tracing::info!("the backfill is complete");
         }
-        for height in (missing_height.0..=self.blocks.get_last_height().unwrap_or_default().0).map(Height) {
-            let Some(commit) = discard_damage(self.blocks.read_commit(height))?.flatten() else { continue };
-            return Ok(Some(match height == missing_height {
-                true => Target { height, block_id: commit.header.compute_id() },
-                false => Target { height: height - 1, block_id: commit.header.parent_id },
-            }));
+    }
+
+    fn get_last_height(&self) -> Height {
+        self.blocks.get_last_height().unwrap_or_default()
+    }
+
+    /// Returns the lowest height that this node keeps.
+    fn get_first_height(&self) -> Height {
+        let retained_height =
+            self.retained_blocks.map_or(Height(0), |block_count| self.get_last_height() - block_count) + 1;
+        match self.extends_history {
+            true => retained_height,
+            false => retained_height.max(self.blocks.get_lowest_height().unwrap_or_default()),
         }
-        Ok(None)
+    }
+
+    /// Makes the stored commits available, and selects the highest missing height up to `limit`.
+    fn seek_target(&mut self, limit: Height) -> StorageResult<()> {
+        self.writer.seal_segment()?;
+        let read_header = |height| Some(self.blocks.read_commit(height).ok()??.header);
+        self.target = self.find_missing_height(limit.min(self.get_last_height())).map(|height| {
+            let named_id = read_header(height + 1).map(|child| child.parent_id);
+            Target { height, block_id: named_id.or_else(|| Some(read_header(height)?.compute_id())) }
+        });
+        Ok(())
+    }
+
+    fn find_missing_height(&self, limit: Height) -> Option<Height> {
+        let (first_height, mut height) = (self.get_first_height(), self.blocks.find_missing_height(limit));
+        // A read may have failed only once.
+        while height >= first_height && !self.is_missing(height) {
+            height = self.blocks.find_missing_height(height - 1);
+        }
+        if height < first_height {
+            return None;
+        }
+        // Damage tends to span heights, of which a read has found only one.
+        while height < limit && self.is_missing(height + 1) {
+            height = height + 1;
+        }
+        Some(height)
+    }
+
+    /// Reads the commit, if it is stored.
+    fn is_missing(&self, height: Height) -> bool {
+        self.blocks.verify_commit(height);
+        !self.blocks.is_available(height)
     }
 
     /// Stores the entries up to the first that is invalid or not missing.
     fn store_page(&mut self, page: &[u8]) -> StorageResult<PageVerdict> {
-        let (mut remainder, mut block_count) = (page, 0);
+        let (mut remainder, mut block_count, first_height) = (page, 0, self.get_first_height());
         while let Some(target) = self.target {
-            let entry = PageEntry::deserialize(&mut remainder).ok();
+            let entry = decode_entry(&mut remainder).ok();
             let Some((certified, output)) = entry.filter(|entry| self.is_valid_entry(entry, target)) else {
                 return Ok(PageVerdict::Invalid);
             };
             self.writer.append_commit(&certified, &output)?;
             block_count += 1;
             let height = target.height - 1;
-            if !self.is_retained(height) || self.blocks.find_missing_height(height)? != height {
-                self.writer.seal_segment()?;
-                self.target = self.find_target(height)?;
+            if height < first_height || !self.is_missing(height) {
+                self.seek_target(height)?;
                 break;
             }
-            self.target = Some(Target { height, block_id: certified.block.get_header().parent_id });
+            self.target = Some(Target { height, block_id: Some(certified.block.get_header().parent_id) });
             match (is_full_page(block_count, page.len() - remainder.len()), remainder.is_empty()) {
                 (true, true) => break,
-                // Padding would use up the rate.
+                // Padding would use up the bandwidth.
                 (true, false) => return Ok(PageVerdict::Invalid),
                 (false, true) => return Ok(PageVerdict::Short),
                 (false, false) => {}
@@ -135,18 +197,9 @@ impl BackfillWorker {
     ) -> bool {
         let (header, certificate) = (block.get_header().clone(), certificate.clone());
         let certified = CertifiedHeader { header, result: output.result, certificate };
-        block.get_id() == target.block_id
+        block.get_height() == target.height
+            && target.block_id.is_none_or(|block_id| block.get_id() == block_id)
             && self.change_proofs.get_history().verify_header(&certified).is_ok()
             && output.receipts.matches_result(block, &output.result)
-    }
-
-    fn suspend_backfill(&mut self) -> StorageResult<()> {
-        self.target = self.target.filter(|target| self.is_retained(target.height));
-        if let Some(Target { height, .. }) = self.target
-            && self.unavailable_height.replace(height) != Some(height)
-        {
-            tracing::warn!(%height, "no reachable peer has this block with its receipts; the backfill will retry");
-        }
-        self.writer.seal_segment()
     }
 }

@@ -183,12 +183,7 @@ pub fn boot_workers<A: Application>(
     let committed_state = execution.get_shared_state().clone();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        backfill: BackfillWorker::new(
-            block_log.create_backfill_writer(),
-            block_reader.clone(),
-            change_proofs.clone(),
-            config.retained_blocks,
-        ),
+        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), &parameters),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         serving: ServingWorker::new(block_reader.clone(), checkpoints.clone(), change_proofs),

@@ -10,6 +10,8 @@ mod config;
 mod error;
 mod execution;
 mod logs;
+mod page;
+mod scrubber;
 mod serving;
 mod state_file;
 

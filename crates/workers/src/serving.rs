@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use jonquil_engine::{PAGE_PART_BYTES, PagePart, SnapshotManifest, SyncRequest, SyncResponse};
+use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_storage::{
     BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, StorageError, StorageResult,
 };
 use jonquil_types::Height;
 
-use crate::backfill::read_page;
+use crate::page::PageServer;
 
 /// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
 /// Beyond it the lowest is closed.
@@ -19,6 +19,7 @@ pub struct ServingWorker {
     blocks: BlockReader,
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
+    pages: PageServer,
     open_checkpoints: BTreeMap<Height, Checkpoint>,
     /// Stored checkpoints with a damaged chunk, which are no longer offered.
     damaged_heights: BTreeSet<Height>,
@@ -35,6 +36,7 @@ impl ServingWorker {
         change_proofs: ChangeProofStore,
     ) -> Self {
         Self {
+            pages: PageServer::new(blocks.clone()),
             blocks,
             checkpoints,
             change_proofs,
@@ -46,6 +48,12 @@ impl ServingWorker {
     /// Returns an independent worker on the same files.
     pub fn create_copy(&self) -> Self {
         Self::new(self.blocks.clone(), self.checkpoints.clone(), self.change_proofs.clone())
+    }
+
+    /// Returns the cost of the last response for a rate limit, given its encoded size. The first part of a page
+    /// costs the verification of the whole page.
+    pub fn take_cost_bytes(&mut self, response_bytes: usize) -> usize {
+        response_bytes.max(self.pages.take_verified_bytes())
     }
 
     /// Returns the content of the `Message::SyncResponse` for the requester.
@@ -68,12 +76,8 @@ impl ServingWorker {
             SyncRequest::ChangeProofs(first_epoch) => {
                 SyncResponse::ChangeProofs(self.change_proofs.get_history().list_proofs(first_epoch))
             }
-            SyncRequest::Page { height, offset } => {
-                let page = log_error(read_page(&self.blocks, height)).unwrap_or_default();
-                let remainder = page.get(offset as usize..).unwrap_or_default();
-                let bytes = remainder[..remainder.len().min(PAGE_PART_BYTES)].to_vec();
-                SyncResponse::Page(PagePart { height, offset, page_bytes: page.len() as u32, bytes })
-            }
+            SyncRequest::Page { height, offset } => log_error(self.pages.read_part(height, offset))
+                .unwrap_or(SyncResponse::PageUnavailable { height, next_height: height }),
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }
             }

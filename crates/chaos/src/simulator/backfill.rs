@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_engine::BackfillJob;
+use jonquil_engine::{BackfillJob, Event};
 use jonquil_storage::BlockReader;
 use jonquil_types::Height;
 
@@ -23,7 +23,8 @@ impl Simulation<'_> {
             self.count_effect("backfilled_pages");
         }
         match self.get_process_mut(node).workers.backfill.handle_job(job) {
-            Ok(event) => {
+            Ok(report) => {
+                let event = Event::BackfillJobFinished(report);
                 self.schedule_input(node, self.scheduler.now + JOB_DURATION, Input::Event(Box::new(event)));
                 Ok(())
             }
@@ -43,17 +44,28 @@ impl Simulation<'_> {
             .collect()
     }
 
-    /// Returns a validator without retention, and its highest missing height, if another validator has that.
+    /// Returns a validator and a height that it should keep, lacks or cannot read, and another validator has.
     pub fn find_unfinished_backfill(&self) -> Option<(NodeIndex, Height)> {
-        if self.plan.storage.retained_blocks.is_some() {
-            return None;
-        }
         let logs = self.list_honest_logs();
         logs.iter().find_map(|(node, reader)| {
-            let height = reader.find_missing_height(reader.get_last_height()?).ok()?;
-            // Damage is the task of `recover blocks`.
-            let is_missing = matches!(reader.read_output(height), Ok(None));
-            (is_missing && logs.iter().any(|(_, other)| has_commit(other, height))).then_some((*node, height))
+            let last_height = reader.get_last_height()?;
+            let pruned_height =
+                self.plan.storage.retained_blocks.map_or(Height(0), |count| last_height - count);
+            let mut heights = (pruned_height.0 + 1..=last_height.0).rev().map(Height);
+            let is_recoverable = |height| logs.iter().any(|(_, other)| has_commit(other, height));
+            Some((*node, heights.find(|height| !has_commit(reader, *height) && is_recoverable(*height))?))
+        })
+    }
+
+    /// Returns a validator that can read every height, and still reports a pending backfill.
+    pub fn find_unready_validator(&self) -> Option<NodeIndex> {
+        self.list_honest_logs().into_iter().find_map(|(node, reader)| {
+            let status = self.nodes[node].get_running_process()?.protocol.get_status();
+            let is_complete = || {
+                (1..=reader.get_last_height().unwrap_or_default().0)
+                    .all(|height| has_commit(&reader, Height(height)))
+            };
+            (status.counters["backfill_pending"] == 1 && is_complete()).then_some(node)
         })
     }
 

@@ -173,14 +173,15 @@ impl Simulation<'_> {
     }
 
     fn check_backfills(&mut self, elapsed: Duration, recovery_time: Duration) -> Checked<Option<Duration>> {
-        let Some((node, height)) = self.find_unfinished_backfill() else {
+        let unfinished = self
+            .find_unfinished_backfill()
+            .map(|(node, height)| format!("node {node} does not backfill height {height}"));
+        let describe_unready =
+            || Some(format!("node {} does not finish its backfill", self.find_unready_validator()?));
+        let Some(failure) = unfinished.or_else(describe_unready) else {
             return self.check_stored_outputs().map(|()| Some(recovery_time));
         };
-        require!(
-            elapsed < recovery_time + BACKFILL_TIMEOUT,
-            Stall,
-            "node {node} does not backfill height {height}"
-        );
+        require!(elapsed < recovery_time + BACKFILL_TIMEOUT, Stall, "{failure}");
         self.scheduler.schedule_within(100..=100, Task::CheckProgress);
         Ok(None)
     }

@@ -1,6 +1,5 @@
 //! `jonquil recover`: the tools of the runbook in `docs/operations.md`. They need a stopped node.
 
-mod blocks;
 mod prune;
 mod vote_log;
 
@@ -13,26 +12,13 @@ use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME};
 use jonquil_storage::{ChangeProofStore, Disk, FileSystemDisk, bind_chain};
 use jonquil_types::{Genesis, ValidatorHistory};
 
-pub const BLOCKS_EXAMPLE: &str =
-    "Example:\n  jonquil recover blocks --home /var/lib/jonquil --endpoints follower.example.com:26601";
+pub const PRUNE_EXAMPLE: &str =
+    "Example:\n  jonquil recover prune --home /var/lib/jonquil --keep-blocks 100000";
 
 #[derive(Debug, Subcommand)]
 pub enum RecoverCommand {
-    /// Find the damaged blocks of a stopped node, and replace them with verified copies
-    #[command(after_help = BLOCKS_EXAMPLE)]
-    Blocks {
-        /// Home directory of the node
-        #[arg(long, value_name = "DIR")]
-        home: PathBuf,
-        /// RPC endpoints to fetch from, separated by commas. Without any, the damage is only listed
-        #[arg(long, value_name = "URL", value_delimiter = ',')]
-        endpoints: Vec<String>,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-    },
     /// Delete the old blocks of a stopped node, except those that its next start needs. Works on a full disk
-    #[command(after_help = "Example:\n  jonquil recover prune --home /var/lib/jonquil --keep-blocks 100000")]
+    #[command(after_help = PRUNE_EXAMPLE)]
     Prune {
         /// Home directory of the node
         #[arg(long, value_name = "DIR")]
@@ -88,9 +74,6 @@ impl StoppedNode {
 
 pub fn run_recover(command: RecoverCommand) -> Result<()> {
     match command {
-        RecoverCommand::Blocks { home, endpoints, json } => {
-            crate::run_async(blocks::repair_blocks(&home, &endpoints, json))
-        }
         RecoverCommand::Prune { home, keep_blocks, json } => prune::prune_blocks(&home, keep_blocks, json),
         RecoverCommand::ExportVotes { home } => vote_log::export_votes(&home),
         RecoverCommand::VoteLog { home, from, json } => vote_log::rebuild_vote_log(&home, &from, json),

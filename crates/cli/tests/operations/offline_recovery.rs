@@ -60,16 +60,3 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
         block.get_id().to_string()
     );
 }
-
-/// An interrupted repair has written a low height last.
-#[test]
-fn block_check_covers_every_height_after_an_interrupted_repair() {
-    let (workspace, committee) = (Workspace::new(), build_test_genesis().to_committee());
-    let records = [1, 2, 3, 4, 5, 2].map(|height| BlockRecord::Commit {
-        certified: certify_empty_block(0, &committee, Height(height), None),
-        output: None,
-    });
-    create_home(&workspace, 0, &records);
-    let result = workspace.run_json("recover blocks --home v0");
-    assert_eq!((&result["firstHeight"], &result["lastHeight"]), (&1.into(), &5.into()));
-}

@@ -1,8 +1,10 @@
 //! The repairs of the runbook.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-use crate::network::{Network, VALIDATOR_COUNT, get_text};
+use crate::network::{Network, Operator, VALIDATOR_COUNT, get_text};
 use crate::support::wait_until;
 
 const SNAPSHOT_SETTINGS: &str =
@@ -86,37 +88,43 @@ fn chain_resumes_after_one_and_after_two_lost_disks() {
     }
 }
 
+/// Flips a bit in the stored body of the only payment, which holds the public key of `sender`.
+fn damage_payment(home: &Path, sender: &str) {
+    let sender: jonquil_types::Address = sender.parse().unwrap();
+    let path = home.join("data/blocks/0000000000.log");
+    let find_offset = || fs::read(&path).unwrap().windows(32).rposition(|window| window == sender.0);
+    wait_until("the block log has the payment", || find_offset().is_some());
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&[sender.0[0] ^ 1], find_offset().unwrap() as u64).unwrap();
+}
+
 #[test]
 fn damaged_block_is_fetched_again() {
     let mut network = start_network();
-    network.send_payment();
-    network.operators[0].wait_for_metric("height", 10.0);
-    network.operators[0].stop_node();
-    let workspace = &network.workspace;
-    let intact = workspace.run_json("recover blocks --home v0");
-    assert_eq!(intact["damagedHeights"], serde_json::json!([]));
+    let (mut follower, workspace) = (Operator::new("follower"), &network.workspace);
+    follower
+        .run_init(workspace, &format!("--follower --upstreams 127.0.0.1:{}", network.operators[1].feed_port));
+    workspace.run_json("genesis install --home follower --from net");
+    follower.start_node(workspace);
+    follower.wait_for_readiness("ok");
+    network.operators.push(follower);
+    let payment = network.send_payment();
+    let height = payment["height"].as_u64().unwrap();
+    for index in [0, VALIDATOR_COUNT] {
+        network.operators[index].wait_for_metric("height", height as f64 + 10.0);
+        damage_payment(&network.workspace.get_path(&network.operators[index].home), &network.alice);
+        wait_until("a backfilled segment has the payment", || is_backfilled(&network, index, height));
 
-    // Only the body of the payment holds Alice's public key.
-    let alice: jonquil_types::Address = network.alice.parse().unwrap();
-    let paths =
-        fs::read_dir(workspace.get_path("v0/data/blocks")).unwrap().map(|entry| entry.unwrap().path());
-    let path =
-        paths.filter(|path| path.extension().is_some_and(|extension| extension == "log")).min().unwrap();
-    let mut bytes = fs::read(&path).unwrap();
-    let offset = bytes.windows(32).rposition(|window| window == alice.0).unwrap();
-    bytes[offset] ^= 1;
-    fs::write(path, bytes).unwrap();
-    workspace.assert_failure("recover blocks --home v0", "pass --endpoints");
-    let repair = workspace.run_json(&format!("recover blocks --home v0 --endpoints {}", workspace.endpoints));
-    assert_eq!(repair["damagedHeights"].as_array().unwrap().len(), 1);
-    assert_eq!(workspace.run_json("recover blocks --home v0"), intact);
-
-    network.start_nodes([0]);
-    network.operators[0].wait_for_readiness("ok");
-    let log = network.operators[0].read_log(&network.workspace);
-    let recovery = log.iter().find(|line| line["message"] == "recovered the chain from the disk").unwrap();
-    assert_eq!(recovery["height"], intact["lastHeight"].to_string());
-    assert_eq!(network.read_balance(0), "999");
+        // A start discards the blocks after a damaged one.
+        network.operators[index].stop_node();
+        network.start_nodes([index]);
+        network.operators[index].wait_for_readiness("ok");
+        let log = network.operators[index].read_log(&network.workspace);
+        let recovery =
+            log.iter().find(|line| line["message"] == "recovered the chain from the disk").unwrap();
+        assert!(get_text(&recovery["height"]).parse::<u64>().unwrap() >= height + 10, "{recovery}");
+        assert_eq!(network.read_balance(index), "999");
+    }
 }
 
 /// Every block of a young chain is in the history of its checkpoints.
@@ -143,15 +151,16 @@ fn is_backfilled(network: &Network, index: usize, height: u64) -> bool {
     })
 }
 
-/// Replaces the disk of validator `index` once its peers have a checkpoint above `height`, and waits for its backfill.
+/// Replaces the disk of validator `index` once its peers have a checkpoint above `height`, and waits for `/readyz`.
 fn restore_validator(network: &mut Network, index: usize, height: u64) {
     network.operators.iter().for_each(|operator| operator.wait_for_metric("height", height as f64 + 48.0));
     replace_disk(network, index);
     network.operators[index].edit_config(&network.workspace, |text| text + SNAPSHOT_SETTINGS);
     network.start_nodes([index]);
     let operator = &network.operators[index];
-    operator.wait_for_metric("last_vote_height", height as f64);
-    wait_until("the backfill is complete", || operator.read_metric("backfill_height") == Some(0.0));
+    operator.wait_for_readiness("ok");
+    assert!(operator.read_metric("last_vote_height") >= Some(height as f64));
+    assert_eq!(operator.read_metric("backfill_height"), Some(0.0));
 }
 
 #[test]

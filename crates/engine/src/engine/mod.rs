@@ -141,8 +141,9 @@ impl Engine {
                 sync.send_requests(pipeline, context);
             }
             Event::RestoreSynced(height) => sync.handle_restore_sync(height),
-            Event::BackfillJobFinished { missing_height, verdict } => {
-                sync.get_backfill_mut().finish_job(missing_height, verdict)
+            Event::BackfillJobFinished(report) => {
+                sync.get_backfill_mut().finish_job(report);
+                self.advance_backfill();
             }
         }
     }
@@ -178,6 +179,12 @@ impl Engine {
             }
             Message::SyncRequest(request) => sync::serve_request(from, request, context),
             Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) => self.handle_change_proofs(proofs),
+            Message::SyncResponse(
+                response @ (SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. }),
+            ) => {
+                sync.get_backfill_mut().handle_response(from, response, context.now.monotonic);
+                self.advance_backfill();
+            }
             Message::SyncResponse(response) => {
                 sync.handle_response(from, response, pipeline, context);
                 sync.send_requests(pipeline, context);
@@ -296,6 +303,10 @@ impl Engine {
         context.update_allowed_peers();
         sync.expire_requests(context);
         self.advance_sync();
+        self.advance_backfill();
+    }
+
+    fn advance_backfill(&mut self) {
         self.sync.advance_backfill(self.get_phase(), &self.pipeline, &mut self.context);
     }
 

@@ -15,7 +15,7 @@ pub(crate) use self::catch_up::is_far_behind;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use self::handshake::Handshake;
 use self::snapshot::SnapshotSync;
-use crate::backfill::{BACKFILL_SERVING_LIMIT, Backfill};
+use crate::backfill::{Backfill, BackfillContext};
 use crate::context::Context;
 use crate::pipeline::BlockPipeline;
 use crate::{Action, PeerTable, SyncRequest, SyncResponse};
@@ -52,7 +52,6 @@ pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context:
         SyncRequest::Block(height) if peer.has_committed(height, now) => {
             peer.redundant_sync_limiter.try_acquire(REDUNDANT_SERVING_LIMIT, now)
         }
-        SyncRequest::Page { .. } => peer.backfill_limiter.try_acquire(BACKFILL_SERVING_LIMIT, now),
         _ => peer.sync_limiter.try_acquire(SERVING_LIMIT, now),
     };
     if is_admitted {
@@ -104,7 +103,7 @@ impl Sync {
         &mut self.backfill
     }
 
-    /// Runs on each tick.
+    /// Runs on each tick, and after each response and job of the backfill.
     pub(crate) fn advance_backfill(
         &mut self,
         phase: NodePhase,
@@ -114,8 +113,17 @@ impl Sync {
         let is_caught_up = matches!(phase, NodePhase::Active | NodePhase::Stalled)
             && !pipeline.is_state_stale()
             && !self.snapshot.is_restore_unsynced();
-        let (epoch, now) = (context.get_committee().epoch, context.now.monotonic);
-        self.backfill.handle_tick(is_caught_up, epoch, &mut context.peers, now, &mut context.actions);
+        let committee = context.get_committee();
+        let action = self.backfill.poll_action(&BackfillContext {
+            now: context.now.monotonic,
+            is_caught_up,
+            epoch: committee.epoch,
+            member_count: committee.validators.get_count(),
+            fault_tolerance: committee.validators.get_fault_tolerance(),
+            own_index: Some(context.get_own_index()),
+            connected_peers: context.peers.list_all_connected(),
+        });
+        context.actions.extend(action.map(Action::from));
     }
 
     /// Whether the peers have been sent `Message::CatchingUp`.
@@ -184,8 +192,10 @@ impl Sync {
                     self.snapshot.handle_chunk(from, height, index, bytes, context);
                 }
             }
-            SyncResponse::Page(part) => self.backfill.handle_page_part(from, part, now, &mut context.actions),
-            SyncResponse::Manifest(None) | SyncResponse::ChangeProofs(_) => {}
+            SyncResponse::Page(_)
+            | SyncResponse::PageUnavailable { .. }
+            | SyncResponse::Manifest(None)
+            | SyncResponse::ChangeProofs(_) => {}
         }
     }
 

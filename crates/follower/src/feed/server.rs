@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use jonquil_engine::{PagePart, SubmissionError, SyncRequest, SyncResponse, Verifier};
+use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
 use jonquil_types::{Counters, Height, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
@@ -148,7 +148,8 @@ impl FeedServer {
             let server = self.clone();
             let frame = tokio::task::spawn_blocking(move || server.encode_response(request)).await?;
             let rate = self.config.sync_bytes_per_second.get();
-            budget.add_bytes(frame.len() + RESPONSE_OVERHEAD_BYTES, rate, Instant::now());
+            let cost_bytes = self.worker.lock().take_cost_bytes(frame.len());
+            budget.add_bytes(cost_bytes + RESPONSE_OVERHEAD_BYTES, rate, Instant::now());
             slot.send(frame);
         }
         Ok(())
@@ -161,11 +162,7 @@ impl FeedServer {
             SyncRequest::ChangeProofs(epoch) => {
                 Some(SyncResponse::ChangeProofs(self.verifier.get_history().list_proofs(epoch)))
             }
-            // Only validators backfill, over the peer network.
-            SyncRequest::Page { height, offset } => {
-                Some(SyncResponse::Page(PagePart { height, offset, ..PagePart::default() }))
-            }
-            SyncRequest::Manifest | SyncRequest::Chunk { .. } => None,
+            SyncRequest::Manifest | SyncRequest::Chunk { .. } | SyncRequest::Page { .. } => None,
         };
         let response = from_memory.unwrap_or_else(|| self.worker.lock().handle_request(request));
         encode_value(&Reply::Sync(response)).into()

@@ -1,9 +1,10 @@
-//! The verdicts of `/livez` and `/readyz`. A failure begins with one word that scripts can match.
+//! The verdicts of `/livez`, `/healthz` and `/readyz`. A failure begins with one word that scripts can match.
 
 use std::time::Duration;
 
 use jonquil_api::NodeStatus;
-use jonquil_types::{Height, NodePhase};
+use jonquil_engine::MAX_ACTIVE_LAG;
+use jonquil_types::{EngineStatus, Height, NodePhase};
 
 /// An older status may still say `Active` while a disk blocks the node.
 const MAX_READY_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
@@ -16,6 +17,15 @@ pub(super) struct Health {
     pub(super) heartbeat_age: Duration,
     pub(super) is_stopping: bool,
     pub(super) halt_height: Option<Height>,
+    pub(super) role: NodeRole,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum NodeRole {
+    Validator,
+    ArchiveFollower,
+    /// No operator relies on its copy of the history.
+    Follower,
 }
 
 impl Health {
@@ -24,7 +34,27 @@ impl Health {
         self.check_heartbeat(MAX_LIVE_HEARTBEAT_AGE)
     }
 
+    /// Succeeds if the node is current and accepts submissions.
+    pub(super) fn check_serving(&self) -> Result<(), String> {
+        self.get_active_status().map(drop)
+    }
+
+    /// Succeeds if, in addition, the chain can rely on this node while another one loses its disk.
     pub(super) fn check_readiness(&self) -> Result<(), String> {
+        let EngineStatus { height, last_vote_height, counters, .. } = self.get_active_status()?;
+        // A vote proves that the validator is past its vote bounds, and that its logs are durable and writable.
+        let is_voting = *last_vote_height > Height(0) && *last_vote_height + MAX_ACTIVE_LAG >= *height;
+        if self.role == NodeRole::Validator && !is_voting {
+            return Err(format!("nonvoting: height {height}, last vote at height {last_vote_height}"));
+        }
+        if self.role != NodeRole::Follower && counters.get("backfill_pending") != Some(&0) {
+            let missing_count = counters.get("backfill_missing_blocks").unwrap_or(&0);
+            return Err(format!("backfilling: height {height}, {missing_count} missing blocks"));
+        }
+        Ok(())
+    }
+
+    fn get_active_status(&self) -> Result<&EngineStatus, String> {
         if self.is_stopping {
             return Err("stopping: the node has received a signal".into());
         }
@@ -37,7 +67,7 @@ impl Health {
             return Err(format!("halted: height {height}, engine.halt_height {halt_height}"));
         }
         let phase = match status.phase {
-            NodePhase::Active => return Ok(()),
+            NodePhase::Active => return Ok(status),
             NodePhase::Recovering => "recovering",
             NodePhase::Syncing => "behind",
             NodePhase::Stalled => "stalled",
@@ -64,12 +94,40 @@ mod tests {
     use super::*;
 
     #[test]
+    fn readiness_needs_a_recent_vote_and_a_finished_backfill() {
+        for (role, height, last_vote_height, backfill_pending, expected) in [
+            (NodeRole::Validator, 2, 0, 0, "nonvoting"),
+            (NodeRole::Validator, 50, 45, 0, "nonvoting"),
+            (NodeRole::Validator, 50, 51, 1, "backfilling"),
+            (NodeRole::Validator, 50, 51, 0, "ok"),
+            (NodeRole::ArchiveFollower, 50, 0, 1, "backfilling"),
+            (NodeRole::ArchiveFollower, 50, 0, 0, "ok"),
+            (NodeRole::Follower, 50, 0, 1, "ok"),
+        ] {
+            let engine = EngineStatus {
+                phase: NodePhase::Active,
+                height: Height(height),
+                last_vote_height: Height(last_vote_height),
+                counters: [("backfill_pending".into(), backfill_pending)].into(),
+                ..EngineStatus::default()
+            };
+            let status = Some(NodeStatus { engine, ..NodeStatus::default() });
+            let health =
+                Health { status, heartbeat_age: Duration::ZERO, is_stopping: false, halt_height: None, role };
+            let verdict = health.check_readiness().err().unwrap_or("ok".into());
+            assert!(verdict.starts_with(expected), "expected {expected}, found {verdict}");
+            assert_eq!(health.check_serving(), Ok(()));
+        }
+    }
+
+    #[test]
     fn blocked_engine_fails_readiness_before_liveness() {
         let build_health = |seconds| Health {
             status: None,
             heartbeat_age: Duration::from_secs(seconds),
             is_stopping: false,
             halt_height: None,
+            role: NodeRole::Validator,
         };
         assert!(build_health(0).check_readiness().unwrap_err().starts_with("starting"));
         assert!(build_health(4).check_readiness().unwrap_err().starts_with("blocked"));

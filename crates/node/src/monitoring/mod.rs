@@ -1,5 +1,5 @@
-//! `/metrics`, `/livez` and `/readyz`. They have their own port and thread, so they answer during the
-//! replay at start-up and while RPC is saturated, and stay private when RPC is public.
+//! `/metrics`, `/livez`, `/healthz` and `/readyz`. They have their own port and thread, so they answer during
+//! the replay at start-up and while RPC is saturated, and stay private when RPC is public.
 
 mod health;
 mod metrics;
@@ -31,7 +31,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
-use self::health::Health;
+use self::health::{Health, NodeRole};
 pub(crate) use self::metrics::Metrics;
 use self::status_collector::StatusCollector;
 use self::timed_disk::TimedDisk;
@@ -57,6 +57,7 @@ pub(crate) struct Monitor {
     heartbeat_at: Mutex<Option<Instant>>,
     is_stopping: AtomicBool,
     halt_height: Option<Height>,
+    role: NodeRole,
     data_directory: PathBuf,
 }
 
@@ -88,6 +89,7 @@ impl Monitor {
             heartbeat_age: self.heartbeat_at.lock().map(|time| time.elapsed()).unwrap_or_default(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             halt_height: self.halt_height,
+            role: self.role,
         }
     }
 }
@@ -102,6 +104,11 @@ impl MonitoringServer {
             heartbeat_at: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             halt_height: home.config.engine.halt_height,
+            role: match &home.config.follower {
+                None => NodeRole::Validator,
+                Some(follower) if follower.archive => NodeRole::ArchiveFollower,
+                Some(_) => NodeRole::Follower,
+            },
             data_directory: home.get_data_directory(),
         });
         let section = &home.config.monitoring;
@@ -133,6 +140,10 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
         .route(
             "/livez",
             get(async |State::<Arc<Monitor>>(it)| format_check(it.read_health().check_liveness())),
+        )
+        .route(
+            "/healthz",
+            get(async |State::<Arc<Monitor>>(it)| format_check(it.read_health().check_serving())),
         )
         .route(
             "/readyz",

@@ -13,9 +13,11 @@ use prometheus_client::metrics::info::Info;
 use super::Monitor;
 
 /// The entries of `EngineStatus::counters` that can decrease.
-const GAUGE_NAMES: [&str; 6] = [
+const GAUGE_NAMES: [&str; 8] = [
     "admission_rate_limit",
     "backfill_height",
+    "backfill_missing_blocks",
+    "backfill_pending",
     "feed_connections",
     "quarantined_peers",
     "upstream_connections",
@@ -64,7 +66,7 @@ fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::R
     let engine = &status.engine;
     let gauges = [
         ("height", "Highest committed height.", engine.height.0),
-        ("earliest_height", "Lowest height from which every block is stored.", status.earliest_height.0),
+        ("earliest_height", "Lowest height from which every block is readable.", status.earliest_height.0),
         ("last_vote_height", "Highest height of an own vote since the start.", engine.last_vote_height.0),
         ("round", "Round in progress at the next height.", engine.round.0.into()),
         (

@@ -52,7 +52,7 @@ impl BackfillWriter {
         let Some((mut writer, segment)) = self.open_segment.take() else { return Ok(()) };
         writer.publish_file(&*self.reader.disk)?;
         if let Some(range) = segment.seal_files(&*self.reader.disk)? {
-            self.reader.catalog.write().sealed.insert(0, range);
+            self.reader.catalog.write().add_backfilled_segment(range);
         }
         Ok(())
     }

@@ -4,7 +4,9 @@
 //! not follow the previous one starts a new segment; where segments overlap, the newest copy wins.
 //! Either all commits of a segment have receipts or none has, so one read tells which it lacks.
 
+mod availability;
 mod backfill;
+mod extents;
 mod reader;
 mod segment;
 
@@ -16,6 +18,7 @@ use jonquil_types::{Block, BlockId, BlockRecord, CertifiedBlock, ExecutionOutput
 use parking_lot::RwLock;
 
 pub use self::backfill::BackfillWriter;
+pub use self::extents::CommitExtents;
 pub use self::reader::BlockReader;
 use self::reader::Catalog;
 pub use self::segment::StoredCommit;
@@ -67,7 +70,7 @@ impl BlockLog {
             sealed.extend(segment.seal_files(&*disk)?);
         }
         sealed.sort_by_key(|range| (!is_backfilled(range.sequence), range.sequence));
-        let catalog = Arc::new(RwLock::new(Catalog { sealed, active, synced_height: Height(0) }));
+        let catalog = Arc::new(RwLock::new(Catalog::new(sealed, active)));
         Ok(Self {
             reader: BlockReader { disk, catalog },
             writer,
@@ -128,6 +131,7 @@ impl BlockLog {
         }
         let disk = &*self.reader.disk;
         let mut catalog = self.reader.catalog.write();
+        catalog.available_heights.remove(height + 1..Height(u64::MAX));
         for range in catalog.sealed.extract_if(.., |range| range.first_height > height) {
             range.remove_files(disk)?;
         }
@@ -161,7 +165,7 @@ impl BlockLog {
         self.has_outputs = Some(output.is_some());
         let body_offset = self.append_body(&certified.block)?;
         let offset = append_commit_records(&mut self.writer, certified, output, body_offset)?;
-        self.reader.catalog.write().active.add_commit(height, offset);
+        self.reader.catalog.write().add_commit(height, offset, output.is_some());
         // Right after a commit there is normally no undecided body to copy.
         if self.writer.get_size() >= self.segment_bytes { self.rotate_segment() } else { Ok(()) }
     }

@@ -8,12 +8,14 @@ use jonquil_types::{
     BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, Timestamp,
 };
 use parking_lot::RwLock;
+use rangemap::RangeSet;
 
 use super::segment::{
-    RecordKind, SegmentRange, StoredCommit, UnsealedSegment, is_backfilled, open_log, read_record,
+    RecordKind, SegmentRange, StoredCommit, UnsealedSegment, format_log_path, is_backfilled, open_log,
+    read_record,
 };
 use crate::disk::Disk;
-use crate::error::{StorageError, StorageResult, discard_damage};
+use crate::error::{StorageError, StorageResult};
 use crate::frame::FrameReader;
 
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub(super) struct Catalog {
     pub sealed: Vec<SegmentRange>,
     pub active: UnsealedSegment,
     pub synced_height: Height,
+    /// The stored heights, except those that are known to be damaged or without receipts.
+    pub available_heights: RangeSet<Height>,
 }
 
 /// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
@@ -34,6 +38,28 @@ pub struct BlockReader {
 }
 
 impl Catalog {
+    pub fn new(sealed: Vec<SegmentRange>, active: UnsealedSegment) -> Self {
+        let ranges = sealed.iter().copied().chain(active.get_range());
+        let available_heights = ranges.filter_map(SegmentRange::to_heights).collect();
+        Self { sealed, active, synced_height: Height(0), available_heights }
+    }
+
+    pub fn add_commit(&mut self, height: Height, offset: u64, has_output: bool) {
+        self.active.add_commit(height, offset);
+        if has_output {
+            self.available_heights.insert(height..height + 1);
+        }
+    }
+
+    pub fn add_backfilled_segment(&mut self, range: SegmentRange) {
+        self.sealed.insert(0, range);
+        self.available_heights.extend(range.to_heights());
+    }
+
+    fn has_segment(&self, sequence: u64) -> bool {
+        self.iter_ranges().any(|range| range.sequence == sequence)
+    }
+
     /// Newest segment first.
     fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
         self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
@@ -67,21 +93,6 @@ impl BlockReader {
     /// Returns the lowest stored height, which may precede a gap.
     pub fn get_lowest_height(&self) -> Option<Height> {
         self.catalog.read().iter_ranges().map(|range| range.first_height).min()
-    }
-
-    /// Returns the highest height up to `height` that lacks its block or its receipts, or 0 if none does.
-    /// It reads one commit per segment, and so finds no damage in the others.
-    pub fn find_missing_height(&self, mut height: Height) -> StorageResult<Height> {
-        'heights: loop {
-            for (range, known_offset) in self.locate_copies(height) {
-                let opened = discard_damage(self.open_commit(range, known_offset, height))?;
-                if height > Height(0) && opened.is_some_and(|(_, commit)| commit.result.is_some()) {
-                    height = range.first_height - 1;
-                    continue 'heights;
-                }
-            }
-            return Ok(height);
-        }
     }
 
     /// Returns the last height at the latest `BlockLog::sync_records`, or 0 before the first.
@@ -131,12 +142,35 @@ impl BlockReader {
 
     /// Deletes the sealed segments that lie wholly below `height`.
     pub fn remove_blocks_below(&self, height: Height) -> StorageResult<()> {
-        let removed: Vec<_> =
-            self.catalog.write().sealed.extract_if(.., |range| range.last_height < height).collect();
+        let mut catalog = self.catalog.write();
+        let removed: Vec<_> = catalog.sealed.extract_if(.., |range| range.last_height < height).collect();
+        for heights in removed.iter().filter_map(|range| range.to_heights()) {
+            catalog.available_heights.remove(heights);
+        }
+        drop(catalog);
         removed.iter().try_for_each(|range| range.remove_files(&*self.disk))
     }
 
-    fn read_newest_copy<T>(
+    /// `read` returns `None` only for a copy without receipts. If no copy yields a value, `height` is missing.
+    pub(super) fn read_newest_copy<T>(
+        &self,
+        height: Height,
+        read: impl Fn(&FrameReader, StoredCommit) -> StorageResult<Option<T>>,
+    ) -> StorageResult<Option<T>> {
+        // A commit that is appended during the read must stay available.
+        let was_available = self.is_available(height);
+        let result = self.try_each_copy(height, read);
+        if was_available
+            && matches!(result, Ok(None) | Err(StorageError::Damaged { .. }))
+            && self.mark_missing(height)
+            && let Err(error) = &result
+        {
+            tracing::warn!(%height, "the backfill will replace a stored block: {error}");
+        }
+        result
+    }
+
+    fn try_each_copy<T>(
         &self,
         height: Height,
         read: impl Fn(&FrameReader, StoredCommit) -> StorageResult<Option<T>>,
@@ -147,7 +181,12 @@ impl BlockReader {
                 Ok(Some(value)) => return Ok(Some(value)),
                 Ok(None) => {}
                 // Retention removed the segment after the lookup.
-                Err(error) if error.is_missing_file() => {}
+                Err(error) if error.is_missing_file() && !self.catalog.read().has_segment(range.sequence) => {
+                }
+                Err(error) if error.is_missing_file() => {
+                    let (path, reason) = (format_log_path(range.sequence), error.to_string());
+                    result = Err(StorageError::Damaged { path, reason });
+                }
                 Err(error @ StorageError::Damaged { .. }) => result = Err(error),
                 Err(error) => return Err(error),
             }
@@ -164,7 +203,7 @@ impl BlockReader {
         ranges.map(|range| (range, (range.sequence == active.sequence).then(get_offset))).collect()
     }
 
-    fn open_commit(
+    pub(super) fn open_commit(
         &self,
         range: SegmentRange,
         known_offset: Option<u64>,

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{
@@ -129,6 +130,11 @@ impl SegmentRange {
 
     fn format_index_path(&self) -> String {
         format!("{DIRECTORY}/{:010}-{}-{}.index", self.sequence, self.first_height, self.last_height)
+    }
+
+    /// Returns `None` for the name of an index file that has no heights.
+    pub fn to_heights(self) -> Option<Range<Height>> {
+        Some(self.first_height..self.last_height + 1).filter(|heights| !heights.is_empty())
     }
 
     pub fn contains_height(&self, height: Height) -> bool {

@@ -18,7 +18,8 @@ fn build_restored_disk() -> SimulatedDisk {
 }
 
 fn find_missing_height(log: &BlockLog) -> u64 {
-    log.get_reader().find_missing_height(Height(10)).unwrap().0
+    log.get_reader().probe_segments().unwrap();
+    log.get_reader().find_missing_height(Height(10)).0
 }
 
 fn backfill_log(log: &BlockLog) -> StorageResult<()> {

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use jonquil_engine::{BackfillJob, Event, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse};
+use jonquil_engine::{BackfillJob, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse};
 use jonquil_storage::SimulatedDisk;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
@@ -16,7 +16,7 @@ fn request_page(peer: &mut Node, height: u64) -> Vec<Vec<u8>> {
         let response =
             peer.workers.serving.handle_request(SyncRequest::Page { height: Height(height), offset });
         assert!(encode_value(&response).len() < MAX_MESSAGE_BYTES);
-        let SyncResponse::Page(part) = response else { panic!("expected a page") };
+        let SyncResponse::Page(part) = response else { return parts };
         let is_last = offset as usize + part.bytes.len() == part.page_bytes as usize;
         parts.push(part.bytes);
         if is_last {
@@ -25,22 +25,51 @@ fn request_page(peer: &mut Node, height: u64) -> Vec<Vec<u8>> {
     }
 }
 
-/// Returns the missing height and the verdict.
+/// Returns the target height and the verdict.
 fn run_job(node: &mut Node, job: BackfillJob) -> TestResult<(u64, Option<PageVerdict>)> {
-    match node.workers.backfill.handle_job(job)? {
-        Event::BackfillJobFinished { missing_height, verdict } => Ok((missing_height.0, verdict)),
-        event => panic!("{event:?}"),
-    }
+    let report = node.workers.backfill.handle_job(job)?;
+    Ok((report.target_height.0, report.verdict))
+}
+
+/// Returns the first target height.
+fn start_pass(node: &mut Node) -> TestResult<u64> {
+    run_job(node, BackfillJob::Scan)?;
+    Ok(run_job(node, BackfillJob::Seek(Height(u64::MAX)))?.0)
 }
 
 fn backfill_from(node: &mut Node, peer: &mut Node) -> TestResult {
-    let (mut height, _) = run_job(node, BackfillJob::Scan)?;
+    let mut height = start_pass(node)?;
     while height > 0 {
-        let verdict;
-        (height, verdict) = run_job(node, BackfillJob::StorePage(request_page(peer, height)))?;
-        assert_eq!(verdict, Some(PageVerdict::Full));
+        let job = match peer
+            .workers
+            .serving
+            .handle_request(SyncRequest::Page { height: Height(height), offset: 0 })
+        {
+            SyncResponse::PageUnavailable { next_height, .. } => BackfillJob::Seek(next_height),
+            _ => BackfillJob::StorePage(request_page(peer, height)),
+        };
+        let (next_height, verdict) = run_job(node, job)?;
+        let is_before_gap = !peer.workers.block_reader.is_available(Height(next_height));
+        assert!(next_height < height && verdict != Some(PageVerdict::Invalid));
+        assert!(verdict != Some(PageVerdict::Short) || is_before_gap);
+        height = next_height;
     }
     Ok(())
+}
+
+/// Scrubs every height, and returns the number of missing ones.
+fn scrub_log(node: &mut Node) -> u64 {
+    let reports: Vec<_> =
+        (0..4).map(|_| node.workers.backfill.handle_job(BackfillJob::Scrub).unwrap()).collect();
+    reports[3].missing_count
+}
+
+/// Returns the path of a file of the segment with `sequence`.
+fn find_segment_file(disk: &SimulatedDisk, sequence: u64, extension: &str) -> String {
+    let mut paths = disk.list_file_sizes().into_iter().map(|entry| entry.0);
+    paths
+        .find(|path| path.starts_with(&format!("blocks/{sequence:010}")) && path.ends_with(extension))
+        .unwrap()
 }
 
 fn read_entry(node: &Node, height: u64) -> Option<(CertifiedBlock, ExecutionOutput)> {
@@ -102,7 +131,7 @@ fn no_forged_page_is_stored() {
     pages.push(encode_value(&(chain.certify_block(block, forged.result.compute_hash()), forged)));
     pages.push(request_page(&mut peer, LAST_HEIGHT - 1).concat());
 
-    assert_eq!(run_job(&mut node, BackfillJob::Scan).unwrap().0, LAST_HEIGHT);
+    assert_eq!(start_pass(&mut node).unwrap(), LAST_HEIGHT);
     for page in pages {
         let result = run_job(&mut node, BackfillJob::StorePage(vec![page])).unwrap();
         assert_eq!(result, (LAST_HEIGHT, Some(PageVerdict::Invalid)));
@@ -126,16 +155,99 @@ fn backfill_ends_at_the_retention() {
     assert!(request_page(&mut node, LAST_HEIGHT).concat().is_empty());
     backfill_from(&mut node, &mut peer).unwrap();
     assert_eq!(node.workers.block_reader.get_lowest_height(), Some(Height(LAST_HEIGHT - 19)));
-    assert_eq!(run_job(&mut node, BackfillJob::Scan).unwrap().0, 0);
+    assert_eq!(start_pass(&mut node).unwrap(), 0);
 }
 
 #[test]
-fn commit_above_the_message_limit_is_served_in_parts() {
+fn commit_of_134_mib_is_verified_once_and_backfilled() {
     let chain = Chain::new(1, 10);
-    let (mut peer, mut receipts) = (chain.boot_node(&SimulatedDisk::new()), Receipts::default());
-    receipts.events.push_topic(1, vec![7; MAX_MESSAGE_BYTES]);
-    let output = Arc::new(ExecutionOutput { result: ExecutionResult::default(), receipts });
-    let expected = encode_value(&(chain.get_block(1), &output));
-    peer.write_record(BlockRecord::Commit { certified: chain.get_block(1), output: Some(output) }).unwrap();
-    assert!(request_page(&mut peer, 1).concat() == expected);
+    let (block, mut receipts) = (chain.get_block(1).block, Receipts::default());
+    receipts.push_receipt(&0u8);
+    receipts.events.push_topic(1, (0..=250).collect::<Vec<u8>>().repeat((134 << 20) / 251));
+    let (receipts_root, events_root) =
+        (receipts.build_tree(&block).get_root(), receipts.events.compute_root().unwrap());
+    let result = ExecutionResult { receipts_root, events_root, ..ExecutionResult::default() };
+    let (certified, output) =
+        (chain.certify_block(block, result.compute_hash()), Arc::new(ExecutionOutput { result, receipts }));
+    let [mut peer, mut node] = [Some(output.clone()), None].map(|output| {
+        let mut node = chain.boot_node(&SimulatedDisk::new());
+        node.write_record(BlockRecord::Commit { certified: certified.clone(), output }).unwrap();
+        node
+    });
+    let costs = [0, PAGE_PART_BYTES as u32].map(|offset| {
+        peer.workers.serving.handle_request(SyncRequest::Page { height: Height(1), offset });
+        peer.workers.serving.take_cost_bytes(0) >> 20
+    });
+    assert_eq!(costs, [134, 0]);
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!(read_entry(&node, 1).is_some_and(|entry| entry.0 == certified && entry.1 == *output));
+}
+
+#[test]
+fn damaged_or_missing_file_is_found_and_repaired() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let intact_disk = chain.build_disk(LAST_HEIGHT);
+    let mut peer = chain.boot_node(&intact_disk.take_snapshot());
+    let truncate_file =
+        |disk: &SimulatedDisk, path: &str| disk.edit_file(path, |bytes| bytes.truncate(50)).unwrap();
+    let remove_file = |disk: &SimulatedDisk, path: &str| disk.to_shared().remove_file(path).unwrap();
+    for apply_fault in [damage_file, truncate_file, remove_file] {
+        for (extension, is_running) in [(".log", true), (".log", false), (".index", true)] {
+            let disk = intact_disk.take_snapshot();
+            let running_node = is_running.then(|| chain.boot_node(&disk));
+            apply_fault(&disk, &find_segment_file(&disk, 2, extension));
+            let mut node = running_node.unwrap_or_else(|| chain.boot_node(&disk));
+            assert!(scrub_log(&mut node) > 0);
+            backfill_from(&mut node, &mut peer).unwrap();
+            assert_eq!(scrub_log(&mut node), 0);
+
+            disk.lose_power(0);
+            let mut node = chain.boot_node(&disk);
+            assert_eq!((start_pass(&mut node).unwrap(), scrub_log(&mut node)), (0, 0));
+            assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
+        }
+    }
+}
+
+#[test]
+fn one_failed_read_leads_to_the_repair_of_the_whole_segment() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let disk = chain.build_disk(LAST_HEIGHT);
+    let (mut peer, mut node) = (chain.boot_node(&disk.take_snapshot()), chain.boot_node(&disk));
+    disk.to_shared().remove_file(&find_segment_file(&disk, 0, ".log")).unwrap();
+    assert!(node.workers.block_reader.read_block(Height(2)).is_err());
+    let (height, _) = run_job(&mut node, BackfillJob::Seek(Height(u64::MAX))).unwrap();
+    assert!(height > 2);
+    run_job(&mut node, BackfillJob::StorePage(request_page(&mut peer, height))).unwrap();
+    assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
+}
+
+#[test]
+fn backfill_continues_below_heights_that_the_peer_lacks() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let peer_disk = chain.build_disk(LAST_HEIGHT);
+    peer_disk.to_shared().remove_file(&find_segment_file(&peer_disk, 2, ".log")).unwrap();
+    let mut peer = chain.boot_node(&peer_disk);
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 0));
+
+    // No stored header names the ID of this block.
+    assert_eq!(run_job(&mut node, BackfillJob::Seek(Height(3))).unwrap().0, 3);
+    let result = run_job(&mut node, BackfillJob::StorePage(request_page(&mut peer, 2))).unwrap();
+    assert_eq!(result, (3, Some(PageVerdict::Invalid)));
+
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!(scrub_log(&mut node) > 0 && read_entry(&node, 1).is_some());
+    assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
+}
+
+#[test]
+fn limited_backfill_adds_receipts_but_no_older_block() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 0));
+    let reader = node.workers.block_reader.clone();
+    let lowest_height = reader.get_lowest_height().filter(|height| *height > Height(1)).unwrap();
+    node.workers.backfill.limit_to_stored_range();
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert_eq!(reader.find_missing_height(Height(LAST_HEIGHT)), lowest_height - 1);
 }

@@ -1,0 +1,146 @@
+//! What a backfill knows about its peers, and its choice between them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
+
+use super::{BackfillContext, REQUEST_TIMEOUT};
+
+/// Assumed for a peer that has not been asked, so that it is tried only if the known peers are slow.
+const INITIAL_LATENCY: Duration = Duration::from_millis(100);
+/// Peers within this factor of the lowest latency take turns, which spreads the load over them.
+const LATENCY_FACTOR: u32 = 2;
+/// The received parts of a page are discarded only for a peer that is also faster by this much.
+const SWITCH_MARGIN: Duration = Duration::from_secs(1);
+/// A larger page is accepted only once no other peer can offer a smaller one. A Byzantine peer therefore
+/// cannot make a node buffer more than this, or than the true page, while an honest peer has the height.
+const MAX_UNCONFIRMED_PAGE_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub(super) struct Sources(BTreeMap<ValidatorIndex, Source>);
+
+#[derive(Clone, Copy, Default)]
+struct Source {
+    /// The smoothed time from a request to its response.
+    latency: Option<Duration>,
+    requested_at: MonotonicTime,
+    /// The size that it announced for the current page, if that is above `MAX_UNCONFIRMED_PAGE_BYTES`.
+    announced_bytes: usize,
+    claim: Claim,
+}
+
+/// What a peer has said in the current pass.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Claim {
+    #[default]
+    Unknown,
+    /// It lacks the heights above this one, up to the one that it was asked for.
+    NextHeight(Height),
+    /// It timed out or sent an invalid response, so it may have any height.
+    Failed,
+}
+
+impl Source {
+    fn get_latency(&self) -> Duration {
+        self.latency.unwrap_or(INITIAL_LATENCY)
+    }
+
+    /// Returns the highest height that the peer offers, if it has denied having `height`.
+    fn get_offer_below(&self, height: Height) -> Option<Height> {
+        match self.claim {
+            Claim::NextHeight(next_height) if next_height < height => Some(next_height),
+            _ => None,
+        }
+    }
+}
+
+impl Sources {
+    fn get_source(&self, peer: ValidatorIndex) -> Source {
+        self.0.get(&peer).copied().unwrap_or_default()
+    }
+
+    fn get_source_mut(&mut self, peer: ValidatorIndex) -> &mut Source {
+        self.0.entry(peer).or_default()
+    }
+
+    pub(super) fn clear_claims(&mut self) {
+        self.0.values_mut().for_each(|source| source.claim = Claim::Unknown);
+    }
+
+    pub(super) fn clear_announcements(&mut self) {
+        self.0.values_mut().for_each(|source| source.announced_bytes = 0);
+    }
+
+    /// Returns a connected peer that may have `height`. `current` is the sender of the parts received so far.
+    pub(super) fn select_peer(
+        &mut self,
+        height: Height,
+        current: Option<ValidatorIndex>,
+        context: &BackfillContext,
+    ) -> Option<ValidatorIndex> {
+        let mut candidates: Vec<_> =
+            context.connected_peers.iter().map(|peer| (*peer, self.get_source(*peer))).collect();
+        candidates
+            .retain(|(_, source)| source.claim != Claim::Failed && source.get_offer_below(height).is_none());
+        let min_bytes = candidates.iter().map(|(_, source)| source.announced_bytes).min()?;
+        candidates.retain(|(_, source)| source.announced_bytes == min_bytes);
+        let max_latency = candidates.iter().map(|(_, source)| source.get_latency()).min()? * LATENCY_FACTOR;
+        candidates.retain(|(peer, source)| {
+            source.get_latency() <= max_latency + SWITCH_MARGIN * u32::from(Some(*peer) == current)
+        });
+        // Validators with adjacent indexes tend to share a region.
+        let own_index = context.own_index.unwrap_or_default();
+        let (peer, _) = candidates.into_iter().min_by_key(|(peer, source)| {
+            (Some(*peer) != current, source.requested_at, peer.0.abs_diff(own_index.0))
+        })?;
+        self.get_source_mut(peer).requested_at = context.now;
+        Some(peer)
+    }
+
+    pub(super) fn record_latency(&mut self, peer: ValidatorIndex, sample: Duration) {
+        let latency = &mut self.get_source_mut(peer).latency;
+        *latency = Some((latency.unwrap_or(sample) + sample) / 2);
+    }
+
+    pub(super) fn record_failure(&mut self, peer: ValidatorIndex) {
+        self.record_latency(peer, REQUEST_TIMEOUT);
+        self.get_source_mut(peer).claim = Claim::Failed;
+    }
+
+    /// A peer that denies the height that it offered has failed. It could otherwise prolong a pass by one
+    /// request per missing height.
+    pub(super) fn record_denial(&mut self, peer: ValidatorIndex, height: Height, next_height: Height) {
+        let previous =
+            std::mem::replace(&mut self.get_source_mut(peer).claim, Claim::NextHeight(next_height));
+        if next_height >= height || previous == Claim::NextHeight(height) {
+            self.record_failure(peer);
+        }
+    }
+
+    /// Returns whether a page of `page_bytes` may be received from `peer` before the other peers are asked.
+    pub(super) fn record_announcement(&mut self, peer: ValidatorIndex, page_bytes: usize) -> bool {
+        page_bytes <= MAX_UNCONFIRMED_PAGE_BYTES
+            || page_bytes <= std::mem::replace(&mut self.get_source_mut(peer).announced_bytes, page_bytes)
+    }
+
+    /// Whether `page_bytes` contradicts what `peer` announced for the current page.
+    pub(super) fn has_announced_other_size(&self, peer: ValidatorIndex, page_bytes: usize) -> bool {
+        ![0, page_bytes].contains(&self.get_source(peer).announced_bytes)
+    }
+
+    /// Returns the highest height below `height` that a peer offers, or 0.
+    pub(super) fn find_next_height(&self, height: Height) -> Height {
+        self.0.values().filter_map(|source| source.get_offer_below(height)).max().unwrap_or_default()
+    }
+
+    /// Counts the members that have not denied having `height`.
+    pub(super) fn count_possible_holders(&self, height: Height, context: &BackfillContext) -> usize {
+        let members = (0..context.member_count as u16).map(ValidatorIndex);
+        members
+            .filter(|peer| {
+                Some(*peer) != context.own_index && self.get_source(*peer).get_offer_below(height).is_none()
+            })
+            .count()
+    }
+}

@@ -1,0 +1,69 @@
+//! Which heights the log can supply with their block and their receipts.
+//!
+//! A stored commit counts as available until a read of it fails, so every reader contributes to finding damage.
+
+use jonquil_types::Height;
+
+use super::BlockReader;
+use super::segment::is_backfilled;
+use crate::error::{StorageResult, discard_damage};
+
+impl BlockReader {
+    pub fn is_available(&self, height: Height) -> bool {
+        self.catalog.read().available_heights.contains(&height)
+    }
+
+    /// Returns the highest available height up to `height`, or 0 if there is none.
+    pub fn find_available_height(&self, height: Height) -> Height {
+        let catalog = self.catalog.read();
+        let ranges = catalog.available_heights.iter().take_while(|range| range.start <= height);
+        ranges.last().map_or(Height(0), |range| height.min(range.end - 1))
+    }
+
+    /// Returns the highest height up to `height` that is not available, or 0 if there is none.
+    pub fn find_missing_height(&self, height: Height) -> Height {
+        self.catalog.read().available_heights.get(&height).map_or(height, |range| range.start - 1)
+    }
+
+    /// Counts the heights from `first_height` to `last_height` that are not available.
+    pub fn count_missing_heights(&self, first_height: Height, last_height: Height) -> u64 {
+        let heights = first_height..first_height.max(last_height + 1);
+        self.catalog.read().available_heights.gaps(&heights).map(|gap| gap.end.0 - gap.start.0).sum()
+    }
+
+    /// Finds the segments that lack receipts or a file, or are truncated. It reads the last commit record of
+    /// each, which takes too long for a start.
+    pub fn probe_segments(&self) -> StorageResult<()> {
+        let sealed = self.catalog.read().sealed.clone();
+        for range in sealed {
+            let height = if is_backfilled(range.sequence) { range.first_height } else { range.last_height };
+            let opened = discard_damage(self.open_commit(range, None, height))?;
+            if opened.is_none_or(|(_, commit)| commit.result.is_none()) {
+                // Another segment may have a copy.
+                for height in range.first_height.0..=range.last_height.0 {
+                    self.verify_commit(Height(height));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Verifies the checksums of the commit at `height`, and updates its availability. Returns its size if it
+    /// is intact. An error that shows no damage, such as a lack of file descriptors, changes nothing.
+    pub fn verify_commit(&self, height: Height) -> Option<usize> {
+        let byte_count = self.locate_commit(height).ok()??.get_size();
+        if !self.is_available(height) {
+            self.catalog.write().available_heights.insert(height..height + 1);
+        }
+        Some(byte_count)
+    }
+
+    /// Returns whether `height` was available.
+    pub(super) fn mark_missing(&self, height: Height) -> bool {
+        let was_available = self.is_available(height);
+        if was_available {
+            self.catalog.write().available_heights.remove(height..height + 1);
+        }
+        was_available
+    }
+}

@@ -1,0 +1,87 @@
+//! Reads any byte range of encoded commits, without decoding them or holding them in memory.
+
+use std::ops::Range;
+
+use jonquil_types::{Height, encode_value};
+
+use super::BlockReader;
+use super::segment::LOG_FORMAT;
+use crate::error::StorageResult;
+use crate::frame::{FrameReader, HEADER_BYTES};
+
+/// The size of the `RecordKind` that precedes the value of a record.
+const KIND_BYTES: u64 = 1;
+
+/// Locates the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for a list of commits.
+#[derive(Default)]
+pub struct CommitExtents(Vec<Extent>);
+
+enum Extent {
+    Memory(Vec<u8>),
+    File { path: String, offset: u64, byte_count: usize },
+}
+
+impl Extent {
+    /// Verifies the checksum of the record at `offset`, and returns the location of its value.
+    fn from_record(log: &FrameReader, offset: u64) -> StorageResult<Self> {
+        let byte_count = log.verify_payload(offset)?.saturating_sub(KIND_BYTES) as usize;
+        Ok(Self::File {
+            path: log.get_path().to_owned(),
+            offset: offset + HEADER_BYTES + KIND_BYTES,
+            byte_count,
+        })
+    }
+
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Memory(bytes) => bytes.len(),
+            Self::File { byte_count, .. } => *byte_count,
+        }
+    }
+}
+
+impl CommitExtents {
+    pub fn get_size(&self) -> usize {
+        self.0.iter().map(Extent::get_size).sum()
+    }
+
+    pub fn append_commits(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+}
+
+impl BlockReader {
+    /// Verifies the checksums of the commit at `height`. Returns `None` if its block or receipts are not stored.
+    pub fn locate_commit(&self, height: Height) -> StorageResult<Option<CommitExtents>> {
+        let output = self.read_newest_copy(height, |log, commit| {
+            let Some((result, offset)) = commit.result.zip(commit.receipts_offset) else { return Ok(None) };
+            Ok(Some([Extent::Memory(encode_value(&result)), Extent::from_record(log, offset)?]))
+        })?;
+        let Some(output) = output else { return Ok(None) };
+        let block = self.read_newest_copy(height, |log, commit| {
+            let body = Extent::from_record(log, commit.body_offset)?;
+            Ok(Some([body, Extent::Memory(encode_value(&commit.certificate))]))
+        })?;
+        Ok(block.map(|block| CommitExtents(block.into_iter().chain(output).collect())))
+    }
+
+    /// Reads the part of `range` that lies inside `extents`.
+    pub fn read_extents(&self, extents: &CommitExtents, range: Range<usize>) -> StorageResult<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(range.end.min(extents.get_size()).saturating_sub(range.start));
+        let mut position = 0;
+        for extent in &extents.0 {
+            let [start, end] =
+                [range.start, range.end].map(|bound| bound.saturating_sub(position).min(extent.get_size()));
+            position += extent.get_size();
+            match extent {
+                _ if start >= end => {}
+                Extent::Memory(value) => bytes.extend_from_slice(&value[start..end]),
+                Extent::File { path, offset, .. } => {
+                    let log = FrameReader::open_file(&*self.disk, path, LOG_FORMAT)?;
+                    bytes.extend(log.read_range(offset + start as u64, (end - start) as u64)?);
+                }
+            }
+        }
+        Ok(bytes)
+    }
+}

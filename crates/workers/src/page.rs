@@ -1,0 +1,80 @@
+//! The pages of a backfill, and the side that serves them.
+//!
+//! A page is the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for descending heights.
+
+use std::collections::VecDeque;
+
+use jonquil_engine::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PAGE_PART_BYTES, PagePart, SyncResponse};
+use jonquil_storage::{BlockReader, CommitExtents, StorageError, StorageResult};
+use jonquil_types::Height;
+
+/// Pages whose extents are kept until their last part is served. Beyond it the least recently used is dropped.
+const MAX_OPEN_PAGES: usize = 16;
+
+pub(crate) struct PageServer {
+    blocks: BlockReader,
+    /// By the first height of the page.
+    open_pages: VecDeque<(Height, CommitExtents)>,
+    verified_bytes: usize,
+}
+
+pub(crate) fn is_full_page(block_count: u64, byte_count: usize) -> bool {
+    block_count >= FULL_PAGE_BLOCKS || byte_count >= FULL_PAGE_BYTES
+}
+
+impl PageServer {
+    pub(crate) fn new(blocks: BlockReader) -> Self {
+        Self { blocks, open_pages: VecDeque::new(), verified_bytes: 0 }
+    }
+
+    pub(crate) fn take_verified_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.verified_bytes)
+    }
+
+    pub(crate) fn read_part(&mut self, height: Height, offset: u32) -> StorageResult<SyncResponse> {
+        let index = self.open_pages.iter().position(|(first_height, _)| *first_height == height);
+        let extents = match index.and_then(|index| self.open_pages.remove(index)) {
+            Some((_, extents)) => extents,
+            None => self.locate_page(height)?,
+        };
+        let (page_bytes, end) = (extents.get_size(), offset as usize + PAGE_PART_BYTES);
+        if page_bytes == 0 {
+            return Ok(SyncResponse::PageUnavailable { height, next_height: self.find_next_height(height)? });
+        }
+        let bytes = self.blocks.read_extents(&extents, offset as usize..end)?;
+        if end < page_bytes {
+            self.open_pages.truncate(MAX_OPEN_PAGES - 1);
+            self.open_pages.push_front((height, extents));
+        }
+        Ok(SyncResponse::Page(PagePart { height, offset, page_bytes: page_bytes as u32, bytes }))
+    }
+
+    /// The page ends before a commit that is missing, damaged or without receipts.
+    fn locate_page(&mut self, height: Height) -> StorageResult<CommitExtents> {
+        let (mut page, mut block_count) = (CommitExtents::default(), 0);
+        while !is_full_page(block_count, page.get_size())
+            && let Some(commit) = self.locate_commit(height - block_count)?
+        {
+            page.append_commits(commit);
+            block_count += 1;
+        }
+        Ok(page)
+    }
+
+    /// Returns the highest intact height below `height`, or 0. The requester holds this node to that offer.
+    fn find_next_height(&mut self, mut height: Height) -> StorageResult<Height> {
+        loop {
+            height = self.blocks.find_available_height(height - 1);
+            if height == Height(0) || self.locate_commit(height)?.is_some() {
+                return Ok(height);
+            }
+        }
+    }
+
+    fn locate_commit(&mut self, height: Height) -> StorageResult<Option<CommitExtents>> {
+        match self.blocks.locate_commit(height) {
+            Err(StorageError::Damaged { .. }) => Ok(None),
+            result => Ok(result?.inspect(|commit| self.verified_bytes += commit.get_size())),
+        }
+    }
+}

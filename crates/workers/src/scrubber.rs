@@ -1,0 +1,37 @@
+//! Reads the whole block log again and again at a low rate, to find damage while peers still have a copy.
+
+use jonquil_storage::BlockReader;
+use jonquil_types::Height;
+
+/// At the engine's interval, this is faster than a chain grows at 20,000 transactions a second.
+const STEP_BYTES: usize = 2 << 20;
+/// A smaller commit costs about as much as one of this size, in system calls and disk operations.
+const MIN_COMMIT_BYTES: usize = 64 << 10;
+
+pub(crate) struct Scrubber {
+    /// The heights below this one are next.
+    height: Height,
+    /// What earlier steps have read beyond their budget.
+    debt_bytes: usize,
+}
+
+impl Scrubber {
+    /// Starts at a height that depends on `seed`, so that a node that restarts often still covers all.
+    pub(crate) fn new(blocks: &BlockReader, seed: u64) -> Self {
+        let last_height = blocks.get_last_height().unwrap_or_default();
+        let block_count = (last_height - blocks.get_lowest_height().unwrap_or_default().0 + 1).0;
+        Self { height: last_height - seed % block_count, debt_bytes: 0 }
+    }
+
+    pub(crate) fn run_step(&mut self, blocks: &BlockReader) {
+        self.debt_bytes = self.debt_bytes.saturating_sub(STEP_BYTES);
+        while self.debt_bytes < STEP_BYTES {
+            self.height = blocks.find_available_height(self.height - 1);
+            if self.height == Height(0) {
+                self.height = Height(u64::MAX);
+                return;
+            }
+            self.debt_bytes += blocks.verify_commit(self.height).unwrap_or(0).max(MIN_COMMIT_BYTES);
+        }
+    }
+}
