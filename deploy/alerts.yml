@@ -11,7 +11,7 @@ groups:
         expr: jonquil_ready == 0
         for: 30s
         annotations:
-          summary: The node is behind, stalled or halted. /readyz says which.
+          summary: The node is behind, stalled, halted, not voting or backfilling. /readyz says which.
       - alert: ValidatorNotVoting
         expr: jonquil_height - jonquil_last_vote_height > 100 and on (instance) jonquil_node_info{validator!="none"}
         for: 1m
@@ -26,7 +26,7 @@ groups:
         expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
         for: 10m
         annotations:
-          summary: The validator lacks old blocks or receipts, and no peer supplies them.
+          summary: The node lacks old blocks or receipts, and no peer supplies them.
       - alert: SlowVoteLog
         expr: histogram_quantile(0.99, rate(jonquil_fsync_seconds_bucket{file="votes"}[5m])) > 0.05
         for: 5m

@@ -63,7 +63,7 @@ pub struct InitArguments {
     /// Local address of JSON-RPC
     #[arg(long, value_name = "IP:PORT", default_value_t = (Ipv4Addr::LOCALHOST, DEFAULT_RPC_PORT).into())]
     rpc_listen: SocketAddr,
-    /// Local address of /metrics, /livez and /readyz
+    /// Local address of /metrics, /livez, /healthz and /readyz
     #[arg(long, value_name = "IP:PORT", default_value_t = (Ipv4Addr::LOCALHOST, DEFAULT_MONITORING_PORT).into())]
     monitoring_listen: SocketAddr,
     /// Print JSON

@@ -63,7 +63,7 @@ pub struct RpcSection {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MonitoringSection {
-    /// Serves `/metrics`, `/livez` and `/readyz`. `jonquil init` sets it.
+    /// Serves `/metrics`, `/livez`, `/healthz` and `/readyz`. `jonquil init` sets it.
     pub listen_address: Option<SocketAddr>,
     /// After SIGTERM the node runs on for this long with `/readyz` failing.
     #[serde(with = "humantime_serde")]

@@ -1,6 +1,8 @@
 use std::sync::Arc;
 
-use jonquil_engine::{BackfillJob, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse};
+use jonquil_engine::{
+    BackfillJob, FULL_PAGE_BLOCKS, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse,
+};
 use jonquil_storage::SimulatedDisk;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
@@ -109,6 +111,8 @@ fn backfill_survives_a_power_loss_at_every_write() {
 
 #[test]
 fn no_forged_page_is_stored() {
+    // The gap must outlast a full page.
+    const LAST_HEIGHT: u64 = FULL_PAGE_BLOCKS.next_multiple_of(5) + 10;
     let chain = Chain::new(LAST_HEIGHT, 10);
     let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
     let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 0));
