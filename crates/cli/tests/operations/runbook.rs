@@ -114,6 +114,8 @@ fn damaged_block_is_fetched_again() {
         network.operators[index].wait_for_metric("height", height as f64 + 10.0);
         damage_payment(&network.workspace.get_path(&network.operators[index].home), &network.alice);
         wait_until("a backfilled segment has the payment", || is_backfilled(&network, index, height));
+        let repair_height = network.operators[index].read_metric("height").unwrap();
+        network.operators[index].wait_for_metric("height", repair_height + 2.0);
 
         // A start discards the blocks after a damaged one.
         network.operators[index].stop_node();

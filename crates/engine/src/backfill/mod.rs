@@ -10,7 +10,7 @@ mod sources;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use jonquil_types::{Counters, Epoch, Height, MonotonicTime, TokenBucket, ValidatorIndex};
+use jonquil_types::{Backoff, Counters, Epoch, Height, MonotonicTime, TokenBucket, ValidatorIndex};
 
 use self::sources::Sources;
 use crate::{
@@ -35,9 +35,8 @@ const PACING_BURST: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval of `BackfillJob::Scrub` between passes.
 const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
-/// The wait after a pass that gained nothing. It doubles with each such pass.
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// The wait after a pass that gained nothing.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 /// How long a member that neither supplies nor denies a missing height keeps the backfill pending. A holder
 /// that is rebooting cannot be told from a member that is gone or Byzantine.
 pub const ABSENT_HOLDER_TIMEOUT: Duration = Duration::from_secs(600);
@@ -112,7 +111,7 @@ struct Search {
     waiting_since: Option<MonotonicTime>,
     /// Whether no peer is expected to supply any missing height.
     is_exhausted: bool,
-    retry_delay: Duration,
+    pass_count: u32,
     next_pass_at: MonotonicTime,
 }
 
@@ -138,8 +137,8 @@ impl Search {
         let Some(holder_count) = self.possible_holder_count.take() else { return };
         let has_timed_out = now - *self.waiting_since.get_or_insert(now) >= ABSENT_HOLDER_TIMEOUT;
         self.is_exhausted |= holder_count == 0 || has_timed_out && holder_count <= fault_tolerance;
-        self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        self.next_pass_at = now + self.retry_delay;
+        self.next_pass_at = now + RETRY_BACKOFF.compute_delay(self.pass_count);
+        self.pass_count += 1;
     }
 }
 

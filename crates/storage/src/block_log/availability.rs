@@ -60,10 +60,11 @@ impl BlockReader {
 
     /// Returns whether `height` was available.
     pub(super) fn mark_missing(&self, height: Height) -> bool {
-        let was_available = self.is_available(height);
-        if was_available {
-            self.catalog.write().available_heights.remove(height..height + 1);
-        }
+        let mut catalog = self.catalog.write();
+        let was_available = catalog.available_heights.contains(&height);
+        catalog.available_heights.remove(height..height + 1);
+        catalog.is_active_damaged |=
+            catalog.active.get_range().is_some_and(|range| range.contains_height(height));
         was_available
     }
 }

@@ -166,8 +166,14 @@ impl BlockLog {
         let body_offset = self.append_body(&certified.block)?;
         let offset = append_commit_records(&mut self.writer, certified, output, body_offset)?;
         self.reader.catalog.write().add_commit(height, offset, output.is_some());
+        // A start scans a segment without an index only up to its first damaged record.
+        let is_damaged = self.reader.catalog.read().is_active_damaged;
         // Right after a commit there is normally no undecided body to copy.
-        if self.writer.get_size() >= self.segment_bytes { self.rotate_segment() } else { Ok(()) }
+        if is_damaged || self.writer.get_size() >= self.segment_bytes {
+            self.rotate_segment()
+        } else {
+            Ok(())
+        }
     }
 
     fn rotate_segment(&mut self) -> StorageResult<()> {
@@ -180,7 +186,7 @@ impl BlockLog {
         (self.writer, self.has_outputs) = (writer, None);
         let mut catalog = self.reader.catalog.write();
         catalog.sealed.extend(range);
-        catalog.active = active;
+        (catalog.active, catalog.is_active_damaged) = (active, false);
         Ok(())
     }
 }

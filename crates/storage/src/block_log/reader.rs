@@ -26,6 +26,8 @@ pub(super) struct Catalog {
     pub synced_height: Height,
     /// The stored heights, except those that are known to be damaged or without receipts.
     pub available_heights: RangeSet<Height>,
+    /// Whether a read has failed at a height of the active segment.
+    pub is_active_damaged: bool,
 }
 
 /// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
@@ -41,7 +43,7 @@ impl Catalog {
     pub fn new(sealed: Vec<SegmentRange>, active: UnsealedSegment) -> Self {
         let ranges = sealed.iter().copied().chain(active.get_range());
         let available_heights = ranges.filter_map(SegmentRange::to_heights).collect();
-        Self { sealed, active, synced_height: Height(0), available_heights }
+        Self { sealed, active, available_heights, ..Self::default() }
     }
 
     pub fn add_commit(&mut self, height: Height, offset: u64, has_output: bool) {

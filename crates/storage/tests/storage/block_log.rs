@@ -127,6 +127,18 @@ fn bit_flip_is_detected_and_never_returned() {
 }
 
 #[test]
+fn damage_found_in_the_active_segment_costs_no_later_commit() {
+    let disk = SimulatedDisk::new();
+    let mut log = BlockLog::open_log(disk.to_shared(), u64::MAX).unwrap();
+    write_commits(&mut log, 1..=3);
+    disk.edit_file("blocks/0000000000.log", |bytes| bytes[40] ^= 1).unwrap();
+    assert_eq!(log.get_reader().verify_commit(Height(1)), None);
+    assert_eq!(log.get_reader().find_missing_height(Height(3)), Height(1));
+    write_commits(&mut log, 4..=5);
+    assert_commits(open_log(&disk).get_reader(), 2..=5);
+}
+
+#[test]
 fn start_does_not_read_sealed_segments() {
     let disk = build_disk(1..=10);
     disk.edit_file("blocks/0000000000.log", Vec::clear).unwrap();
