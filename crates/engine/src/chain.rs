@@ -1,6 +1,7 @@
 //! The newest committed blocks, and the rules that they set for the next ones. Each epoch starts as the
 //! chain does, with no reputation and no grandparent certificate, because both name validators by index.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_consensus::{Rotation, Schedule, has_complaint, update_reputation};
@@ -55,6 +56,10 @@ impl Chain {
 
     pub(crate) fn get_tip(&self) -> Option<&Block> {
         self.recent_blocks.last().map(|certified| &*certified.block)
+    }
+
+    pub(crate) fn clone_tip(&self) -> Option<Arc<Block>> {
+        self.recent_blocks.last().map(|certified| certified.block.clone())
     }
 
     pub(crate) fn get_tip_id(&self) -> BlockId {

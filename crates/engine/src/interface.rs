@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use jonquil_mempool::{AdmissionError, Inserted, Mempool};
+use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Epoch, Evidence,
     ExecutionOutput, Hash, Height, PublicKey, SignedChange, SigningState, Transaction, TransactionId,
@@ -71,6 +71,8 @@ pub enum Event {
         block_id: BlockId,
         is_valid: bool,
     },
+    /// Answers `Action::CheckFees`.
+    FeesChecked(FeeReport),
     /// Every `Action::WriteVoteLog` up to this sequence number is fsynced.
     VoteLogSynced(u64),
     /// Every `Action::WriteBlockLog` up to this sequence number is fsynced.
@@ -140,6 +142,8 @@ pub enum Action {
         block_id: BlockId,
         certificate: Certificate,
     },
+    /// Reads the committed state, on a chain with a fee. A proposal may wait for it, and it is never dropped.
+    CheckFees(FeeJob),
     /// A state replaces all earlier ones, so only the newest of a queue needs writing.
     WriteVoteLog {
         sequence: u64,

@@ -150,6 +150,7 @@ impl Cluster {
                 let is_valid = self.verifier.is_valid_certificate(&certificate);
                 events.push_back(Event::CertificateVerified { block_id, is_valid });
             }
+            Action::CheckFees(job) => events.push_back(workers.fees.handle_job(job)),
             Action::WriteVoteLog { sequence, state } => {
                 events.extend(workers.vote_log.write_states([(sequence, state)])?);
             }

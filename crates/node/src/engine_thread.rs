@@ -171,6 +171,7 @@ impl<P: Protocol> EngineThread<P> {
             Action::VerifyCertificate { block_id, certificate } => {
                 _ = workers.certificates.send((block_id, certificate));
             }
+            Action::CheckFees(job) => _ = workers.fees.send(job),
             Action::WriteVoteLog { sequence, state } => _ = workers.vote_log.send((sequence, state)),
             Action::WriteBlockLog { sequence, record } => _ = workers.block_log.send((sequence, record)),
             Action::Execute(job) => {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use jonquil_engine::{Event, Message};
+use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
 use jonquil_rpc::Admission;
 use jonquil_types::{Channel, TransactionId, VerifiedTransaction};
@@ -56,6 +57,15 @@ pub struct Lanes {
 }
 
 impl Lane {
+    /// Returns the lane of an `Event::FeesChecked`.
+    pub fn for_fee_event(event: &Event) -> Self {
+        if matches!(event, Event::FeesChecked(FeeReport::Proposal { .. })) {
+            Self::Consensus
+        } else {
+            Self::Admission
+        }
+    }
+
     /// Returns the lane of the event that a peer's frame has become.
     pub fn for_peer_event(event: &Event) -> Self {
         let Event::Message { message, .. } = event else { return Self::Gossip };
@@ -74,6 +84,10 @@ impl Input {
             | Self::Event(Event::TransactionsVerified { results, .. }, _) => {
                 results.len().max(MIN_INPUT_WEIGHT)
             }
+            Self::Event(
+                Event::FeesChecked(FeeReport::Submission { funding, .. } | FeeReport::Audit(funding)),
+                _,
+            ) => funding.items.len().max(MIN_INPUT_WEIGHT),
             Self::Event(..) => MIN_INPUT_WEIGHT,
         }
     }

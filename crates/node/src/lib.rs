@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! net-consensus, net-bulk ── decode, verify votes ──┐           ┌─► net-consensus, net-bulk
-//! rpc ─► verify-mempool ────────────────────────────┼─► engine ─┼─► verify-mempool, verify-block
+//! rpc ─► verify-mempool ────────────────────────────┼─► engine ─┼─► verify-mempool, verify-block, fees
 //! results of the workers ───────────────────────────┘           └─► vote-log, block-log, execution, serving
 //! ```
 //!

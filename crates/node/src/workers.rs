@@ -12,6 +12,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, never, sele
 use jonquil_engine::{BackfillJob, Event, ExecutionJob, Message, SyncRequest, TransactionSource, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_follower::Publisher;
+use jonquil_mempool::FeeJob;
 use jonquil_network::FrameSender;
 use jonquil_rpc::Feed;
 use jonquil_storage::EvidenceStore;
@@ -19,15 +20,15 @@ use jonquil_types::{
     BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{
-    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, ServingWorker,
-    VoteLogWorker, Workers,
+    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, FeeWorker,
+    ServingWorker, VoteLogWorker, Workers,
 };
 
 use crate::ResponseFilter;
 use crate::block_verifier::BlockVerifier;
 use crate::config::count_cores;
 use crate::engine_thread::queue_message;
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Input, Lane};
 use crate::monitoring::Monitor;
 use crate::request_queue::RequestQueue;
 use crate::threads::ThreadPriority::{Background, Idle, Normal};
@@ -50,6 +51,7 @@ pub(crate) struct WorkerQueues {
     pub(crate) vote_log: Sender<(u64, SigningState)>,
     pub(crate) block_log: Sender<(u64, BlockRecord)>,
     pub(crate) execution: Sender<ExecutionJob>,
+    pub(crate) fees: Sender<FeeJob>,
     pub(crate) certificates: Sender<(BlockId, Certificate)>,
     pub(crate) repairs: Sender<(TransactionSource, Vec<Transaction>)>,
     pub(crate) sync_requests: Sender<(ValidatorIndex, SyncRequest)>,
@@ -142,6 +144,9 @@ pub(crate) fn spawn_workers(
         Ok(())
     })?;
 
+    let ((fees, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
+    threads.spawn_thread("fees", Normal, move || run_fee_checks(&workers.fees, &jobs, &inbox))?;
+
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let block_verifier =
@@ -168,6 +173,7 @@ pub(crate) fn spawn_workers(
         vote_log,
         block_log,
         execution,
+        fees,
         certificates,
         repairs,
         sync_requests,
@@ -188,6 +194,13 @@ fn run_vote_log(
         {
             inbox.push_event(event);
         }
+    }
+    Ok(())
+}
+
+fn run_fee_checks(worker: &FeeWorker<Exchange>, jobs: &Receiver<FeeJob>, inbox: &Inbox) -> Result<()> {
+    for event in jobs.iter().map(|job| worker.handle_job(job)) {
+        inbox.push_inputs([(Lane::for_fee_event(&event), Input::Event(event, None))]);
     }
     Ok(())
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
-    Block, BlockId, Decision, ExecutionOutput, ExecutionResult, Hash, Height, Priority, Receipts,
+    Block, BlockId, Decision, ExecutionOutput, ExecutionResult, Funding, Hash, Height, Priority, Receipts,
+    VerifiedTransaction,
 };
 
 use crate::builder::OverlayBuilder;
@@ -23,6 +24,22 @@ pub trait Application {
 
     /// Executes `block` deterministically and returns one receipt per transaction, in order, and the events.
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts;
+
+    /// Returns the fee of each transaction, which never changes. If it is 0, the methods below are not called.
+    fn get_fee(_state: &State) -> u64 {
+        0
+    }
+
+    /// Returns the funding of each transaction by itself.
+    fn read_funding(_state: &State, _transactions: &[VerifiedTransaction]) -> Vec<Funding> {
+        Vec::new()
+    }
+
+    /// Returns for each transaction of the block whether it would fail to pay its fee, if the ancestors and then
+    /// the block were executed on the state.
+    fn find_unpaid(_state: &State, _ancestors: &[&Block], _block: &Block) -> Vec<bool> {
+        Vec::new()
+    }
 }
 
 /// The effect of one undecided block. Its entries cannot be read: it is either dropped, or passed

@@ -23,8 +23,8 @@ use jonquil_types::{
 
 use crate::state_file::load_state;
 use crate::{
-    BackfillWorker, BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, ServingWorker,
-    SharedState, StorageConfig, VoteLogWorker, WorkerError,
+    BackfillWorker, BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, FeeWorker,
+    ServingWorker, SharedState, StorageConfig, VoteLogWorker, WorkerError,
 };
 
 /// The length of `BootState::recent_blocks`.
@@ -49,6 +49,7 @@ pub struct Workers<A> {
     pub vote_log: VoteLogWorker,
     pub block_log: BlockLogWorker,
     pub execution: ExecutionWorker<A>,
+    pub fees: FeeWorker<A>,
     pub checkpoint: CheckpointWorker,
     pub serving: ServingWorker,
     pub backfill: BackfillWorker,
@@ -179,13 +180,15 @@ pub fn boot_workers<A: Application>(
         VoteLogContent::Missing | VoteLogContent::Damaged => None,
     };
     let undecided_blocks = read_undecided_blocks(&block_log, &cursor, signing_state.as_ref())?;
-    let ChainCursor { history_start, recent_blocks, mempool, .. } = cursor;
+    let ChainCursor { history_start, recent_blocks, mut mempool, .. } = cursor;
     let committed_state = execution.get_shared_state().clone();
+    mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
         backfill: BackfillWorker::new(&block_log, change_proofs.clone(), &parameters),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
+        fees: FeeWorker::new(committed_state.clone()),
         serving: ServingWorker::new(block_reader.clone(), checkpoints.clone(), change_proofs),
         checkpoint: CheckpointWorker::new(
             config.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jonquil_engine::{Action, Event, Message, SubmissionError};
 use jonquil_gossip::{Batch, GossipMessage};
-use jonquil_mempool::{AdmissionError, Inserted, MAX_PREFIX_CANDIDATES};
+use jonquil_mempool::{AdmissionError, FeeReport, Inserted, MAX_PREFIX_CANDIDATES};
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, verify_transactions};
 use rand::RngExt;
 
@@ -25,6 +25,13 @@ pub(super) struct GossipState {
     /// The nonce of a pending transaction, which the next own block uses for another one.
     pub rival_nonce: Option<u64>,
     collision_count: usize,
+}
+
+/// Makes the engine gossip the transactions of a behavior, which no account pays for.
+pub(super) fn skip_own_fee_check(event: &mut Event) {
+    if let Event::FeesChecked(FeeReport::Submission { token: OWN_SUBMISSION_TOKEN, funding, .. }) = event {
+        funding.items.iter_mut().for_each(|item| item.balance = u128::MAX);
+    }
 }
 
 impl LyingEngine {

@@ -201,7 +201,8 @@ impl LyingEngine {
     }
 
     /// Returns the event that the engine gets, if any.
-    fn intercept_event(&mut self, event: Event) -> Option<Event> {
+    fn intercept_event(&mut self, mut event: Event) -> Option<Event> {
+        gossip::skip_own_fee_check(&mut event);
         match &event {
             Event::Submit { token, transactions } => {
                 (!self.drop_submissions(*token, transactions.len())).then_some(event)

@@ -134,6 +134,10 @@ impl Simulation<'_> {
                 let is_valid = self.verifier.is_valid_certificate(&certificate);
                 self.schedule_event(node, Event::CertificateVerified { block_id, is_valid });
             }
+            Action::CheckFees(job) => {
+                let event = self.get_process_mut(node).workers.fees.handle_job(job);
+                self.schedule_ordered_event(node, event);
+            }
             Action::WriteVoteLog { sequence, state } => {
                 if self.options.defect == Some(Defect::VoteBeforeFsync) {
                     self.schedule_event(node, Event::VoteLogSynced(sequence));
@@ -219,11 +223,15 @@ impl Simulation<'_> {
         if matches!(source, TransactionSource::Repair { .. }) {
             return self.schedule_event(node, event);
         }
-        // Gossip jobs complete in order.
+        self.schedule_ordered_event(node, event);
+    }
+
+    /// Delivers the results of gossip verification and of fee checks, which complete in order.
+    fn schedule_ordered_event(&mut self, node: NodeIndex, event: Event) {
         let earliest = self.scheduler.now + self.scheduler.draw_delay(MAX_STEP_DELAY);
         let process = self.get_process_mut(node);
-        process.gossip_verified_at = process.gossip_verified_at.max(earliest);
-        let time = process.gossip_verified_at;
+        process.last_ordered_event_at = process.last_ordered_event_at.max(earliest);
+        let time = process.last_ordered_event_at;
         self.schedule_input(node, time, Input::Event(Box::new(event)));
     }
 

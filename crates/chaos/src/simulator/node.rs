@@ -88,7 +88,7 @@ pub(super) struct Process {
     pub execution_queue: VecDeque<ExecutionJob>,
     /// By `Worker`: whether its next step is scheduled.
     pub busy_workers: [bool; 4],
-    pub gossip_verified_at: MonotonicTime,
+    pub last_ordered_event_at: MonotonicTime,
     pub durable: DurableRecords,
     /// By validator: the newest vote that arrived directly from it.
     pub received_votes: Vec<Option<VotePosition>>,
@@ -257,7 +257,7 @@ impl Simulation<'_> {
             block_log_queue: VecDeque::new(),
             execution_queue: VecDeque::new(),
             busy_workers: [false; 4],
-            gossip_verified_at: started_at,
+            last_ordered_event_at: started_at,
             durable,
             received_votes: vec![None; self.plan.roles.len()],
         }

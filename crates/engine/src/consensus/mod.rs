@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use jonquil_consensus::{Input, RoundMachine, Step};
-use jonquil_mempool::Mempool;
+use jonquil_mempool::{Mempool, ProposalDraft};
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     BlockId, Height, MonotonicTime, Round, SignedChange, SignedProposal, SignedVote, SigningKey,
@@ -68,6 +68,7 @@ pub(crate) struct Consensus {
     last_vote_height: Height,
     future_messages: FutureMessages,
     complaints: Complaints,
+    draft: ProposalDraft,
     liveness: Liveness,
     suspicions: Suspicions,
     vote_relay: VoteRelay,
@@ -125,6 +126,7 @@ impl Consensus {
             current: HeightState::new(height, signer.get_state(), context.now.monotonic, context),
             proposals: Vec::new(),
             pending_change: None,
+            draft: ProposalDraft::Missing,
             signer,
             last_vote_height: Height(0),
             future_messages: FutureMessages::default(),

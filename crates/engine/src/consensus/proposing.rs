@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use jonquil_consensus::Step;
-use jonquil_mempool::SelectionRequest;
+use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
 use jonquil_propagation::{BlockKey, EncodedAnnouncement};
 use jonquil_types::limits::MAX_BLOCK_BYTES;
 use jonquil_types::{Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal};
 
 use super::{Consensus, Parts};
+use crate::Action;
 use crate::chain::MIN_BLOCK_TIME_STEP;
 
 /// A proposal that this validator is elected for and has not signed.
@@ -54,7 +55,7 @@ impl Consensus {
             return false;
         }
         let valid_round = valid_block.as_ref().and(valid_vote).map(|vote| vote.round);
-        let Some(block) = valid_block.or_else(|| self.build_block(&slot, parts).map(Arc::new)) else {
+        let Some(block) = valid_block.or_else(|| self.poll_draft(&slot, parts)) else {
             return false;
         };
         let encoded = parts.pipeline.encode_announcement(block.clone(), parts.mempool);
@@ -120,6 +121,30 @@ impl Consensus {
             parent_arrived_at,
             undecided_parent: Some(parent.clone()),
         })
+    }
+
+    /// Returns the block for `slot`, or `None` while the fees of its transactions are being checked.
+    fn poll_draft(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Arc<Block>> {
+        match self.draft.get_for_slot(slot.height, slot.round, slot.parent_id) {
+            ProposalDraft::Checked(block) => return Some(block),
+            ProposalDraft::Checking(_) => return None,
+            ProposalDraft::Missing => {}
+        }
+        let draft = Arc::new(self.build_block(slot, parts)?);
+        if !parts.mempool.has_fee() || draft.get_transactions().is_empty() {
+            return Some(draft);
+        }
+        // The execution worker may not have applied the tip yet.
+        let tip = parts.pipeline.get_chain().clone_tip();
+        let ancestors = tip.into_iter().chain(slot.undecided_parent.clone()).collect();
+        self.draft = ProposalDraft::Checking(draft.clone());
+        parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft }));
+        None
+    }
+
+    /// Takes `block`, which is the draft `draft_id` without the transactions that would pay no fee.
+    pub(crate) fn finish_draft(&mut self, draft_id: BlockId, block: Arc<Block>) {
+        self.draft.finish_check(draft_id, block);
     }
 
     fn build_block(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Block> {

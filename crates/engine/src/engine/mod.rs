@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_consensus::Schedule;
+use jonquil_mempool::{FeeJob, FeeReport, FundingList};
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Counters, ExecutionOutput, Genesis, Height, MonotonicTime,
@@ -93,6 +94,7 @@ impl Engine {
         }
         self.context.now = now;
         self.route_event(event);
+        self.ingress.start_due_audit(&mut self.context);
         while !self.context.is_halted() && self.advance_parts() {}
     }
 
@@ -119,7 +121,11 @@ impl Engine {
             Event::InvalidMessage { from, signed_at } => {
                 consensus.handle_invalid_message(from, signed_at, context)
             }
-            Event::Submit { token, transactions } => self.admit_submissions(token, transactions),
+            Event::Submit { token, transactions } if ingress.get_mempool().has_fee() => {
+                context.push_action(Action::CheckFees(FeeJob::Submission { token, transactions }))
+            }
+            Event::Submit { token, transactions } => self.admit_submissions(token, transactions, None),
+            Event::FeesChecked(report) => self.route_fee_report(report),
             Event::SubmitChange(signed) => self.submit_change(signed),
             Event::TransactionsVerified { source: TransactionSource::Gossip { origin }, results } => {
                 ingress.handle_verified_gossip(origin, results, context)
@@ -144,6 +150,20 @@ impl Engine {
             Event::BackfillJobFinished(report) => {
                 sync.get_backfill_mut().finish_job(report);
                 self.advance_backfill();
+            }
+        }
+    }
+
+    fn route_fee_report(&mut self, report: FeeReport) {
+        let (mempool, now) = (self.ingress.get_mempool_mut(), self.context.now.monotonic);
+        match report {
+            FeeReport::Submission { token, transactions, funding } => {
+                self.admit_submissions(token, transactions, Some(funding))
+            }
+            FeeReport::Audit(funding) => mempool.finish_audit(&funding, now),
+            FeeReport::Proposal { draft_id, block, unpaid_ids } => {
+                mempool.remove_unpaid(&unpaid_ids, now);
+                self.consensus.finish_draft(draft_id, block);
             }
         }
     }
@@ -252,9 +272,14 @@ impl Engine {
         self.sync.send_requests(&self.pipeline, &mut self.context);
     }
 
-    fn admit_submissions(&mut self, token: u64, transactions: Vec<VerifiedTransaction>) {
+    fn admit_submissions(
+        &mut self,
+        token: u64,
+        transactions: Vec<VerifiedTransaction>,
+        funding: Option<FundingList>,
+    ) {
         let results = match self.get_phase() {
-            NodePhase::Active => self.ingress.insert_submissions(transactions, &self.context),
+            NodePhase::Active => self.ingress.insert_submissions(transactions, funding, &self.context),
             NodePhase::Stalled => vec![Err(SubmissionError::ChainStalled); transactions.len()],
             NodePhase::Recovering | NodePhase::Syncing => {
                 vec![Err(SubmissionError::NodeBehind); transactions.len()]

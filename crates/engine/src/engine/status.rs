@@ -50,6 +50,7 @@ impl Engine {
         let Self { context, ingress, pipeline, consensus, sync, .. } = self;
         let mut counters = self.collect_component_counters();
         context.metrics.add_counters(&mut counters);
+        counters.insert("unpayable_txs".into(), self.ingress.get_mempool().get_unpayable_count());
         counters.insert("quarantined_peers".into(), self.get_peer_table().quarantined_peers.len() as u64);
         sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {

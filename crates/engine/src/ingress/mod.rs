@@ -1,7 +1,7 @@
 //! Client submissions and gossip: the two ways into the mempool.
 
 use jonquil_gossip::{Gossip, GossipAction, GossipMessage};
-use jonquil_mempool::{Inserted, Mempool};
+use jonquil_mempool::{FundingList, Inserted, Mempool};
 use jonquil_types::{
     Counters, MonotonicTime, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
 };
@@ -53,13 +53,18 @@ impl Ingress {
         }
     }
 
+    /// `funding` is `None` on a chain without a fee.
     pub(crate) fn insert_submissions(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
+        funding: Option<FundingList>,
         context: &Context,
     ) -> Vec<Result<Inserted, SubmissionError>> {
-        let results =
-            self.mempool.insert_transactions(transactions.clone(), context.get_own_index(), context.now);
+        let (origin, now) = (context.get_own_index(), context.now);
+        let results = match funding {
+            Some(funding) => self.mempool.insert_funded(transactions.clone(), &funding, origin, now),
+            None => self.mempool.insert_transactions(transactions.clone(), origin, now),
+        };
         for (transaction, _) in
             transactions.into_iter().zip(&results).filter(|item| *item.1 == Ok(Inserted::New))
         {
@@ -129,6 +134,12 @@ impl Ingress {
     ) {
         // A refused transaction is repaired from peers if a block includes it.
         self.mempool.insert_transactions(results.into_iter().flatten().collect(), origin, context.now);
+    }
+
+    pub(crate) fn start_due_audit(&mut self, context: &mut Context) {
+        if let Some(job) = self.mempool.poll_audit(context.now.monotonic) {
+            context.push_action(Action::CheckFees(job));
+        }
     }
 
     /// Adds the counters of the current epoch.

@@ -33,6 +33,8 @@ pub(super) struct Costs {
     /// Selection or reconstruction, and the check of the block.
     pub block_transaction: f64,
     pub pool_commit: f64,
+    /// The fee worker pays this for each transaction that it reads.
+    pub fee_check: f64,
     pub executed_transaction: f64,
     /// One batch item, fill or cancelled order.
     pub execution_step: f64,
@@ -75,6 +77,7 @@ impl Default for Costs {
             pool_insert: 1.5,
             block_transaction: 1.0,
             pool_commit: 1.0,
+            fee_check: 0.3,
             executed_transaction: 3.7,
             execution_step: 4.0,
             apply_share: 0.15,

@@ -167,6 +167,7 @@ impl Validator {
             Action::VerifyCertificate { block_id, certificate } => {
                 self.verification.certificates.push_back((block_id, certificate))
             }
+            Action::CheckFees(job) => self.workers.fee_jobs.push_back(job),
             Action::WriteVoteLog { sequence, .. } => self.workers.vote_log_sequence = Some(sequence),
             Action::WriteBlockLog { sequence, record } => self.workers.block_log.push((sequence, record)),
             Action::Execute(job) => {

@@ -54,7 +54,7 @@ enum ThreadClass {
 /// The name, the class, and the function that returns the next step if the thread has work.
 type ThreadKind = (&'static str, ThreadClass, fn(&mut Validator, &Environment) -> Option<Step>);
 
-const SINGLE_THREADS: [ThreadKind; 13] = [
+const SINGLE_THREADS: [ThreadKind; 14] = [
     ("tunnel", ThreadClass::System, Validator::receive_packet),
     ("tunnel", ThreadClass::System, Validator::transmit_packet),
     ("net-consensus", ThreadClass::Normal, |validator, environment| {
@@ -65,6 +65,7 @@ const SINGLE_THREADS: [ThreadKind; 13] = [
     }),
     ("engine", ThreadClass::Normal, Validator::run_engine),
     ("verify-block", ThreadClass::Normal, Validator::verify_block_data),
+    ("fees", ThreadClass::Normal, Validator::check_fees),
     ("execution", ThreadClass::Normal, Validator::run_execution_job),
     ("vote-log", ThreadClass::Normal, Validator::write_vote_log),
     ("block-log", ThreadClass::Normal, Validator::write_block_log),

@@ -1,12 +1,14 @@
-//! The execution, log and serving threads.
+//! The fee, execution, log and serving threads.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest};
+use jonquil_mempool::{FeeJob, FeeReport, FundingList};
 use jonquil_node::ResponseFilter;
-use jonquil_types::{BlockRecord, Height, ValidatorIndex};
+use jonquil_node::queues::{Input, Lane};
+use jonquil_types::{BlockRecord, Funding, Height, ValidatorIndex, VerifiedTransaction};
 
 use super::{Step, Validator};
 use crate::simulator::prediction::costs::Costs;
@@ -17,6 +19,7 @@ pub(super) struct WorkerQueues {
     pub vote_log_sequence: Option<u64>,
     pub block_log: Vec<(u64, BlockRecord)>,
     pub execution: VecDeque<ExecutionJob>,
+    pub fee_jobs: VecDeque<FeeJob>,
     pub sync_requests: VecDeque<(ValidatorIndex, SyncRequest)>,
     response_filter: ResponseFilter,
     committed_height: Height,
@@ -29,8 +32,17 @@ fn build_fsync_step(byte_count: usize, event: Event, costs: &Costs) -> Step {
 
 impl WorkerQueues {
     pub fn new(response_filter: ResponseFilter) -> Self {
-        let (vote_log_sequence, block_log, execution, sync_requests, committed_height) = Default::default();
-        Self { vote_log_sequence, block_log, execution, sync_requests, response_filter, committed_height }
+        let (vote_log_sequence, block_log, execution, fee_jobs, sync_requests, committed_height) =
+            Default::default();
+        Self {
+            vote_log_sequence,
+            block_log,
+            execution,
+            fee_jobs,
+            sync_requests,
+            response_filter,
+            committed_height,
+        }
     }
 }
 
@@ -51,6 +63,40 @@ impl Validator {
             _ => 0,
         });
         Some(build_fsync_step(sizes.sum(), event, &environment.costs))
+    }
+
+    /// The genesis funds every fee of the load, so this models only the cost. Reading the shared state would make
+    /// the result depend on how far the other threads of the simulation have come.
+    pub(super) fn check_fees(&mut self, environment: &Environment) -> Option<Step> {
+        let height = self.workers.committed_height;
+        let build_funding = |transactions: &[VerifiedTransaction]| {
+            let build_item = |payer| Funding { payer, balance: u128::MAX, transfer_amount: 0, removal: None };
+            FundingList {
+                height,
+                items: transactions.iter().map(|item| build_item(item.get_signer())).collect(),
+            }
+        };
+        let (transaction_count, report) = match self.workers.fee_jobs.pop_front()? {
+            FeeJob::Submission { token, transactions } => (
+                transactions.len(),
+                FeeReport::Submission { token, funding: build_funding(&transactions), transactions },
+            ),
+            FeeJob::Audit(transactions) => {
+                (transactions.len(), FeeReport::Audit(build_funding(&transactions)))
+            }
+            FeeJob::Proposal { ancestors, draft } => {
+                let blocks = ancestors.iter().chain([&draft]).filter(|block| block.get_height() > height);
+                let count = blocks.map(|block| block.get_transactions().len()).sum();
+                (
+                    count,
+                    FeeReport::Proposal { draft_id: draft.get_id(), block: draft, unpaid_ids: Vec::new() },
+                )
+            }
+        };
+        let event = Event::FeesChecked(report);
+        Some(Step::new(transaction_count as f64 * environment.costs.fee_check, |validator, _| {
+            validator.inbox.push_inputs([(Lane::for_fee_event(&event), Input::Event(event, None))]);
+        }))
     }
 
     pub(super) fn run_execution_job(&mut self, environment: &Environment) -> Option<Step> {
