@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use jonquil_mempool::Mempool;
-use jonquil_types::limits::MAX_BLOCK_BYTES;
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST};
 use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex};
 
 /// A block is late if its delay exceeds the median by this much. The reference network explains 113 ms.
@@ -65,6 +65,7 @@ struct Sample {
     /// Transactions that each sampled one stands for.
     stride: usize,
     byte_count: usize,
+    cost: u32,
 }
 
 pub(crate) struct Complaints {
@@ -82,11 +83,12 @@ impl Sample {
     fn new(block: &Block, mempool: &Mempool, seed: u64) -> Self {
         let transactions = block.get_transactions();
         let stride = transactions.len().div_ceil(SAMPLE_COUNT).max(1);
-        let mut sample = Self { times: Vec::new(), stride, byte_count: 0 };
+        let mut sample = Self { times: Vec::new(), stride, byte_count: 0, cost: 0 };
         for transaction in transactions.iter().skip((seed % stride as u64) as usize).step_by(stride) {
             if let Some(arrived_at) = mempool.get_arrival_time(&transaction.get_id()) {
                 sample.times.push((arrived_at, transaction.get_window().valid_from));
                 sample.byte_count += transaction.get_size() * stride;
+                sample.cost += mempool.compute_cost(transaction) * stride as u32;
             }
         }
         sample
@@ -126,7 +128,10 @@ impl Complaints {
         }
         self.record_good_block(proposer, height);
         let included_count = sample.times.len() * sample.stride;
-        if included_count < transaction_limit / 2 && sample.byte_count < MAX_BLOCK_BYTES / 2 {
+        if included_count < transaction_limit / 2
+            && sample.byte_count < MAX_BLOCK_BYTES / 2
+            && sample.cost < MAX_BLOCK_COST / 2
+        {
             self.partial_blocks.truncate(WINDOW_BLOCK_COUNT - 1);
             let partial = PartialBlock { proposer, completed_at, included_count, omitted_count: 0 };
             self.partial_blocks.push_front(partial);

@@ -10,6 +10,8 @@ use crate::{BatchMode, FailureReason, Operation, Receipt, Side};
 
 /// This many replacements fit in one transaction with the longest memo.
 pub const MAX_BATCH_ITEMS: usize = 100;
+/// The variant index of [`Operation::Batch`].
+pub(crate) const BATCH_OPERATION_TAG: u8 = 5;
 
 /// Reads the items or the results of a batch. It refuses the variant `BATCH_TAG`, the batch itself, before it
 /// reads that variant's fields, so that no input makes the decoder recurse.

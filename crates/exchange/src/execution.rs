@@ -9,8 +9,8 @@ use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, PARAMETERS_KEY, build_order_key};
 use crate::{
-    Delegation, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, QUOTE_ASSET, Receipt,
-    TimeInForce, decode_payload,
+    FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, TimeInForce,
+    decode_payload,
 };
 
 pub struct Exchange;
@@ -18,6 +18,10 @@ pub struct Exchange;
 impl Application for Exchange {
     fn classify_payload(payload: &[u8]) -> Priority {
         crate::classify_payload(payload)
+    }
+
+    fn compute_cost(payload: &[u8]) -> u32 {
+        crate::compute_cost(payload)
     }
 
     /// # Panics
@@ -59,24 +63,16 @@ impl<'a> Request<'a> {
     }
 }
 
-/// The account pays the fee of an authorized trade key. Any other signer pays its own, if it can.
 fn execute_request(
     ledger: &mut Ledger<'_, '_>,
     parameters: &Parameters,
-    &Request { signer, ref payload }: &Request,
+    request: &Request,
 ) -> Result<Receipt, FailureReason> {
-    let (owner, is_authorized) = match payload.as_ref().ok().and_then(|payload| payload.delegation) {
-        None => (signer, true),
-        Some(Delegation { account, grant_id }) if ledger.get_grant_id(account, signer) == Some(grant_id) => {
-            (account, true)
-        }
-        Some(_) => (signer, false),
-    };
-    let Parameters { fee, fee_account, .. } = *parameters;
-    let is_fee_paid = fee == 0 || ledger.transfer_amount(owner, fee_account, QUOTE_ASSET, fee).is_ok();
+    let (owner, is_authorized) = ledger.find_payer(request);
+    let is_fee_paid = ledger.charge_fee(owner, parameters);
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
     require_condition(is_fee_paid, FailureReason::InsufficientFee)?;
-    let payload = payload.as_ref().map_err(|reason| *reason)?;
+    let payload = request.payload.as_ref().map_err(|reason| *reason)?;
     ledger.budget.begin_transaction(owner);
     TransactionContext { ledger, parameters, owner }.execute_operation(&payload.operation)
 }

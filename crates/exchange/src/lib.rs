@@ -7,8 +7,10 @@ mod batch;
 mod book;
 mod budget;
 mod cancel_all;
+mod cost;
 mod events;
 mod execution;
+mod fee;
 mod genesis;
 mod history;
 mod ledger;
@@ -22,6 +24,7 @@ mod trade_keys;
 
 pub use batch::MAX_BATCH_ITEMS;
 pub use budget::*;
+pub use cost::*;
 pub use events::*;
 pub use execution::Exchange;
 pub use genesis::*;

@@ -11,7 +11,7 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::batch::read_batch_list;
+use crate::batch::{BATCH_OPERATION_TAG, read_batch_list};
 
 pub const MAX_MEMO_BYTES: usize = 4096;
 /// The first byte of a payload that starts with a [`Delegation`]. No operation has this index.
@@ -109,7 +109,7 @@ pub enum Operation {
     /// Executes `items` in order. Each is a place, a replace, a cancel or a cancel-all.
     Batch {
         mode: BatchMode,
-        #[borsh(deserialize_with = "read_batch_list::<_, _, 5>")]
+        #[borsh(deserialize_with = "read_batch_list::<_, _, BATCH_OPERATION_TAG>")]
         items: Vec<Operation>,
     },
     /// Lets `key` trade for the account.
@@ -239,12 +239,14 @@ impl From<Operation> for Payload {
     }
 }
 
+pub(crate) fn read_delegation(bytes: &mut &[u8]) -> io::Result<Option<Delegation>> {
+    let Some(rest) = bytes.strip_prefix(&[DELEGATION_TAG]) else { return Ok(None) };
+    *bytes = rest;
+    BorshDeserialize::deserialize(bytes).map(Some)
+}
+
 fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
-    let mut delegation = None;
-    if let Some(rest) = bytes.strip_prefix(&[DELEGATION_TAG]) {
-        bytes = rest;
-        delegation = Some(BorshDeserialize::deserialize(&mut bytes)?);
-    }
+    let delegation = read_delegation(&mut bytes)?;
     let (operation, memo_length): (Operation, u32) = BorshDeserialize::deserialize(&mut bytes)?;
     if memo_length as usize != bytes.len() {
         return Err(io::Error::other(format!(

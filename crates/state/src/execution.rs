@@ -22,6 +22,12 @@ pub trait Application {
     /// Returns the priority of a transaction with `payload`, which is untrusted.
     fn classify_payload(payload: &[u8]) -> Priority;
 
+    /// Returns what a transaction with the untrusted `payload` counts toward
+    /// [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST): at least 1, and far below that limit.
+    fn compute_cost(_payload: &[u8]) -> u32 {
+        1
+    }
+
     /// Executes `block` deterministically and returns one receipt per transaction, in order, and the events.
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts;
 

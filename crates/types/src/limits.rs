@@ -10,6 +10,8 @@ pub const MAX_VALIDITY_WINDOW: Duration = Duration::from_secs(120);
 pub const MAX_BLOCK_TRANSACTIONS: usize = 65_536;
 /// Limit on the summed sizes of a block's transactions.
 pub const MAX_BLOCK_BYTES: usize = 16 << 20;
+/// Limit on the summed execution costs of a block's transactions, from rules version 2 on. A transfer costs 1.
+pub const MAX_BLOCK_COST: u32 = 65_536;
 /// Transactions per fragment. Only the last fragment of a block has fewer.
 pub const FRAGMENT_TRANSACTIONS: usize = 64;
 /// Size limit of one peer message: a full block with its length prefixes and certificates.

@@ -77,7 +77,8 @@ impl ChainCursor {
         history_start: Height,
         parent_id: Option<BlockId>,
     ) -> Self {
-        let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed);
+        let mempool = Mempool::new(parameters.mempool.clone(), A::classify_payload, parameters.seed)
+            .with_cost_function(A::compute_cost);
         Self {
             history_start,
             next_height: history_start,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashSet;
-use jonquil_types::{Block, NonceKey, Timestamp, Transaction, TransactionId};
+use jonquil_types::limits::MAX_BLOCK_COST;
+use jonquil_types::{Block, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
 
 use super::{Mempool, PREFETCH_COUNT};
 
@@ -19,18 +20,22 @@ pub enum BlockValidityError {
     ReplayedNonce(TransactionId),
     #[error("transaction {0} has the nonce of an earlier transaction in the block")]
     DuplicateNonce(TransactionId),
+    #[error("the summed cost {0} of the transactions exceeds the limit of {MAX_BLOCK_COST}")]
+    ExcessiveCost(u32),
 }
 
 impl Mempool {
-    /// Checks the validity windows and nonces of a child of the last committed block. The result depends
+    /// Checks the validity windows, nonces and cost of a child of the last committed block. The result depends
     /// only on `block` and on the blocks that were committed in the 120 s before it.
     pub fn check_block(&self, block: &Block) -> Result<(), BlockValidityError> {
         let (time, transactions) = (block.get_header().time, block.get_transactions());
         let mut nonce_keys =
             HashSet::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
+        let mut cost = 0;
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
             for transaction in chunk {
+                cost += self.compute_cost(transaction);
                 if !transaction.get_window().contains_time(time) {
                     return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
                 }
@@ -43,6 +48,9 @@ impl Mempool {
             {
                 return Err(BlockValidityError::ReplayedNonce(item.get_id()));
             }
+        }
+        if cost > MAX_BLOCK_COST && block.get_rules_version() >= RulesVersion::V2 {
+            return Err(BlockValidityError::ExcessiveCost(cost));
         }
         Ok(())
     }

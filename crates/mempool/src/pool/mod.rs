@@ -119,6 +119,7 @@ pub enum AdmissionError {
 pub struct Mempool {
     config: MempoolConfig,
     classify: fn(&[u8]) -> Priority,
+    cost_function: fn(&[u8]) -> u32,
     seed: u64,
     own_index: Option<ValidatorIndex>,
     gossip_tick: Duration,
@@ -145,6 +146,7 @@ impl Mempool {
     pub fn new(config: MempoolConfig, classify: fn(&[u8]) -> Priority, seed: u64) -> Self {
         Self {
             classify,
+            cost_function: |_| 1,
             seed,
             own_index: None,
             gossip_tick: Duration::ZERO,
@@ -165,6 +167,16 @@ impl Mempool {
             miss_filter: MissFilter::default(),
             config,
         }
+    }
+
+    /// `cost_function` takes the payload. Without it every transaction costs 1.
+    pub fn with_cost_function(self, cost_function: fn(&[u8]) -> u32) -> Self {
+        Self { cost_function, ..self }
+    }
+
+    /// Returns what `transaction` counts toward [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST).
+    pub fn compute_cost(&self, transaction: &Transaction) -> u32 {
+        (self.cost_function)(transaction.get_payload())
     }
 
     /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip,

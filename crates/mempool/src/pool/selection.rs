@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
-use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{Block, MonotonicTime, NonceKey, Now, Timestamp, Transaction};
 
 use super::Mempool;
@@ -21,7 +21,7 @@ const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
 const TURN_BYTES: usize = 512;
 /// Limit on the young, expired and not yet valid transactions that one selection passes over.
 const MAX_SKIPPED_COUNT: usize = 65_536;
-/// The block counts as full after this many transactions did not fit in `max_bytes`.
+/// The block counts as full after this many transactions did not fit in `max_bytes` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;
 const READ_AHEAD_COUNT: usize = 8;
 /// Matured transactions that precede the round robin, so that a few scheduled ones do not expire while all blocks
@@ -66,6 +66,7 @@ struct Selection<'a> {
     /// The selected post-dated entries.
     matured: Vec<&'a Entry>,
     selected_bytes: usize,
+    selected_cost: u32,
     skipped_count: usize,
     oversized_count: usize,
 }
@@ -88,6 +89,7 @@ impl Mempool {
             selected: Vec::new(),
             matured: Vec::new(),
             selected_bytes: 0,
+            selected_cost: 0,
             skipped_count: 0,
             oversized_count: 0,
         };
@@ -208,9 +210,9 @@ impl<'a> Selection<'a> {
         Some(Cursor { slot: entry.links.next?, ..cursor })
     }
 
-    /// Charges the size of `entry` to the block if the result is `Selected`.
+    /// Charges the size and the cost of `entry` to the block if the result is `Selected`.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
-        let size = entry.transaction.get_size();
+        let (size, cost) = (entry.transaction.get_size(), self.mempool.compute_cost(&entry.transaction));
         if self.parent_nonces.contains(&entry.transaction.get_nonce_key()) {
             // The size of the parent bounds how often this happens.
             Offer::Skipped
@@ -220,11 +222,14 @@ impl<'a> Selection<'a> {
         } else if !self.has_min_age(entry) {
             self.skipped_count += 1;
             Offer::Postponed
-        } else if self.selected_bytes + size > self.request.max_bytes {
+        } else if self.selected_bytes + size > self.request.max_bytes
+            || self.selected_cost + cost > MAX_BLOCK_COST
+        {
             self.oversized_count += 1;
             Offer::Postponed
         } else {
             self.selected_bytes += size;
+            self.selected_cost += cost;
             Offer::Selected
         }
     }

@@ -1,5 +1,6 @@
 //! Admission, lookup and replay protection, and a comparison with a reference model.
 
+mod cost;
 mod fees;
 mod fixture;
 mod selection;

@@ -1,0 +1,82 @@
+//! Who pays the fee of a transaction, and the removals that need no free balance.
+
+use jonquil_types::Address;
+
+use crate::budget::Step;
+use crate::execution::Request;
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key, build_order_prefix, decode_value};
+use crate::{BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET};
+
+impl Operation {
+    /// Whether the operation can only remove orders or a trade key.
+    fn is_removal(&self) -> bool {
+        let is_removal_item = |item: &Self| {
+            matches!(item, Self::Cancel { .. } | Self::CancelAll { .. } | Self::RevokeKey { .. })
+        };
+        self.get_items().iter().all(is_removal_item)
+    }
+}
+
+impl Ledger<'_, '_> {
+    /// Returns the account that pays for `request`, and whether the signer is authorized. The account pays the fee
+    /// of an authorized trade key. Any other signer pays its own.
+    pub fn find_payer(&self, &Request { signer, ref payload, .. }: &Request) -> (Address, bool) {
+        match payload.as_ref().ok().and_then(|payload| payload.delegation) {
+            None => (signer, true),
+            Some(Delegation { account, grant_id })
+                if self.get_grant_id(account, signer) == Some(grant_id) =>
+            {
+                (account, true)
+            }
+            Some(_) => (signer, false),
+        }
+    }
+
+    /// Returns false, and writes nothing, if the free balance of `payer` is below the fee.
+    pub fn charge_fee(&mut self, payer: Address, &Parameters { fee, fee_account, .. }: &Parameters) -> bool {
+        fee == 0 || self.transfer_amount(payer, fee_account, QUOTE_ASSET, fee).is_ok()
+    }
+
+    /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
+    /// removal. It writes nothing, and the orders that it skips count toward the budget.
+    #[allow(dead_code, reason = "the fee check at admission calls it")]
+    pub fn find_removed_key(&mut self, owner: Address, operation: &Operation) -> Option<InlineBytes> {
+        self.budget.begin_transaction(owner);
+        let items = operation.is_removal().then(|| operation.get_items())?;
+        let is_missing = |ledger: &mut Self, item| {
+            matches!(item, &Operation::Cancel { .. }) && ledger.find_item_key(owner, item).is_none()
+        };
+        if matches!(operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
+            && items.iter().any(|item| is_missing(self, item))
+        {
+            return None;
+        }
+        items.iter().find_map(|item| self.find_item_key(owner, item))
+    }
+
+    fn find_item_key(&mut self, owner: Address, item: &Operation) -> Option<InlineBytes> {
+        match *item {
+            Operation::Cancel { market, order_id } => {
+                let key = build_order_key(owner, order_id);
+                (self.get_entry::<Order>(&key)?.level.market == market).then_some(key)
+            }
+            Operation::CancelAll { market, from_order_id } => {
+                let prefix = build_order_prefix(owner);
+                for (key, value) in self.overlay.iter_prefix(&prefix, &build_order_key(owner, from_order_id))
+                {
+                    let order: Order = decode_value(value).expect(SCHEMA_INVARIANT);
+                    if market.is_none_or(|market| market == order.level.market) {
+                        return key.try_into().ok();
+                    }
+                    self.budget.take_step(Step::Skip).then_some(())?;
+                }
+                None
+            }
+            Operation::RevokeKey { key } => {
+                self.get_grant_id(owner, key).map(|_| build_grant_key(owner, key))
+            }
+            _ => None,
+        }
+    }
+}
