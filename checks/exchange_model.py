@@ -1,6 +1,7 @@
 """A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
 
-It has no fee and no work limit: the test genesis sets no fee, and the own books stay small.
+It follows rules version 2, which every block of a checked network has. It has no fee and no limit on work or
+state: the test genesis sets no fee, and the own books stay small.
 """
 
 import struct
@@ -52,6 +53,26 @@ def require_condition(condition: bool, reason: str) -> None:
 
 
 @dataclass(frozen=True)
+class Origin:
+    """The signer of a transaction, as its account and grant ID, and its `valid_from`."""
+
+    account: str = ""
+    grant_id: int | None = None
+    valid_from: int = 0
+
+    def is_later_than(self, other: "Origin") -> bool:
+        is_same_signer = (self.account, self.grant_id) == (other.account, other.grant_id)
+        return is_same_signer and self.valid_from > other.valid_from
+
+
+def matches_order(item: Json, market: int, order_id: int) -> bool:
+    """Returns whether `item` cancels or replaces the order `order_id` in `market`."""
+    if item["op"] == "cancel_all":
+        return item["market"] in (None, market) and order_id >= item["fromOrderId"]
+    return item["op"] in ("cancel", "replace") and (item["market"], item["orderId"]) == (market, order_id)
+
+
+@dataclass(frozen=True)
 class Order:
     owner: str
     order_id: int
@@ -60,6 +81,7 @@ class Order:
     price: int
     quantity: int
     time_in_force: str
+    origin: Origin = Origin()
 
     def get_hold(self) -> tuple[int, int]:
         """Returns the asset and the amount."""
@@ -89,10 +111,14 @@ class State:
     trades: list[Trade] = field(default_factory=list)
     """Of the current block."""
     transaction_index: int = 0
+    origin: Origin = field(default_factory=Origin)
+    """The origin of the current transaction."""
+    later_items: list[Json] = field(default_factory=list)
+    """The items that the current signer signed after the current transaction, and that executed before it."""
 
     def copy_state(self) -> "State":
         containers = self.totals.copy(), self.orders.copy(), self.grants.copy(), self.grant_counts.copy()
-        return State(*containers, self.trades.copy(), self.transaction_index)
+        return State(*containers, self.trades.copy(), self.transaction_index, self.origin, self.later_items)
 
     def get_balance(self, address: str, asset: int) -> tuple[int, int]:
         """Returns the free and the held amount."""
@@ -112,6 +138,9 @@ class State:
     def move_funds(self, sender: str, recipient: str, asset: int, amount: int) -> None:
         self.totals[sender, asset] -= amount
         self.totals[recipient, asset] += amount
+
+    def is_voided(self, order: Order) -> bool:
+        return any(matches_order(item, order.market, order.order_id) for item in self.later_items)
 
     def remove_order(self, owner: str, operation: Json) -> Order:
         key = owner, int(operation["orderId"])
@@ -136,6 +165,7 @@ class State:
         return fill
 
     def place_order(self, order: Order, is_post_only: bool) -> bytes:
+        require_condition(not self.is_voided(order), "order_not_found")
         require_condition(order.price > 0 and order.quantity > 0, "zero_amount")
         require_condition((order.owner, order.order_id) not in self.orders, "duplicate_order_id")
         asset, hold = order.get_hold()
@@ -160,8 +190,15 @@ class State:
                 remaining -= quantity
         resting = 0 if order.time_in_force == "ioc" else remaining
         if resting:
-            self.orders[order.owner, order.order_id] = replace(order, quantity=resting)
+            self.orders[order.owner, order.order_id] = replace(order, quantity=resting, origin=self.origin)
         return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
+
+    def replace_order(self, owner: str, operation: Json) -> bytes:
+        terms = {name: operation[name] for name in ("price", "quantity")}
+        order = replace(self.remove_order(owner, operation), order_id=operation["newOrderId"], **terms)
+        if self.is_voided(order) and not order.origin.is_later_than(self.origin):
+            return SUCCESS_RECEIPT
+        return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
 
     def cancel_orders(self, owner: str, market: int | None, from_order_id: int) -> bytes:
         keys = [
@@ -191,10 +228,8 @@ class State:
             case {"op": "place", "timeInForce": time_in_force}:
                 fields = [operation[name] for name in ("orderId", "market", "side", "price", "quantity")]
                 return self.place_order(Order(account, *fields, time_in_force), time_in_force == "post_only")  # type: ignore[call-arg]
-            case {"op": "replace", "newOrderId": order_id, "price": price, "quantity": quantity}:
-                old_order = self.remove_order(account, operation)
-                order = replace(old_order, order_id=order_id, price=price, quantity=quantity)
-                return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
+            case {"op": "replace"}:
+                return self.replace_order(account, operation)
             case {"op": "cancel"}:
                 self.remove_order(account, operation)
             case {"op": "cancel_all", "market": market, "fromOrderId": from_order_id}:

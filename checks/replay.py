@@ -4,10 +4,11 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import groupby
 
-from exchange_model import SUCCESS_RECEIPT, State, Trade, encode_events, encode_failure, encode_list
-from formats import decode_address
+from exchange_model import SUCCESS_RECEIPT, Origin, State, Trade, encode_events, encode_failure, encode_list
+from formats import Json, decode_address
 from links import NO_ENTRY, Heads, Link, Position, encode_link
 from record import Transaction
+from transactions import ORDER_OPERATIONS
 
 
 def build_link(positions: list[Position], position: Position) -> Link:
@@ -33,6 +34,8 @@ class Replay:
         """The account history, oldest first, by address."""
         self.fills: dict[str, list[Position]] = defaultdict(list)
         """Each height and market in which an account traded, oldest first, by address."""
+        self.past_items: dict[str, list[tuple[Origin, Json]]] = defaultdict(list)
+        """The order operations of the authorized, well-formed transactions, by signer."""
         self.heights, self.states = [0], [State()]
         for height, items in groupby(positions.items(), key=lambda item: item[1][0]):
             state = self.states[-1].copy_state()
@@ -51,12 +54,18 @@ class Replay:
         if transaction.is_funding:
             state.totals[transaction.signer, operation["asset"]] += operation["amount"]
         state.transaction_index = position[1]
+        account = delegation["account"] if delegation else transaction.signer
+        state.origin = Origin(account, delegation and delegation["grantId"], transaction.valid_from)
+        past_items = self.past_items[transaction.signer]
+        state.later_items = [item for origin, item in past_items if origin.is_later_than(state.origin)]
         receipt = self.receipts[transaction.id] = state.execute_payload(
             transaction.signer, transaction.payload
         )
         sender, recipient = transaction.signer, None
-        if delegation and receipt not in map(encode_failure, ("unauthorized_key", "malformed_payload")):
-            sender = delegation["account"]
+        if receipt not in map(encode_failure, ("unauthorized_key", "malformed_payload")):
+            sender = account
+            items = operation.get("items", [operation])
+            past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
         if operation["op"] == "transfer" and receipt == SUCCESS_RECEIPT and operation["to"] != sender:
             recipient = operation["to"]
         self.parties[transaction.id] = sender, recipient

@@ -9,7 +9,7 @@ from nacl.signing import SigningKey
 from clients import Connection, get_address
 from cluster import OWN_MARKETS
 from formats import Json
-from record import Network, build_transfer_operation
+from record import Network, Transaction, build_transfer_operation
 from subscribers import BURST_SIZE, MAX_SUBSCRIPTION_SECONDS, Subscribers, generate_keys
 from transactions import ENUMERATIONS
 
@@ -19,6 +19,8 @@ KEYS_PER_TRADER = 2
 QUOTE_BALANCE, BASE_BALANCE = 3000, 100
 """Small enough that some orders fail for lack of funds."""
 MAX_ORDER_ID = 12
+WITHHELD_COUNT = 2
+"""Signed transactions that each trader thread withholds, so that later cancels overtake them."""
 
 
 def draw_order_operation(generator: random.Random) -> Json:
@@ -114,10 +116,13 @@ class Traders(Subscribers):
 
     def run_trader(self, node: int) -> None:
         generator, connection = random.Random(f"trader {node}"), Connection(self.network, node)
+        unsent: list[Transaction] = []
         while not self.stop_event.wait(self.round_interval):
             trader = generator.choice(self.record.traders[:-1])
-            for _ in range(2):
-                transaction = self.build_transaction(*self.draw_payload(generator, trader), seconds=30)
+            unsent += [self.build_transaction(*self.draw_payload(generator, trader), 30) for _ in range(2)]
+            generator.shuffle(unsent)
+            while len(unsent) > WITHHELD_COUNT:
+                transaction = unsent.pop()
                 self.call_node(connection, "sendTransaction", transaction=transaction.encoded)
             self.read_grants(connection, trader)
             method = generator.choice(["getAccount", "getOpenOrders"])

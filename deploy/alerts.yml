@@ -17,6 +17,11 @@ groups:
         for: 1m
         annotations:
           summary: The validator follows the chain, but signs nothing.
+      - alert: StateNearlyFull
+        expr: jonquil_state_entries > 0.8 * jonquil_state_entry_limit
+        for: 1m
+        annotations:
+          summary: At max_state_entries, new orders, trade keys and accounts fail.
       - alert: DiskFullWithinAnHour
         expr: predict_linear(jonquil_disk_free_bytes[10m], 3600) < 0
         for: 5m

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use jonquil_exchange::{Parameters, build_genesis_state, compute_asset_totals};
+use jonquil_exchange::{Parameters, StateLimits, build_limited_genesis_state, compute_asset_totals};
 use jonquil_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, write_genesis,
     write_json_file, write_text_file,
@@ -42,7 +42,8 @@ pub enum GenesisCommand {
 
 #[derive(Debug, Args)]
 pub struct AssembleArguments {
-    /// TOML with chain_name, asset_count, market_count, fee, fee_account and optionally block_interval
+    /// TOML with chain_name, asset_count, market_count, fee, fee_account and optionally block_interval,
+    /// max_state_entries and max_account_orders
     #[arg(long, value_name = "FILE")]
     parameters: PathBuf,
     /// CSV with the columns address, asset and amount
@@ -88,6 +89,8 @@ struct ChainParameters {
     market_count: u16,
     fee: u64,
     fee_account: Address,
+    max_state_entries: Option<u64>,
+    max_account_orders: Option<u32>,
 }
 
 fn read_parameters(path: &Path) -> Result<ChainParameters> {
@@ -128,8 +131,13 @@ fn get_record_path(directory: &Path, index: usize) -> PathBuf {
 }
 
 fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
-    let ChainParameters { chain_name, block_interval, asset_count, market_count, fee, fee_account } =
-        read_parameters(&arguments.parameters)?;
+    let chain = read_parameters(&arguments.parameters)?;
+    let limits = StateLimits {
+        max_state_entries: chain.max_state_entries.unwrap_or(StateLimits::DEFAULT.max_state_entries),
+        max_account_orders: chain.max_account_orders.unwrap_or(StateLimits::DEFAULT.max_account_orders),
+    };
+    let ChainParameters { chain_name, block_interval, asset_count, market_count, fee, fee_account, .. } =
+        chain;
     let mut records = read_records(&arguments.records)?;
     records.sort_by(|left, right| (&left.region, &left.name).cmp(&(&right.region, &right.name)));
     let validators = records.iter().map(ValidatorRecord::to_validator).collect::<Vec<_>>().try_into()?;
@@ -137,7 +145,7 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     let parameters = Parameters { asset_count, market_count, fee, fee_account };
     let allocations = read_allocations(&arguments.allocations)?;
     let allocation_count = allocations.len();
-    let state = build_genesis_state(parameters, allocations)?;
+    let state = build_limited_genesis_state(parameters, limits, allocations)?;
     let block_interval = block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);
     let genesis = Genesis { chain_name, block_interval, state_root: state.get_root(), validators };
     genesis.check_parameters().map_err(anyhow::Error::msg)?;

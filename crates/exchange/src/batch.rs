@@ -65,6 +65,7 @@ impl TransactionContext<'_, '_, '_> {
             Err((item_index, reason)) => {
                 self.ledger.overlay.roll_back_to_savepoint();
                 self.ledger.trades.truncate(trade_count);
+                self.ledger.order_count_change = 0;
                 // A restored order may have a better price than the bound that was found without it.
                 let markets = items.iter().filter_map(Operation::get_market);
                 for market in markets.filter(|market| *market < self.parameters.market_count) {

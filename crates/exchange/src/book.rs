@@ -19,6 +19,8 @@ pub struct NewOrder {
     pub level: LevelId,
     pub quantity: u64,
     pub time_in_force: TimeInForce,
+    /// False if a limit on the state forbids one more open order.
+    pub can_rest: bool,
 }
 
 /// The progress of one incoming order. Its owner's balances are written once, after all fills.
@@ -30,7 +32,7 @@ struct Taker {
     received_amount: u128,
     fills: Vec<Fill>,
     self_trade_order_ids: Vec<OrderId>,
-    /// The order still crosses the book, but the block's budget allows it no further match.
+    /// The order still crosses the book, but the budget allows no further match; or its remainder cannot rest.
     is_truncated: bool,
 }
 
@@ -88,11 +90,9 @@ impl Ledger<'_, '_> {
         {
             self.match_level(&mut taker, level_id, level);
         }
-        let resting_quantity = if order.time_in_force == TimeInForce::Ioc || taker.is_truncated {
-            0
-        } else {
-            taker.remaining_quantity
-        };
+        let is_ioc = order.time_in_force == TimeInForce::Ioc;
+        taker.is_truncated |= !is_ioc && !order.can_rest && taker.remaining_quantity > 0;
+        let resting_quantity = if is_ioc || taker.is_truncated { 0 } else { taker.remaining_quantity };
         if resting_quantity > 0 {
             self.insert_order(NewOrder { quantity: resting_quantity, ..order });
         }
@@ -113,6 +113,13 @@ impl Ledger<'_, '_> {
         self.release_hold(owner, order);
         self.update_level(order.level, |level| level.subtract_quantity(order, order.quantity));
         self.reduce_order(QueueEntry { owner, order_id }, order, order.quantity);
+    }
+
+    /// Whether the signer of the current transaction placed `order` with a greater `valid_from`.
+    pub fn is_later_order(&self, order: Order) -> bool {
+        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
+        let (_, origin) = QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT));
+        origin.grant_id == self.order_origin.grant_id && origin.valid_from > self.order_origin.valid_from
     }
 
     fn match_level(&mut self, taker: &mut Taker, level_id: LevelId, mut level: Level) {
@@ -181,7 +188,7 @@ impl Ledger<'_, '_> {
     }
 
     fn insert_order(&mut self, order: NewOrder) {
-        let NewOrder { owner, order_id, level: level_id, quantity, time_in_force } = order;
+        let NewOrder { owner, order_id, level: level_id, quantity, time_in_force, .. } = order;
         let min_rank = self.get_min_price_rank_mut(level_id.market, level_id.side);
         *min_rank = convert_price_rank(level_id.side, level_id.price).min(*min_rank);
         let mut sequence = 0;
@@ -190,8 +197,9 @@ impl Ledger<'_, '_> {
         self.put_entry(&build_order_key(owner, order_id), &order);
         self.overlay.insert_value(
             &level_id.build_queue_key(sequence),
-            &encode_inline(&QueueEntry { owner, order_id }),
+            &QueueEntry { owner, order_id }.encode_value(self.order_origin),
         );
+        self.change_order_count(owner, 1);
     }
 
     /// Subtracts `quantity` from `order`, and deletes it if nothing remains.
@@ -202,6 +210,7 @@ impl Ledger<'_, '_> {
         } else {
             self.overlay.delete_value(&order_key);
             self.overlay.delete_value(&order.level.build_queue_key(order.sequence));
+            self.change_order_count(entry.owner, -1);
         }
     }
 
@@ -236,6 +245,6 @@ impl Level {
 }
 
 /// Returns the opposite side at the same price: its hold is what the other party to a trade pays.
-fn get_counterpart(level_id: LevelId) -> LevelId {
+pub fn get_counterpart(level_id: LevelId) -> LevelId {
     LevelId { side: level_id.side.get_opposite(), ..level_id }
 }

@@ -12,6 +12,11 @@ use crate::{BatchMode, Operation, TimeInForce};
 pub const MIN_GUARANTEED_STEPS: u32 = 4;
 
 impl Operation {
+    /// Returns the matches and cancels that the cost of the transaction includes.
+    pub(crate) fn count_guaranteed_steps(&self) -> u32 {
+        compute_guaranteed_steps(self.get_items().iter().filter(|item| item.can_take_steps()).count())
+    }
+
     /// Whether the item can reach open orders that it does not name.
     fn can_take_steps(&self) -> bool {
         match *self {

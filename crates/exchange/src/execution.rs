@@ -1,15 +1,17 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
 use jonquil_state::{Application, OverlayBuilder};
-use jonquil_types::{Address, Block, Priority, Receipts, Transaction};
+use jonquil_types::{Address, Block, Priority, Receipts, RulesVersion, Timestamp, Transaction};
 
-use crate::book::NewOrder;
+use crate::book::{NewOrder, get_counterpart};
+use crate::budget::WorkBudget;
+use crate::cancel_log::VoidedOrders;
 use crate::history::ReceiptList;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::{LevelId, Order, PARAMETERS_KEY, build_order_key};
+use crate::schema::{LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key};
 use crate::{
-    FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, TimeInForce,
+    FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, StateLimits, TimeInForce,
     decode_payload,
 };
 
@@ -28,6 +30,9 @@ impl Application for Exchange {
     /// If the block has a transaction and the state does not descend from [`crate::build_genesis_state`].
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {
         let mut ledger = Ledger::new(overlay);
+        if block.get_rules_version() >= RulesVersion::V2 {
+            begin_version_2_block(&mut ledger, block);
+        }
         let parameters: Option<Parameters> = ledger.get_entry(PARAMETERS_KEY);
         let mut receipts = ReceiptList::new(block);
         let mut batches = block.get_transactions().chunks(PREFETCH_BATCH_LENGTH).peekable();
@@ -42,15 +47,32 @@ impl Application for Exchange {
                 ledger.transaction_index += 1;
             }
         }
+        if !ledger.is_version_1 {
+            ledger.close_cancel_log();
+        }
         let mut receipts = receipts.encode_receipts();
         receipts.events = ledger.build_events(block.get_height());
         receipts
     }
 }
 
+fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
+    let mut block_cost = 0;
+    for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
+        batch.iter().for_each(Transaction::prefetch_header);
+        block_cost += batch.iter().map(|item| crate::compute_cost(item.get_payload())).sum::<u32>();
+    }
+    ledger.is_version_1 = false;
+    ledger.budget = WorkBudget::new(Some(block_cost));
+    ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
+    ledger.open_cancel_log(block.get_header().time);
+    ledger.initialize_order_counts();
+}
+
 /// A transaction with its payload decoded.
 pub(crate) struct Request<'a> {
     pub signer: Address,
+    valid_from: Timestamp,
     pub payload: Result<PayloadView<'a>, FailureReason>,
 }
 
@@ -58,6 +80,7 @@ impl<'a> Request<'a> {
     pub fn new(transaction: &'a Transaction) -> Self {
         Self {
             signer: transaction.get_signer(),
+            valid_from: transaction.get_window().valid_from,
             payload: decode_payload(transaction.get_payload()).map_err(Into::into),
         }
     }
@@ -68,13 +91,36 @@ fn execute_request(
     parameters: &Parameters,
     request: &Request,
 ) -> Result<Receipt, FailureReason> {
+    ledger.was_state_full = ledger.is_state_full();
     let (owner, is_authorized) = ledger.find_payer(request);
     let is_fee_paid = ledger.charge_fee(owner, parameters);
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
-    require_condition(is_fee_paid, FailureReason::InsufficientFee)?;
-    let payload = request.payload.as_ref().map_err(|reason| *reason)?;
-    ledger.budget.begin_transaction(owner);
-    TransactionContext { ledger, parameters, owner }.execute_operation(&payload.operation)
+    let is_removal = || request.payload.as_ref().is_ok_and(|payload| payload.operation.is_removal());
+    require_condition(is_fee_paid || (!ledger.is_version_1 && is_removal()), FailureReason::InsufficientFee)?;
+    let PayloadView { delegation, operation, .. } = request.payload.as_ref().map_err(|reason| *reason)?;
+    ledger.account = owner;
+    ledger.budget.begin_transaction(owner, operation.count_guaranteed_steps());
+    let mut voided_orders = VoidedOrders::default();
+    if !ledger.is_version_1 {
+        let grant_id = delegation.map_or(0, |delegation| delegation.grant_id);
+        ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
+        voided_orders = ledger.find_voided_orders(operation.get_items());
+    }
+    let result = TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation);
+    let order_count_change = std::mem::take(&mut ledger.order_count_change);
+    ledger.write_order_count_change(owner, order_count_change);
+    if !is_fee_paid {
+        require_condition(
+            result.as_ref().is_ok_and(Receipt::has_removed_entry),
+            FailureReason::InsufficientFee,
+        )?;
+        // The released holds pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
+        ledger.charge_fee(owner, parameters);
+    }
+    if !ledger.is_version_1 {
+        ledger.record_cancels(operation.get_items());
+    }
+    result
 }
 
 pub(crate) struct TransactionContext<'a, 'overlay, 'state> {
@@ -82,6 +128,7 @@ pub(crate) struct TransactionContext<'a, 'overlay, 'state> {
     pub parameters: &'a Parameters,
     /// The account that the transaction acts for.
     owner: Address,
+    voided_orders: VoidedOrders,
 }
 
 pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Result<(), FailureReason> {
@@ -97,22 +144,27 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Transfer { to, asset, amount } => {
                 require_condition(asset < self.parameters.asset_count, FailureReason::UnknownAsset)?;
                 require_condition(amount > 0, FailureReason::ZeroAmount)?;
+                require_condition(self.ledger.can_have_balance(to, asset), FailureReason::TooManyKeys)?;
                 self.ledger.transfer_amount(owner, to, asset, amount)?;
                 Ok(Receipt::EMPTY_SUCCESS)
             }
             Operation::Place { market, order_id, side, price, quantity, time_in_force } => {
                 let level = LevelId { market, side, price };
-                let order = NewOrder { owner, order_id, level, quantity, time_in_force };
-                self.check_order(order, None, false)?;
-                Ok(self.ledger.execute_order(order))
+                let can_rest = time_in_force != TimeInForce::Ioc && self.ledger.can_add_order();
+                self.place_order(NewOrder { owner, order_id, level, quantity, time_in_force, can_rest })
             }
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
                 let old_order = self.get_open_order(market, order_id)?;
                 let (level, time_in_force) = (LevelId { price, ..old_order.level }, old_order.time_in_force);
-                let order = NewOrder { owner, order_id: new_order_id, level, quantity, time_in_force };
-                self.check_order(order, Some((order_id, old_order)), post_only)?;
-                self.ledger.cancel_order(owner, order_id, old_order);
-                Ok(self.ledger.execute_order(order))
+                let order = NewOrder {
+                    owner,
+                    order_id: new_order_id,
+                    level,
+                    quantity,
+                    time_in_force,
+                    can_rest: true,
+                };
+                self.replace_order((order_id, old_order), order, post_only)
             }
             Operation::Cancel { market, order_id } => {
                 let order = self.get_open_order(market, order_id)?;
@@ -128,6 +180,35 @@ impl TransactionContext<'_, '_, '_> {
         }
     }
 
+    fn place_order(&mut self, order: NewOrder) -> Result<Receipt, FailureReason> {
+        self.voided_orders.find_reason(order.level.market, order.order_id).map_or(Ok(()), Err)?;
+        self.check_order(order, None, false)?;
+        let can_execute = order.can_rest
+            || order.time_in_force == TimeInForce::Ioc
+            || self.ledger.find_crossing_level(order.level).is_some();
+        let (received_asset, _) = get_counterpart(order.level).compute_hold(0);
+        let can_receive = self.ledger.can_have_balance(order.owner, received_asset);
+        require_condition(can_execute && can_receive, FailureReason::TooManyKeys)?;
+        Ok(self.ledger.execute_order(order))
+    }
+
+    fn replace_order(
+        &mut self,
+        (old_order_id, old_order): (OrderId, Order),
+        order: NewOrder,
+        force_post_only: bool,
+    ) -> Result<Receipt, FailureReason> {
+        let is_voided = self.voided_orders.find_reason(order.level.market, order.order_id).is_some();
+        if is_voided {
+            // A later order that reuses `old_order_id` is not the order that this replacement names.
+            require_condition(!self.ledger.is_later_order(old_order), FailureReason::OrderNotFound)?;
+        } else {
+            self.check_order(order, Some((old_order_id, old_order)), force_post_only)?;
+        }
+        self.ledger.cancel_order(order.owner, old_order_id, old_order);
+        Ok(if is_voided { Receipt::EMPTY_SUCCESS } else { self.ledger.execute_order(order) })
+    }
+
     fn get_open_order(&self, market: MarketId, order_id: OrderId) -> Result<Order, FailureReason> {
         let order: Option<Order> = self.ledger.get_entry(&build_order_key(self.owner, order_id));
         order.filter(|order| order.level.market == market).ok_or(FailureReason::OrderNotFound)
@@ -141,7 +222,7 @@ impl TransactionContext<'_, '_, '_> {
         replaced: Option<(OrderId, Order)>,
         force_post_only: bool,
     ) -> Result<(), FailureReason> {
-        let NewOrder { owner, order_id, level, quantity, time_in_force } = order;
+        let NewOrder { owner, order_id, level, quantity, time_in_force, .. } = order;
         require_condition(level.price > 0 && quantity > 0, FailureReason::ZeroAmount)?;
         level.price.checked_mul(quantity).ok_or(FailureReason::Overflow)?;
         let is_id_available = replaced.is_some_and(|(replaced_id, _)| replaced_id == order_id)

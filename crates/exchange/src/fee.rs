@@ -6,15 +6,25 @@ use crate::budget::Step;
 use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key, build_order_prefix, decode_value};
-use crate::{BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET};
+use crate::{BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET, Receipt};
 
 impl Operation {
     /// Whether the operation can only remove orders or a trade key.
-    fn is_removal(&self) -> bool {
+    pub(crate) fn is_removal(&self) -> bool {
         let is_removal_item = |item: &Self| {
             matches!(item, Self::Cancel { .. } | Self::CancelAll { .. } | Self::RevokeKey { .. })
         };
         self.get_items().iter().all(is_removal_item)
+    }
+}
+
+impl Receipt {
+    /// Whether the removal with this receipt has removed an order or a trade key.
+    pub(crate) fn has_removed_entry(&self) -> bool {
+        let is_effective = |result: &Self| {
+            matches!(result, Self::Success { .. } | Self::CancelledAll { order_count: 1.., .. })
+        };
+        self.get_results().iter().any(is_effective)
     }
 }
 
@@ -42,7 +52,7 @@ impl Ledger<'_, '_> {
     /// removal. It writes nothing, and the orders that it skips count toward the budget.
     #[allow(dead_code, reason = "the fee check at admission calls it")]
     pub fn find_removed_key(&mut self, owner: Address, operation: &Operation) -> Option<InlineBytes> {
-        self.budget.begin_transaction(owner);
+        self.budget.begin_transaction(owner, 0);
         let items = operation.is_removal().then(|| operation.get_items())?;
         let is_missing = |ledger: &mut Self, item| {
             matches!(item, &Operation::Cancel { .. }) && ledger.find_item_key(owner, item).is_none()

@@ -6,8 +6,11 @@ use jonquil_types::Address;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::schema::{BALANCE_TAG, Balance, PARAMETERS_KEY, build_balance_key, encode_inline, get_key_suffix};
-use crate::{AssetId, DecodeError, ParametersQuery, Query};
+use crate::schema::{
+    BALANCE_TAG, Balance, InlineBytes, PARAMETERS_KEY, STATE_LIMITS_KEY, build_balance_key,
+    concatenate_parts, encode_inline, get_key_suffix,
+};
+use crate::{AssetId, DecodeError, ParametersQuery, Query, StateLimits};
 
 /// The asset of prices and of the fee.
 pub const QUOTE_ASSET: AssetId = 0;
@@ -47,13 +50,17 @@ pub enum GenesisStateError {
     UnknownAsset { address: Address, asset: AssetId },
     #[error("{address} has two allocations of asset {asset}")]
     DuplicateAllocation { address: Address, asset: AssetId },
+    #[error(
+        "{allocation_count} allocations fill the state; raise max_state_entries from {max_state_entries}"
+    )]
+    TooManyAllocations { allocation_count: u64, max_state_entries: u64 },
 }
 
 /// Returns the entries of the state at height 0 in ascending key order. `allocations` may have any order.
 pub fn build_genesis_entries(
     parameters: Parameters,
     mut allocations: Vec<Allocation>,
-) -> Result<impl Iterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>, GenesisStateError> {
+) -> Result<impl Iterator<Item = (InlineBytes, InlineBytes)>, GenesisStateError> {
     let Parameters { asset_count, market_count, fee, fee_account } = parameters;
     if market_count >= asset_count || asset_count > MAX_ASSET_COUNT {
         return Err(GenesisStateError::InvalidCounts { asset_count, market_count });
@@ -83,7 +90,22 @@ pub fn build_genesis_state(
     parameters: Parameters,
     allocations: Vec<Allocation>,
 ) -> Result<State, GenesisStateError> {
-    let entries = build_genesis_entries(parameters, allocations)?;
+    build_limited_genesis_state(parameters, StateLimits::DEFAULT, allocations)
+}
+
+/// The default `limits` have no entry, so they leave the state root and the chain ID unchanged.
+pub fn build_limited_genesis_state(
+    parameters: Parameters,
+    limits: StateLimits,
+    allocations: Vec<Allocation>,
+) -> Result<State, GenesisStateError> {
+    let (allocation_count, max_state_entries) = (allocations.len() as u64, limits.max_state_entries);
+    let limits_entry = (limits != StateLimits::DEFAULT)
+        .then(|| (concatenate_parts(&[STATE_LIMITS_KEY]), encode_inline(&limits)));
+    if allocation_count >= max_state_entries {
+        return Err(GenesisStateError::TooManyAllocations { allocation_count, max_state_entries });
+    }
+    let entries = build_genesis_entries(parameters, allocations)?.chain(limits_entry);
     Ok(State::from_entries(entries).expect("the entries are ascending and within the size limits"))
 }
 

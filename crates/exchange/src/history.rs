@@ -11,7 +11,7 @@ use crate::{AccountList, DecodeError, FailureReason, Link, Operation, Position, 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LinkedReceipt {
     pub receipt: Receipt,
-    /// `None` if the sender has no account and could not pay the fee, which must not let it grow the state.
+    /// `None` if the sender has no account, and either could not pay the fee or met a full state.
     pub sender_link: Option<Link>,
     /// Only a successful transfer to another account has one: a failed one could pass for a payment.
     pub recipient_link: Option<Link>,
@@ -76,12 +76,8 @@ impl ReceiptList {
         let failure = receipt.get_failure_reason();
         let (sender, recipient) = request.get_accounts(failure);
         let [sender_link, recipient_link] = [Some(sender), recipient].map(|address| {
-            let link = ledger.append_entry(
-                AccountList::History,
-                address?,
-                position,
-                !has_fee || failure.is_none(),
-            )?;
+            let may_create = (!has_fee || failure.is_none()) && ledger.can_have_account(address?);
+            let link = ledger.append_entry(AccountList::History, address?, position, may_create)?;
             if link.previous.height == position.height {
                 self.supersede_link(link.previous.index as usize, address?);
             }

@@ -3,11 +3,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::OverlayBuilder;
-use jonquil_types::Address;
+use jonquil_types::{Address, PublicKey};
 
 use crate::budget::WorkBudget;
-use crate::schema::{Balance, build_balance_key, decode_value, encode_inline};
-use crate::{AssetId, FailureReason, MarketId, Side, Trade};
+use crate::cancel_log::CancelLog;
+use crate::schema::{Balance, OrderOrigin, build_balance_key, decode_value, encode_inline};
+use crate::{AssetId, FailureReason, MarketId, Side, StateLimits, Trade};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
@@ -20,6 +21,18 @@ pub struct Ledger<'a, 'state> {
     pub transaction_index: u32,
     pub trades: Vec<(MarketId, Trade)>,
     pub budget: WorkBudget,
+    /// Rules version 1 has no cancel log, order counts, order origins or prepaid removals.
+    pub is_version_1: bool,
+    pub limits: StateLimits,
+    pub cancel_log: CancelLog,
+    /// The account that the current transaction acts for.
+    pub account: Address,
+    /// The origin of the orders of the current transaction.
+    pub order_origin: OrderOrigin,
+    /// The open orders that `account` has gained in the current transaction, and that its stored count lacks.
+    pub order_count_change: i32,
+    /// Whether the state was full at the start of the current transaction.
+    pub was_state_full: bool,
 }
 
 impl<'a, 'state> Ledger<'a, 'state> {
@@ -29,7 +42,14 @@ impl<'a, 'state> Ledger<'a, 'state> {
             min_price_ranks: Vec::new(),
             transaction_index: 0,
             trades: Vec::new(),
-            budget: WorkBudget::new(),
+            budget: WorkBudget::new(None),
+            is_version_1: true,
+            limits: StateLimits::UNLIMITED,
+            cancel_log: CancelLog::EMPTY,
+            account: PublicKey([0; 32]),
+            order_origin: OrderOrigin::default(),
+            order_count_change: 0,
+            was_state_full: false,
         }
     }
 

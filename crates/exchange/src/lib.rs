@@ -7,6 +7,7 @@ mod batch;
 mod book;
 mod budget;
 mod cancel_all;
+mod cancel_log;
 mod cost;
 mod events;
 mod execution;
@@ -20,10 +21,12 @@ mod prefetch;
 mod query;
 mod receipt;
 mod schema;
+mod state_limits;
 mod trade_keys;
 
 pub use batch::MAX_BATCH_ITEMS;
 pub use budget::*;
+pub use cancel_log::*;
 pub use cost::*;
 pub use events::*;
 pub use execution::Exchange;
@@ -33,6 +36,7 @@ pub use links::*;
 pub use payload::*;
 pub use query::*;
 pub use receipt::*;
+pub use state_limits::*;
 pub use trade_keys::*;
 
 /// Bytes that do not decode as the named kind of value.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::schema::{Balance, InlineBytes, build_balance_key, decode_value, encode_inline};
+use crate::schema::{Balance, InlineBytes, build_balance_key, decode_trimmed, encode_trimmed};
 use crate::{DecodeError, QUOTE_ASSET, Query, RangeRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -87,15 +87,11 @@ impl ListHeads {
     /// Puts each index before its height and drops the trailing zeros, so that most accounts need 7 bytes.
     fn encode_suffix(self) -> InlineBytes {
         let Self { history, fills } = self;
-        let mut bytes = encode_inline(&(history.index, history.height, fills.index, fills.height));
-        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1));
-        bytes
+        encode_trimmed(&(history.index, history.height, fills.index, fills.height))
     }
 
     fn decode_suffix(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut padded = [0; Self::MAX_ENCODED_BYTES];
-        padded.get_mut(..bytes.len()).ok_or(DecodeError("list heads"))?.copy_from_slice(bytes);
-        let positions: [(u32, Height); 2] = decode_value(&padded)?;
+        let positions: [(u32, Height); 2] = decode_trimmed::<_, { Self::MAX_ENCODED_BYTES }>(bytes)?;
         let [history, fills] = positions.map(|(index, height)| Position { height, index });
         Ok(Self { history, fills })
     }

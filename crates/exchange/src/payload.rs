@@ -193,7 +193,7 @@ impl Operation {
     }
 
     /// Whether a batch can contain the operation, and a trade key can sign it.
-    fn is_order_operation(&self) -> bool {
+    pub(crate) fn is_order_operation(&self) -> bool {
         matches!(
             self,
             Self::Place { .. } | Self::Replace { .. } | Self::Cancel { .. } | Self::CancelAll { .. }

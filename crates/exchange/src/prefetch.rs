@@ -4,12 +4,12 @@
 use jonquil_types::Address;
 
 use crate::execution::Request;
-use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::ledger::Ledger;
 use crate::schema::{
-    InlineBytes, Level, LevelId, Order, QueueEntry, build_balance_key, build_grant_key, build_order_key,
-    decode_value,
+    InlineBytes, Level, LevelId, Order, QueueEntry, build_balance_key, build_grant_key, build_head_page_key,
+    build_order_count_key, build_order_key,
 };
-use crate::{Operation, OrderId, QUOTE_ASSET};
+use crate::{Operation, OrderId, QUOTE_ASSET, TimeInForce};
 
 /// Transactions, or resting orders of a sweep, that are prefetched together.
 pub const PREFETCH_BATCH_LENGTH: usize = 64;
@@ -47,6 +47,13 @@ fn list_named_keys(
     }
 }
 
+fn uses_order_count(item: &Operation) -> bool {
+    match *item {
+        Operation::Place { time_in_force, .. } => time_in_force != TimeInForce::Ioc,
+        _ => matches!(item, Operation::Cancel { .. }),
+    }
+}
+
 /// Returns the keys that cancelling `order` writes, except its own.
 fn list_cancel_keys(owner: Address, Order { level, sequence, .. }: Order) -> [InlineBytes; 3] {
     [
@@ -60,12 +67,16 @@ impl Ledger<'_, '_> {
     /// The first pass loads the keys that the payloads name, and the second those that their orders name.
     pub fn prefetch_requests(&mut self, requests: &[Request]) {
         let (mut keys, mut orders) = (Vec::with_capacity(4 * requests.len()), Vec::new());
-        for Request { signer, payload } in requests {
+        for Request { signer, payload, .. } in requests {
             let Ok(payload) = payload else { continue };
             let owner = payload.delegation.map_or(*signer, |delegation| delegation.account);
             keys.extend(payload.delegation.map(|_| build_grant_key(owner, *signer)));
             keys.push(build_balance_key(owner, QUOTE_ASSET));
-            for item in payload.operation.get_items() {
+            let items = payload.operation.get_items();
+            let grant_id = payload.delegation.map_or(0, |delegation| delegation.grant_id);
+            keys.extend(items[0].is_order_operation().then(|| build_head_page_key(owner, grant_id)));
+            keys.extend(items.iter().any(uses_order_count).then(|| build_order_count_key(owner)));
+            for item in items {
                 list_named_keys(owner, item, &mut keys, &mut orders);
             }
         }
@@ -93,8 +104,7 @@ impl Ledger<'_, '_> {
             let start_key = level_id.build_queue_key(level.min_sequence);
             let prefix = &start_key[..start_key.len() - size_of_val(&level.min_sequence)];
             let values = self.overlay.iter_prefix(prefix, &start_key).take(count);
-            entries
-                .extend(values.map(|(_, value)| decode_value::<QueueEntry>(value).expect(SCHEMA_INVARIANT)));
+            entries.extend(values.map(|(_, value)| QueueEntry::decode_stored(value).0));
         }
         self.overlay.prefetch_keys(entries.iter().flat_map(|entry| {
             let build_key = |asset| build_balance_key(entry.owner, asset);
@@ -104,6 +114,10 @@ impl Ledger<'_, '_> {
                 build_key(level_id.market + 1),
             ]
         }));
+        // A single fill usually leaves its order open.
+        if count > 1 {
+            self.overlay.prefetch_keys(entries.iter().map(|entry| build_order_count_key(entry.owner)));
+        }
         entries
     }
 
@@ -112,6 +126,8 @@ impl Ledger<'_, '_> {
         let sequences = (level.min_sequence..level.next_sequence).take(count);
         let keys: Vec<_> = sequences.map(|sequence| level_id.build_queue_key(sequence)).collect();
         self.overlay.prefetch_keys(&keys);
-        keys.iter().filter_map(|key| self.get_entry(key)).collect()
+        keys.iter()
+            .filter_map(|key| Some(QueueEntry::decode_stored(self.overlay.get_value(key)?).0))
+            .collect()
     }
 }

@@ -12,7 +12,7 @@ use crate::{DecodeError, GrantId, LinkedReceipt, OrderId, PayloadError, Side};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "result", rename_all = "snake_case", rename_all_fields = "camelCase")]
 pub enum Receipt {
-    /// All fields are empty or zero for a transfer, a cancel and a revocation.
+    /// All fields are empty or zero for a transfer, a cancel, a revocation and a voided replacement.
     Success {
         /// In matching order.
         fills: Vec<Fill>,
@@ -25,7 +25,7 @@ pub enum Receipt {
     },
     /// The transaction had no effect but the fee.
     Failure { reason: FailureReason },
-    /// The order reached the block's limit on matches. Its fills stand, and its remainder was dropped.
+    /// The order reached a limit on matches or on the state. Its fills stand, and its remainder was dropped.
     Truncated {
         fills: Vec<Fill>,
         #[serde_as(as = "Vec<DisplayFromStr>")]
@@ -101,7 +101,7 @@ pub enum FailureReason {
     InsufficientBalance,
     #[error("the account already has an open order with this order_id")]
     DuplicateOrderId,
-    #[error("the account has no open order with this order_id in this market")]
+    #[error("the account has no open order with this order_id in this market, or a later cancel voided it")]
     OrderNotFound,
     #[error("the post-only order crosses the book")]
     PostOnlyCrosses,
@@ -111,9 +111,9 @@ pub enum FailureReason {
     DuplicateKey,
     #[error("the key is not a trade key of the account")]
     KeyNotFound,
-    #[error("the account already has {} trade keys", crate::MAX_TRADE_KEYS)]
+    #[error("the state is full, or the account is at its limit of open orders or trade keys")]
     TooManyKeys,
-    #[error("the item reaches more open orders than the block has left for an all-or-nothing batch")]
+    #[error("the item reaches more open orders, or was overtaken by more cancels, than the limits allow")]
     WorkLimit,
 }
 

@@ -6,27 +6,38 @@
 //! | `1 ‖ address ‖ asset` | [`Balance`], and for asset 0 the [`ListHeads`](crate::ListHeads) |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
-//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`] |
+//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], and the [`OrderOrigin`] without trailing zeros |
 //! | `5 ‖ address ‖ trade key` | [`GrantId`] |
 //! | `6 ‖ address` | [`GrantCounters`] |
+//! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
+//! | `8 ‖ address` | The number of open orders as a `u32`, unless it is 0 |
+//! | `9` | [`CancelLog`](crate::cancel_log::CancelLog) |
+//! | `10 ‖ address ‖ grant ID` | The head page of a signer's cancel log; the account's own key has grant ID 0 |
+//! | `11 ‖ page number` | A full page of the cancel log |
 //!
-//! The price rank ascends from the best price on both sides.
+//! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
+//! from `7` on.
 
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::MAX_KEY_BYTES;
-use jonquil_types::{Address, PublicKey};
+use jonquil_types::{Address, PublicKey, Timestamp};
 
 use crate::ledger::SCHEMA_INVARIANT;
 use crate::{AssetId, DecodeError, GrantId, MarketId, OrderId, Side, TimeInForce};
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
 pub const BALANCE_TAG: u8 = 1;
-const ORDER_TAG: u8 = 2;
+pub const ORDER_TAG: u8 = 2;
 pub const LEVEL_TAG: u8 = 3;
 const QUEUE_TAG: u8 = 4;
 const GRANT_TAG: u8 = 5;
 const GRANT_COUNTERS_TAG: u8 = 6;
+pub const STATE_LIMITS_KEY: &[u8] = &[7];
+pub const ORDER_COUNT_TAG: u8 = 8;
+pub const CANCEL_LOG_KEY: &[u8] = &[9];
+pub const HEAD_PAGE_TAG: u8 = 10;
+pub const FULL_PAGE_TAG: u8 = 11;
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -73,6 +84,14 @@ pub struct QueueEntry {
     pub order_id: OrderId,
 }
 
+/// Identifies the signer of an order within its account, and the order's position among that signer's transactions.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct OrderOrigin {
+    pub valid_from: Timestamp,
+    /// 0 for the account's own key.
+    pub grant_id: GrantId,
+}
+
 /// Never deleted, so that an account does not reuse a grant ID.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct GrantCounters {
@@ -80,7 +99,7 @@ pub struct GrantCounters {
     pub last_grant_id: GrantId,
 }
 
-fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
+pub fn concatenate_parts(parts: &[&[u8]]) -> InlineBytes {
     let mut bytes = InlineBytes::new();
     for part in parts {
         bytes.try_extend_from_slice(part).expect("every key and value of the schema fits InlineBytes");
@@ -96,6 +115,20 @@ pub fn encode_inline(value: &impl BorshSerialize) -> InlineBytes {
 
 pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(|_| DecodeError("state value"))
+}
+
+/// Encodes `value` without its trailing zero bytes.
+pub fn encode_trimmed(value: &impl BorshSerialize) -> InlineBytes {
+    let mut bytes = encode_inline(value);
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1));
+    bytes
+}
+
+/// Decodes the result of [`encode_trimmed`] for a type whose full encoding has `LENGTH` bytes.
+pub fn decode_trimmed<T: BorshDeserialize, const LENGTH: usize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let mut padded = [0; LENGTH];
+    padded.get_mut(..bytes.len()).ok_or(DecodeError("state value"))?.copy_from_slice(bytes);
+    decode_value(&padded)
 }
 
 /// Returns the last `LENGTH` bytes of `key`: the asset, the order ID or the trade key.
@@ -129,6 +162,14 @@ pub fn build_grant_key(account: Address, key: PublicKey) -> InlineBytes {
 
 pub fn build_grant_counters_key(account: Address) -> InlineBytes {
     concatenate_parts(&[&[GRANT_COUNTERS_TAG], &account.0])
+}
+
+pub fn build_order_count_key(owner: Address) -> InlineBytes {
+    concatenate_parts(&[&[ORDER_COUNT_TAG], &owner.0])
+}
+
+pub fn build_head_page_key(account: Address, grant_id: GrantId) -> InlineBytes {
+    concatenate_parts(&[&[HEAD_PAGE_TAG], &account.0, &grant_id.to_be_bytes()])
 }
 
 pub fn build_level_prefix(market: MarketId, side: Side) -> InlineBytes {
@@ -169,6 +210,17 @@ impl LevelId {
             Side::Buy => (crate::QUOTE_ASSET, u128::from(self.price) * u128::from(quantity)),
             Side::Sell => (self.market + 1, quantity.into()),
         }
+    }
+}
+
+impl QueueEntry {
+    pub fn encode_value(self, origin: OrderOrigin) -> InlineBytes {
+        concatenate_parts(&[&encode_inline(&self), &encode_trimmed(&origin)])
+    }
+
+    /// Decodes a value of the node's own state.
+    pub fn decode_stored(bytes: &[u8]) -> (Self, OrderOrigin) {
+        decode_trimmed::<_, { size_of::<(Self, OrderOrigin)>() }>(bytes).expect(SCHEMA_INVARIANT)
     }
 }
 

@@ -76,7 +76,7 @@ impl Ledger<'_, '_> {
     pub fn grant_key(&mut self, account: Address, key: PublicKey) -> Result<Receipt, FailureReason> {
         let GrantCounters { key_count, last_grant_id } = self.get_grant_counters(account);
         require_condition(self.get_grant_id(account, key).is_none(), FailureReason::DuplicateKey)?;
-        require_condition(key_count < MAX_TRADE_KEYS, FailureReason::TooManyKeys)?;
+        require_condition(key_count < MAX_TRADE_KEYS && !self.is_state_full(), FailureReason::TooManyKeys)?;
         let grant_id = last_grant_id + 1;
         let counters = GrantCounters { key_count: key_count + 1, last_grant_id: grant_id };
         self.put_entry(&build_grant_counters_key(account), &counters);
@@ -85,7 +85,8 @@ impl Ledger<'_, '_> {
     }
 
     pub fn revoke_key(&mut self, account: Address, key: PublicKey) -> Result<Receipt, FailureReason> {
-        self.get_grant_id(account, key).ok_or(FailureReason::KeyNotFound)?;
+        let grant_id = self.get_grant_id(account, key).ok_or(FailureReason::KeyNotFound)?;
+        self.delete_head_page(account, grant_id);
         let mut counters = self.get_grant_counters(account);
         counters.key_count -= 1;
         self.put_entry(&build_grant_counters_key(account), &counters);

@@ -25,8 +25,8 @@ fn one_order_sweeps_50000_orders_in_price_time_order() {
         (vec![PriceLevel { price: 1000, quantity: 7, order_count: 1 }], vec![])
     );
     assert_eq!(compute_asset_totals(&chain.state).unwrap(), totals);
-    // Parameters, two balances per account, and the order, queue entry and level of the remainder.
-    assert_eq!(chain.state.get_entry_count(), 1 + 2 * 101 + 3);
+    // Parameters, two balances per account, and the order, queue entry, level and order count of the remainder.
+    assert_eq!(chain.state.get_entry_count(), 1 + 2 * 101 + 4);
 }
 
 #[test]

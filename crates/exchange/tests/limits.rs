@@ -3,8 +3,9 @@
 mod support;
 
 use jonquil_exchange::*;
+use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::{Priority, PublicKey};
-use support::{Chain, build_order, get_address};
+use support::{Chain, build_batch, build_order, get_address};
 
 const ALLOWANCE: u32 = TRANSACTION_STEP_ALLOWANCE;
 const MATCH_SHARE: u32 = compute_reserve_share(MAX_BLOCK_MATCHES);
@@ -23,10 +24,6 @@ fn place_orders(chain: &mut Chain, account: u64, side: Side, price: u64, order_c
     let batches =
         orders.chunks(MAX_BATCH_ITEMS).map(|items| (account, build_batch(BatchMode::PerItem, items)));
     chain.commit_operations(batches);
-}
-
-fn build_batch(mode: BatchMode, items: &[Operation]) -> Operation {
-    Operation::Batch { mode, items: items.to_vec() }
 }
 
 fn build_bid(quantity: u32) -> Operation {
@@ -54,8 +51,8 @@ fn takers_beyond_the_match_limit_are_truncated_and_leave_the_book_uncrossed() {
 fn aborted_batches_change_no_root_and_do_not_limit_other_takers() {
     let mut chain = build_book(2 * MAX_BLOCK_REVERSIBLE_STEPS);
     let root = chain.compute_unchanged_root(&[2, 2]);
-    let aborted = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000), CANCEL]));
-    let expected = [(1, FailureReason::OrderNotFound), (0, FailureReason::WorkLimit)]
+    let aborted = (2, build_batch(BatchMode::AllOrNothing, &[build_bid(5000), build_bid(0)]));
+    let expected = [(1, FailureReason::ZeroAmount), (0, FailureReason::WorkLimit)]
         .map(|(item_index, reason)| Receipt::BatchAborted { item_index, reason });
     assert_eq!(chain.commit_operations([aborted.clone(), aborted.clone()]), expected);
     assert_eq!((chain.state.get_root(), chain.verify_events(0)), (root, MarketEvents::default()));
@@ -117,6 +114,47 @@ fn an_account_that_uses_up_every_limit_leaves_a_share_to_each_other_account() {
     assert_eq!(limited[..8], [false, true, true, true, true, false, false, false]);
     // The first two accounts have drawn on the reserve of matches too.
     assert_eq!(limited[8..], [vec![false; RESERVE_SHARE_COUNT as usize - 2], vec![true; 2]].concat());
+}
+
+#[test]
+fn cost_counts_the_items_and_their_guaranteed_steps() {
+    let compute_operation_cost = |operation: Operation| {
+        let delegation = Some(Delegation { account: get_address(1), grant_id: 1 });
+        let cost = compute_cost(&Payload::from(operation.clone()).to_bytes());
+        assert_eq!(compute_cost(&Payload { delegation, ..operation.into() }.to_bytes()), cost);
+        cost
+    };
+    let operations = [
+        CANCEL,
+        build_bid(1),
+        Operation::CancelAll { market: None, from_order_id: 0 },
+        build_batch(BatchMode::PerItem, &vec![CANCEL; MAX_BATCH_ITEMS]),
+        build_batch(BatchMode::AllOrNothing, &[CANCEL, build_bid(1)]),
+        build_batch(BatchMode::PerItem, &vec![build_bid(1); MAX_BATCH_ITEMS]),
+        build_batch(BatchMode::PerItem, &vec![build_bid(1); MAX_BATCH_ITEMS + 1]),
+    ];
+    assert_eq!(operations.map(compute_operation_cost), [1, 5, 5, 100, 6, 200, 1]);
+    assert_eq!(compute_cost(&[]), 1);
+}
+
+#[test]
+fn full_block_stays_within_the_work_limit_and_every_transaction_gets_its_guaranteed_steps() {
+    const MAKER_COUNT: u64 = 90_000;
+    let makers = (0..MAKER_COUNT).map(|maker| (maker, 1, 1));
+    let takers = (0..u64::from(MAX_BLOCK_COST / 5)).map(|index| MAKER_COUNT + index);
+    let mut chain = Chain::new(0, makers.chain(takers.clone().map(|taker| (taker, 0, u64::MAX))));
+    chain.commit_operations((0..MAKER_COUNT).map(|maker| (maker, build_order(0, Side::Sell, 1 + maker, 1))));
+
+    let sweep = build_order(0, Side::Buy, MAKER_COUNT, MAKER_COUNT);
+    let block = chain.build_block(takers.map(|taker| (taker, sweep.clone())));
+    let (_, output) = jonquil_state::execute_block::<Exchange>(&chain.state, &block).unwrap();
+    let count_fills = |bytes| Receipt::from_bytes(bytes).unwrap().get_fills().len() as u32;
+    let fill_counts = Vec::from_iter(output.receipts.iter_receipts().map(count_fills));
+    let work: u32 = fill_counts.iter().map(|fill_count| 1 + fill_count).sum();
+    assert!((MAX_BLOCK_WORK - 5..=MAX_BLOCK_WORK).contains(&work), "{work}");
+    assert_eq!(fill_counts.iter().min(), Some(&MIN_GUARANTEED_STEPS));
+    assert!(fill_counts[0] > 26_000, "{}", fill_counts[0]);
+    assert!(output.receipts.get_size() <= 240 * MAX_BLOCK_WORK as usize);
 }
 
 #[test]

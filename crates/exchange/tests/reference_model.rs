@@ -1,5 +1,5 @@
 //! Compares the exchange with a naive model: one list of orders in time order, signed balances,
-//! held amounts derived from the orders, and a rollback by cloning.
+//! held amounts derived from the orders, a list of all cancels, and a rollback by cloning.
 
 mod support;
 
@@ -7,12 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
-use jonquil_types::{Address, Block, Height};
+use jonquil_types::{Address, Block, Height, RulesVersion};
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
 use support::{Chain, get_address};
 
 const ACCOUNT_COUNT: u64 = 5;
+
+/// The delegation and the `valid_from` of a transaction.
+type Origin = (Option<Delegation>, u64);
 
 #[derive(Clone, Default)]
 struct Model {
@@ -27,6 +30,14 @@ struct Model {
     trades: Vec<(MarketId, Trade)>,
     /// Every entry of every list, oldest first.
     entries: Vec<(AccountList, Address, Position)>,
+    is_version_2: bool,
+    max_account_orders: u32,
+    /// The origin of the current transaction.
+    origin: Origin,
+    /// The origin of the newest order with each owner and ID. Version 1 records none.
+    order_origins: BTreeMap<(Address, OrderId), Origin>,
+    /// Every item of every paid transaction of version 2, with its account.
+    past_items: Vec<(Address, Origin, Operation)>,
 }
 
 fn get_hold(order: &OpenOrder) -> (AssetId, i128) {
@@ -72,10 +83,19 @@ impl Model {
         let recipient = if let Transfer { to, .. } = payload.operation { Some(to) } else { None };
         let receipt = match owner {
             None if !is_forbidden => UnauthorizedKey.into(),
+            _ if !can_pay && !is_forbidden && self.is_version_2 => {
+                self.execute_unpaid(payer, fee, &payload.operation)
+            }
             _ if !can_pay => InsufficientFee.into(),
             _ if is_forbidden => UnauthorizedKey.into(),
-            _ => self.execute_atomically(payer, payload.operation),
+            _ => self.execute_atomically(payer, payload.operation.clone()),
         };
+        if self.is_version_2
+            && !matches!(receipt.get_failure_reason(), Some(InsufficientFee | UnauthorizedKey))
+        {
+            let items = payload.operation.get_items().iter();
+            self.past_items.extend(items.map(|item| (payer, self.origin, item.clone())));
+        }
         let is_success = receipt.get_failure_reason().is_none();
         let has_account =
             self.totals.contains_key(&(payer, 0)) || self.entries.iter().any(|entry| entry.1 == payer);
@@ -87,6 +107,43 @@ impl Model {
             self.entries.push((AccountList::History, address, position));
         }
         receipt
+    }
+
+    fn execute_unpaid(&mut self, owner: Address, fee: u64, operation: &Operation) -> Receipt {
+        use Operation::{Cancel, CancelAll, RevokeKey};
+        if !operation
+            .get_items()
+            .iter()
+            .all(|item| matches!(item, Cancel { .. } | CancelAll { .. } | RevokeKey { .. }))
+        {
+            return InsufficientFee.into();
+        }
+        let count_entries = |model: &Self| model.orders.len() + model.list_keys(owner).len();
+        let (entry_count, receipt) = (count_entries(self), self.execute_atomically(owner, operation.clone()));
+        if count_entries(self) == entry_count {
+            return InsufficientFee.into();
+        }
+        if self.get_balance(owner, 0).0 >= fee.into() {
+            self.move_amount(owner, get_address(0), 0, fee.into());
+        }
+        receipt
+    }
+
+    fn is_later(&self, (delegation, valid_from): Origin) -> bool {
+        delegation == self.origin.0 && valid_from > self.origin.1
+    }
+
+    fn is_voided(&self, owner: Address, order_market: MarketId, id: OrderId) -> bool {
+        let mut items = self.past_items.iter().filter(|item| item.0 == owner && self.is_later(item.1));
+        items.any(|item| match item.2 {
+            Operation::Cancel { market, order_id } | Operation::Replace { market, order_id, .. } => {
+                (market, order_id) == (order_market, id)
+            }
+            Operation::CancelAll { market, from_order_id } => {
+                market.unwrap_or(order_market) == order_market && id >= from_order_id
+            }
+            _ => false,
+        })
     }
 
     fn add_fill_entries(&mut self) {
@@ -134,8 +191,9 @@ impl Model {
 
     fn execute_batch(&mut self, owner: Address, mode: BatchMode, items: Vec<Operation>) -> Receipt {
         let results: Vec<_> = items.into_iter().map(|item| self.execute_atomically(owner, item)).collect();
-        let failure =
-            (0..).zip(&results).find_map(|(index, result)| Some((index, result.get_failure_reason()?)));
+        let get_reason =
+            |result: &Receipt| result.get_failure_reason().or(result.is_incomplete().then_some(WorkLimit));
+        let failure = (0..).zip(&results).find_map(|(index, result)| Some((index, get_reason(result)?)));
         match failure.filter(|_| mode == BatchMode::AllOrNothing) {
             Some((item_index, reason)) => Receipt::BatchAborted { item_index, reason },
             None => Receipt::Batch { results },
@@ -177,6 +235,25 @@ impl Model {
                 Ok(Receipt::EMPTY_SUCCESS)
             }
             _ if operation.get_market() >= Some(2) => Err(UnknownMarket),
+            Operation::Place { market, order_id, .. } if self.is_voided(signer, market, order_id) => {
+                Err(OrderNotFound)
+            }
+            Operation::Replace { market, order_id, new_order_id, .. }
+                if self.is_voided(signer, market, new_order_id) =>
+            {
+                self.remove_order(signer, market, order_id)?;
+                let is_later =
+                    self.order_origins.get(&(signer, order_id)).is_some_and(|origin| self.is_later(*origin));
+                if is_later { Err(OrderNotFound) } else { Ok(Receipt::EMPTY_SUCCESS) }
+            }
+            Operation::Place { market, order_id, side, price, quantity, time_in_force }
+                if time_in_force != TimeInForce::Ioc && self.is_account_full(signer) =>
+            {
+                self.place_without_resting(
+                    signer,
+                    OpenOrder { order_id, market, side, price, quantity, time_in_force },
+                )
+            }
             Operation::Place { market, order_id, side, price, quantity, time_in_force } => self.place_order(
                 signer,
                 OpenOrder { order_id, market, side, price, quantity, time_in_force },
@@ -204,6 +281,23 @@ impl Model {
             Operation::Batch { mode, items } => Ok(self.execute_batch(signer, mode, items)),
             Operation::GrantKey { key } => self.change_grant(signer, key, true),
             Operation::RevokeKey { key } => self.change_grant(signer, key, false),
+        }
+    }
+
+    fn is_account_full(&self, account: Address) -> bool {
+        let order_count = self.orders.iter().filter(|(owner, _)| *owner == account).count();
+        self.is_version_2 && order_count >= self.max_account_orders as usize
+    }
+
+    fn place_without_resting(&mut self, owner: Address, order: OpenOrder) -> Result<Receipt, FailureReason> {
+        let is_crossing = self.find_best_match(&order).is_some();
+        match self.place_order(owner, order, false)? {
+            _ if !is_crossing => Err(TooManyKeys),
+            Receipt::Success { fills, self_trade_order_ids, resting_quantity: 1.. } => {
+                self.orders.pop();
+                Ok(Receipt::Truncated { fills, self_trade_order_ids })
+            }
+            receipt => Ok(receipt),
         }
     }
 
@@ -289,6 +383,7 @@ impl Model {
         }
         let resting_quantity = if order.time_in_force == TimeInForce::Ioc { 0 } else { order.quantity };
         self.orders.extend((resting_quantity > 0).then_some((signer, order)));
+        self.order_origins.extend(self.is_version_2.then_some(((signer, order.order_id), self.origin)));
         Ok(Receipt::Success { fills, self_trade_order_ids, resting_quantity })
     }
 
@@ -407,10 +502,18 @@ fn generate_payload() -> impl Strategy<Value = Payload> {
         .prop_map(|(delegation, operation)| Payload { delegation, ..operation.into() })
 }
 
-fn describe_case(receipt: &Receipt, is_delegated: bool) -> String {
+fn describe_case(receipt: &Receipt, payload: &Payload) -> String {
     match receipt {
+        Receipt::Failure { reason: OrderNotFound }
+            if matches!(payload.operation, Operation::Place { .. }) =>
+        {
+            "voided order".to_owned()
+        }
+        _ if *receipt == Receipt::EMPTY_SUCCESS && matches!(payload.operation, Operation::Replace { .. }) => {
+            "voided replacement".to_owned()
+        }
         Receipt::Failure { reason } => format!("{reason:?}"),
-        _ if is_delegated => "trade key".to_owned(),
+        _ if payload.delegation.is_some() => "trade key".to_owned(),
         Receipt::Success { fills, self_trade_order_ids, .. } => {
             format!("sweep {}, self-trade {}", fills.len() > 3, !self_trade_order_ids.is_empty())
         }
@@ -425,38 +528,58 @@ fn receipts_and_state_match_the_reference_model() {
         prop::sample::select(vec![20, 500, 5000, u64::MAX]),
         3 * ACCOUNT_COUNT as usize,
     );
-    let blocks =
-        prop::collection::vec(prop::collection::vec((0..=ACCOUNT_COUNT, generate_payload()), 0..50), 1..12);
+    // A transaction's `valid_from` is its position in the chain plus this offset, so that it overtakes some others.
+    let transaction = (0..=ACCOUNT_COUNT, 0..100u64, generate_payload());
+    let blocks = prop::collection::vec(prop::collection::vec(transaction, 0..50), 1..12);
+    let rules =
+        (prop::sample::select(vec![0, 0, 0, 2, 4, u64::MAX]), prop::sample::select(vec![3, 100, 100]));
     let config =
-        Config { cases: 500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
+        Config { cases: 600, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks), |(fee, amounts, blocks)| {
-        let allocations = (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
-        let mut chain = Chain::new(fee, allocations.clone());
-        let totals =
-            allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
-        let mut model = Model { totals: totals.collect(), ..Model::default() };
-        let asset_totals = compute_asset_totals(&chain.state).unwrap();
-        for operations in blocks {
-            (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
-            let (parent, block) = (model.clone(), chain.build_block(operations.clone()));
-            for (receipt, (account, payload)) in chain.commit_block(&block).iter().zip(operations) {
-                covered_cases.borrow_mut().insert(describe_case(receipt, payload.delegation.is_some()));
-                assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
-                model.transaction_index += 1;
+    let result =
+        TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |(fee, amounts, blocks, rules)| {
+            let (upgrade_height, max_account_orders) = rules;
+            let allocations =
+                (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
+            let mut chain = Chain::with_limits(
+                fee,
+                StateLimits { max_account_orders, ..StateLimits::DEFAULT },
+                allocations.clone(),
+            );
+            let totals =
+                allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
+            let mut model = Model { totals: totals.collect(), max_account_orders, ..Model::default() };
+            let asset_totals = compute_asset_totals(&chain.state).unwrap();
+            let mut positions = 0..;
+            for mut operations in blocks {
+                operations
+                    .iter_mut()
+                    .zip(&mut positions)
+                    .for_each(|(operation, position)| operation.1 += position);
+                model.is_version_2 = model.height.0 >= upgrade_height;
+                chain.rules_version = if model.is_version_2 { RulesVersion::V2 } else { RulesVersion::V1 };
+                (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
+                let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
+                for (receipt, (account, valid_from, payload)) in
+                    chain.commit_block(&block).iter().zip(operations)
+                {
+                    covered_cases.borrow_mut().insert(describe_case(receipt, &payload));
+                    model.origin = (payload.delegation, valid_from);
+                    assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
+                    model.transaction_index += 1;
+                }
+                model.add_fill_entries();
+                model.assert_equal_links(&chain, &block);
+                model.assert_equal_state(&chain);
+                (0..3).for_each(|market| {
+                    assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
+                });
+                assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
             }
-            model.add_fill_entries();
-            model.assert_equal_links(&chain, &block);
-            model.assert_equal_state(&chain);
-            (0..3).for_each(|market| {
-                assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
-            });
-            assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
-        }
-        Ok(())
-    });
+            Ok(())
+        });
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
-    // rollback; the three other kinds of receipt; and a trade key.
-    assert_eq!(covered_cases.borrow().len(), 12 + 4 + 2 + 3 + 1, "{covered_cases:?}");
+    // rollback; the four other kinds of receipt; a trade key; and the two voided operations.
+    assert_eq!(covered_cases.borrow().len(), 13 + 4 + 2 + 4 + 1 + 2, "{covered_cases:?}");
 }

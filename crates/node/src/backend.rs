@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use jonquil_engine::{Event, SubmissionError, Verifier};
 use jonquil_exchange::Exchange;
+use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_mempool::Inserted;
 use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
 use jonquil_state::State;
@@ -80,6 +81,12 @@ impl SubmissionSink for AdmissionVerifier {
     }
 }
 
+fn read_state_usage(state: &State) -> impl Iterator<Item = (String, u64)> + use<> {
+    let limit = StateLimitsQuery.read_state(state).map(|limits| limits.max_state_entries);
+    let values = [("state_entries", count_state_entries(state)), ("state_entry_limit", limit)];
+    values.into_iter().filter_map(|(name, value)| Some((name.into(), value.ok()?)))
+}
+
 impl Backend for NodeBackend {
     fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
         self.admission.screen_transactions(transactions)
@@ -106,6 +113,7 @@ impl Backend for NodeBackend {
 
     fn get_status(&self) -> EngineStatus {
         let mut status = self.status.read().clone();
+        status.counters.extend(read_state_usage(&self.committed_state.read_committed().state));
         (self.add_counters)(&mut status.counters);
         status
     }

@@ -12,6 +12,7 @@ pub struct OverlayBuilder<'a> {
     key_order: KeyOrder,
     /// The value that each write since the savepoint replaced, oldest first. `None` without a savepoint.
     undo_log: Option<Vec<(EntryIndex, Option<Span>)>>,
+    entry_count: usize,
 }
 
 /// The net effect of a block on one key. `None` means absent; the two values may be equal.
@@ -28,7 +29,13 @@ impl<'a> OverlayBuilder<'a> {
 
     pub(crate) fn with_capacity(state: &'a State, key_count: usize) -> Self {
         let cache = EntryCache::with_capacity(state, key_count);
-        Self { state, cache, key_order: KeyOrder::with_capacity(key_count), undo_log: None }
+        let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
+        Self { state, cache, key_order, undo_log: None, entry_count }
+    }
+
+    /// Returns the number of entries, with the writes so far.
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
@@ -121,6 +128,7 @@ impl<'a> OverlayBuilder<'a> {
         assert!(is_within_limits(key, value), "a {}-byte value is outside the size limits", value.len());
         self.save_value(index);
         if !self.cache.replace_value(index, Some(value)) {
+            self.entry_count += 1;
             self.key_order.log_presence_change(key, index);
         }
     }
@@ -128,6 +136,7 @@ impl<'a> OverlayBuilder<'a> {
     fn delete_entry(&mut self, key: &[u8], index: EntryIndex) {
         self.save_value(index);
         if self.cache.replace_value(index, None) {
+            self.entry_count -= 1;
             self.key_order.log_presence_change(key, index);
         }
     }

@@ -10,12 +10,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Parser;
 use jonquil_exchange::{
-    Allocation, Exchange, Operation, Parameters, Payload, QUOTE_ASSET, Side, TimeInForce, build_genesis_state,
+    Allocation, BatchMode, Exchange, MAX_BATCH_ITEMS, Operation, Parameters, Payload, QUOTE_ASSET, Side,
+    TimeInForce, build_genesis_state,
 };
 use jonquil_state::{Application, OverlayBuilder, State, execute_block};
 use jonquil_types::{
     Address, Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, Priority, Receipts, Round,
-    Transaction, Vote, encode_value, hash_value,
+    RulesVersion, Transaction, Vote, encode_value, hash_value,
 };
 use jonquil_workload::trace::{TraceHeader, TraceRecord};
 use jonquil_workload::{Allocations, Generator, GeneratorConfig};
@@ -52,6 +53,12 @@ struct Arguments {
     /// Threads that help with the roots and with `State::apply_overlay`.
     #[arg(long, default_value_t = 0)]
     helper_count: usize,
+    /// Adds this many batches of 100 replacements to each block, each from its own account and with new order IDs.
+    #[arg(long, default_value_t = 0)]
+    requote_count: u32,
+    /// Executes under version 1 of the rules.
+    #[arg(long)]
+    version_1: bool,
 }
 
 /// The exchange, with a record of the time at which it returned.
@@ -108,6 +115,22 @@ fn convert_record(record: TraceRecord) -> Result<Transaction> {
     build_transaction(record.account, &record.to_payload(derive_address).expect("read_rate is 0"))
 }
 
+/// Places asks above the price of the sweeps if `step` is 0, and otherwise replaces those of the previous step.
+fn build_requote(account: u32, market: u16, step: u64) -> Result<Transaction> {
+    let item_count = MAX_BATCH_ITEMS as u64;
+    let build_item = |index| {
+        let new_order_id = 2 * FIRST_BOOK_ORDER_ID + step * item_count + index;
+        let (order_id, price, quantity) = (new_order_id - item_count, 3000 + index + step % 2, 1);
+        let (side, time_in_force) = (Side::Sell, TimeInForce::PostOnly);
+        match step {
+            0 => Operation::Place { market, order_id: new_order_id, side, price, quantity, time_in_force },
+            _ => Operation::Replace { market, order_id, new_order_id, price, quantity, post_only: true },
+        }
+    };
+    let items = (0..item_count).map(build_item).collect();
+    build_transaction(account, &Operation::Batch { mode: BatchMode::PerItem, items }.into())
+}
+
 /// Returns the times of the application, the roots, `State::apply_overlay` and their sum, and the CPU time of all threads.
 fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Result<[Duration; 5]> {
     let evict_caches = || black_box(eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
@@ -133,8 +156,17 @@ fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Res
 }
 
 fn main() -> Result<()> {
-    let Arguments { account_count, transaction_count, block_count, snapshot, sweep_count, helper_count } =
-        Arguments::parse();
+    let Arguments {
+        account_count,
+        transaction_count,
+        block_count,
+        snapshot,
+        sweep_count,
+        helper_count,
+        requote_count,
+        version_1,
+    } = Arguments::parse();
+    let rules_version = if version_1 { RulesVersion::V1 } else { RulesVersion::LATEST };
     jonquil_state::start_helper_threads(helper_count)?;
     let mut generator = Generator::new(GeneratorConfig {
         seed: 1,
@@ -153,8 +185,11 @@ fn main() -> Result<()> {
         for record in generator.by_ref().take(transaction_count as usize) {
             transactions.push(convert_record(record)?);
         }
+        for account in 0..requote_count {
+            transactions.push(build_requote(account, market, state.get_height().0)?);
+        }
         let position = BlockPosition { height: state.get_height() + 1, parent_id, ..Default::default() };
-        let block = Block::new(position, BlockMetadata::default(), transactions);
+        let block = Block::new(position, BlockMetadata { rules_version, ..Default::default() }, transactions);
         parent_id = block.get_id();
         commit_block(state, &block, &eviction_buffer)
     };

@@ -79,7 +79,7 @@ fn the_genesis_has_about_one_entry_per_account() {
 
 /// Executes 60 s of the workload without every `loss_interval`-th record. Returns the share of failed
 /// receipts, the number of fills, and the number of state entries after 30 s and after 60 s.
-fn execute_workload(account_count: u32, loss_interval: usize) -> (f64, usize, [usize; 2]) {
+fn execute_workload(account_count: u32, loss_interval: usize) -> (f64, usize, [u64; 2]) {
     let mut chain = TestChain::new(account_count);
     let mut records = generate_transactions(build_config(account_count, 1000), 60);
     let mut index = 0;
@@ -95,7 +95,7 @@ fn execute_workload(account_count: u32, loss_interval: usize) -> (f64, usize, [u
             failure_count += usize::from(receipt.get_failure_reason().is_some());
             fill_count += receipt.get_fills().len();
         }
-        entry_counts.push(chain.state.get_entry_count());
+        entry_counts.push(jonquil_exchange::count_state_entries(&chain.state).unwrap());
     }
     (failure_count as f64 / records.len() as f64, fill_count, [entry_counts[149], entry_counts[299]])
 }

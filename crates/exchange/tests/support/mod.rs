@@ -9,6 +9,10 @@ use jonquil_types::*;
 
 pub struct Chain {
     pub state: State,
+    /// The rules version of the next block.
+    pub rules_version: RulesVersion,
+    /// The time of the next block.
+    pub time: Timestamp,
     block_id: BlockId,
     last_output: Option<Arc<ExecutionOutput>>,
 }
@@ -17,14 +21,30 @@ pub fn get_address(account: u64) -> Address {
     PublicKey(hash_value("address", &account).0)
 }
 
-/// The signature is all zeros, because execution does not verify it.
 pub fn build_transaction(account: u64, payload: &[u8]) -> Transaction {
-    let envelope = encode_value(&(1u8, get_address(account), 0u64, Timestamp(0), Timestamp(1)));
+    build_timed_transaction(account, 0, payload)
+}
+
+/// The signature is all zeros, because execution does not verify it.
+pub fn build_timed_transaction(account: u64, valid_from: u64, payload: &[u8]) -> Transaction {
+    let envelope = encode_value(&(1u8, get_address(account), 0u64, valid_from, valid_from + 1));
     Transaction::from_bytes(&[&envelope, payload, &[0; 64]].concat()).unwrap()
 }
 
 pub fn build_order(order_id: u64, side: Side, price: u64, quantity: u64) -> Operation {
     Operation::Place { market: 0, order_id, side, price, quantity, time_in_force: TimeInForce::Gtc }
+}
+
+pub fn build_cancel(order_id: u64) -> Operation {
+    Operation::Cancel { market: 0, order_id }
+}
+
+pub fn build_replacement(order_id: u64, new_order_id: u64, price: u64) -> Operation {
+    Operation::Replace { market: 0, order_id, new_order_id, price, quantity: 1, post_only: false }
+}
+
+pub fn build_batch(mode: BatchMode, items: &[Operation]) -> Operation {
+    Operation::Batch { mode, items: items.to_vec() }
 }
 
 /// Three assets and two markets; account 0 receives the fees.
@@ -35,13 +55,23 @@ pub fn build_parameters(fee: u64) -> Parameters {
 impl Chain {
     /// Each of `allocations` is `(account, asset, amount)`.
     pub fn new(fee: u64, allocations: impl IntoIterator<Item = (u64, AssetId, u64)>) -> Self {
+        Self::with_limits(fee, StateLimits::DEFAULT, allocations)
+    }
+
+    pub fn with_limits(
+        fee: u64,
+        limits: StateLimits,
+        allocations: impl IntoIterator<Item = (u64, AssetId, u64)>,
+    ) -> Self {
         let allocations = allocations.into_iter().map(|(account, asset, amount)| Allocation {
             address: get_address(account),
             asset,
             amount,
         });
-        let state = build_genesis_state(build_parameters(fee), allocations.collect()).unwrap();
-        Self { state, block_id: BlockId::default(), last_output: None }
+        let state =
+            build_limited_genesis_state(build_parameters(fee), limits, allocations.collect()).unwrap();
+        let (rules_version, time) = (RulesVersion::V2, Timestamp(0));
+        Self { state, rules_version, time, block_id: BlockId::default(), last_output: None }
     }
 
     pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, impl Into<Payload>)>) -> Block {
@@ -51,10 +81,26 @@ impl Chain {
         self.build_raw_block(transactions.collect())
     }
 
+    /// Each of `operations` is `(account, valid_from, operation)`.
+    pub fn build_timed_block(
+        &self,
+        operations: impl IntoIterator<Item = (u64, u64, impl Into<Payload>)>,
+    ) -> Block {
+        let transactions = operations.into_iter().map(|(account, valid_from, operation)| {
+            build_timed_transaction(account, valid_from, &operation.into().to_bytes())
+        });
+        self.build_raw_block(transactions.collect())
+    }
+
     pub fn build_raw_block(&self, transactions: Vec<Transaction>) -> Block {
         let height = self.state.get_height() + 1;
-        let position = BlockPosition { height, parent_id: self.block_id, ..Default::default() };
-        Block::new(position, BlockMetadata::default(), transactions)
+        let position =
+            BlockPosition { height, parent_id: self.block_id, time: self.time, ..Default::default() };
+        Block::new(
+            position,
+            BlockMetadata { rules_version: self.rules_version, ..Default::default() },
+            transactions,
+        )
     }
 
     pub fn commit_block(&mut self, block: &Block) -> Vec<Receipt> {
@@ -72,6 +118,15 @@ impl Chain {
         operations: impl IntoIterator<Item = (u64, impl Into<Payload>)>,
     ) -> Vec<Receipt> {
         self.commit_block(&self.build_block(operations))
+    }
+
+    pub fn commit_timed(&mut self, account: u64, valid_from: u64, operation: impl Into<Payload>) -> Receipt {
+        self.commit_block(&self.build_timed_block([(account, valid_from, operation)])).remove(0)
+    }
+
+    pub fn list_order_ids(&self, account: u64) -> Vec<OrderId> {
+        let query = OpenOrdersQuery { address: get_address(account), after_order_id: None, limit: 1000 };
+        self.run_query(query).orders.iter().map(|order| order.order_id).collect()
     }
 
     /// Returns the state root after a block that changes only the history: a malformed payload of each of `accounts`.

@@ -13,7 +13,7 @@ use prometheus_client::metrics::info::Info;
 use super::Monitor;
 
 /// The entries of `EngineStatus::counters` that can decrease.
-const GAUGE_NAMES: [&str; 8] = [
+const GAUGE_NAMES: &[&str] = &[
     "admission_rate_limit",
     "backfill_height",
     "backfill_missing_blocks",
@@ -22,6 +22,8 @@ const GAUGE_NAMES: [&str; 8] = [
     "quarantined_peers",
     "upstream_connections",
     "rpc_connections",
+    "state_entries",
+    "state_entry_limit",
 ];
 
 pub(super) struct StatusCollector(pub(super) Arc<Monitor>);

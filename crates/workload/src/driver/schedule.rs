@@ -1,5 +1,6 @@
 //! Reads or generates the records, selects this process's part, and has them signed ahead of time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -36,6 +37,7 @@ pub struct Schedule {
     records: Box<dyn Iterator<Item = Result<TraceRecord>> + Send>,
     /// A record that was read, and belongs to the next batch.
     next_record: Option<TraceRecord>,
+    signing_clock: SigningClock,
     duration: Option<Duration>,
     warm_up_s: Option<u64>,
     region_count: u32,
@@ -48,8 +50,28 @@ pub(super) enum Batch {
     End(Result<RunDescription>),
 }
 
+/// The `at_us` of the key is the send time, and that of the record is the signing time.
 pub(super) type KeyedRecord = (RequestKey, TraceRecord);
 type SigningJob = (Vec<KeyedRecord>, Sender<Vec<Request>>);
+
+/// Gives the transactions of each account strictly increasing signing times, also where their send times are equal,
+/// because a cancel voids only orders with a smaller `valid_from`.
+#[derive(Default)]
+struct SigningClock {
+    at_us: u64,
+    /// The last signing time of each account, unless it is below `at_us`.
+    last_times_us: BTreeMap<u32, u64>,
+}
+
+impl SigningClock {
+    /// `at_us` must not decrease between calls.
+    fn assign_time(&mut self, account: u32, at_us: u64) -> u64 {
+        if std::mem::replace(&mut self.at_us, at_us) != at_us {
+            self.last_times_us.retain(|_, time_us| *time_us >= at_us);
+        }
+        *self.last_times_us.entry(account).and_modify(|time_us| *time_us += 1).or_insert(at_us)
+    }
+}
 
 /// Whether `part` sends the records of `account` in `region`. The parts of one shard count are disjoint
 /// and complete, and they split a region by account so that each account's order is kept.
@@ -119,7 +141,18 @@ impl Schedule {
             ..RunDescription::default()
         };
         let (warm_up_s, shares) = (options.warm_up, FairShareTracker::new(header.account_count));
-        Ok(Self { header, part, run, records, next_record: None, duration, warm_up_s, region_count, shares })
+        Ok(Self {
+            header,
+            part,
+            run,
+            records,
+            next_record: None,
+            signing_clock: SigningClock::default(),
+            duration,
+            warm_up_s,
+            region_count,
+            shares,
+        })
     }
 
     /// Returns the batches in order of time. The threads end when the receiver is dropped.
@@ -198,7 +231,7 @@ impl Schedule {
             let is_fair = !operation.is_read() && self.shares.record_transaction(account, at_us);
             batch.push((
                 RequestKey { at_us, region, account, is_cancel, is_fair_cancel: is_fair && is_cancel },
-                record,
+                TraceRecord { at_us: self.signing_clock.assign_time(account, at_us), ..record },
             ));
         }
         Ok((!batch.is_empty()).then_some(batch))
@@ -215,6 +248,13 @@ impl Schedule {
 mod tests {
     use super::*;
     use crate::Shard;
+
+    #[test]
+    fn signing_times_increase_strictly_for_each_account() {
+        let mut clock = SigningClock::default();
+        let records = [(0, 0), (1, 0), (0, 0), (0, 0), (0, 1), (1, 1), (0, 9)];
+        assert_eq!(records.map(|(account, at_us)| clock.assign_time(account, at_us)), [0, 0, 1, 2, 3, 1, 9]);
+    }
 
     #[test]
     fn shards_partition_the_records_and_keep_to_one_region() {

@@ -1,0 +1,127 @@
+//! Bounds the size of the state, and the open orders of one account.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_state::{KeyRange, State, VerifiedRange};
+use jonquil_types::{Address, PublicKey};
+
+use crate::cancel_log::CancelLog;
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::schema::{
+    CANCEL_LOG_KEY, ORDER_COUNT_TAG, ORDER_TAG, STATE_LIMITS_KEY, build_balance_key, build_balance_prefix,
+    build_order_count_key, decode_value,
+};
+use crate::{AssetId, DecodeError, QUOTE_ASSET, Query, RangeRequest};
+
+/// Existing accounts can receive new assets until the state exceeds its limit by that limit divided by this.
+pub const BALANCE_RESERVE_DIVISOR: u64 = 4;
+
+/// Parameters of the chain. A state without their entry has the default values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateLimits {
+    /// At this [`count_state_entries`], no order, trade key or account is created.
+    pub max_state_entries: u64,
+    /// Limit on the open orders of one account.
+    pub max_account_orders: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StateLimitsQuery;
+
+impl StateLimits {
+    /// These values are part of the rules: changing one changes the results of existing chains.
+    pub const DEFAULT: Self = Self { max_state_entries: 30_000_000, max_account_orders: 250_000 };
+    /// Rules version 1 has no limits.
+    pub(crate) const UNLIMITED: Self = Self { max_state_entries: u64::MAX, max_account_orders: u32::MAX };
+}
+
+impl Query for StateLimitsQuery {
+    type Answer = StateLimits;
+
+    fn get_ranges(&self) -> Vec<RangeRequest> {
+        vec![RangeRequest { range: KeyRange::for_key(STATE_LIMITS_KEY), limit: 1 }]
+    }
+
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<StateLimits, DecodeError> {
+        ranges[0].entries.first().map_or(Ok(StateLimits::DEFAULT), |(_, value)| decode_value(value))
+    }
+}
+
+/// Returns the entries that count toward `max_state_entries`: all but the pages of the cancel log, which a cancel
+/// must always be able to write.
+pub fn count_state_entries(state: &State) -> Result<u64, DecodeError> {
+    let cancel_log = state.get_value(CANCEL_LOG_KEY).map_or(Ok(CancelLog::EMPTY), decode_value)?;
+    Ok(state.get_entry_count() as u64 - cancel_log.count_pages())
+}
+
+impl Ledger<'_, '_> {
+    fn count_entries(&self) -> u64 {
+        self.overlay.get_entry_count() as u64 - self.cancel_log.count_pages()
+    }
+
+    pub(crate) fn is_state_full(&self) -> bool {
+        self.count_entries() >= self.limits.max_state_entries
+    }
+
+    fn has_account(&mut self, address: Address) -> bool {
+        let prefix = build_balance_prefix(address);
+        self.overlay.get_value(&build_balance_key(address, QUOTE_ASSET)).is_some()
+            || self.overlay.iter_prefix(&prefix, &prefix).next().is_some()
+    }
+
+    /// Whether `address` has an account, or the current transaction may create one.
+    pub(crate) fn can_have_account(&mut self, address: Address) -> bool {
+        !self.was_state_full || self.has_account(address)
+    }
+
+    /// Whether `address` has a balance of `asset`, or the current transaction may create one.
+    pub(crate) fn can_have_balance(&mut self, address: Address, asset: AssetId) -> bool {
+        let limit = self.limits.max_state_entries;
+        let is_within_reserve = self.count_entries().saturating_sub(limit) <= limit / BALANCE_RESERVE_DIVISOR;
+        (is_within_reserve && self.can_have_account(address))
+            || self.overlay.get_value(&build_balance_key(address, asset)).is_some()
+    }
+
+    /// Whether the account of the current transaction can have one more open order.
+    pub(crate) fn can_add_order(&self) -> bool {
+        let stored_count: u32 = self.get_entry(&build_order_count_key(self.account)).unwrap_or(0);
+        let order_count = stored_count.saturating_add_signed(self.order_count_change);
+        order_count < self.limits.max_account_orders && !self.is_state_full()
+    }
+
+    /// The changes of the current account are summed until its transaction ends, so a requote writes no count.
+    pub(crate) fn change_order_count(&mut self, owner: Address, change: i32) {
+        if owner == self.account {
+            self.order_count_change += change;
+        } else {
+            self.write_order_count_change(owner, change);
+        }
+    }
+
+    pub(crate) fn write_order_count_change(&mut self, owner: Address, change: i32) {
+        if change == 0 || self.is_version_1 {
+            return;
+        }
+        self.overlay.update_value(&build_order_count_key(owner), |bytes| {
+            let count: u32 = bytes.map_or(0, |bytes| decode_value(bytes).expect(SCHEMA_INVARIANT));
+            let count = count.checked_add_signed(change).expect("every open order is counted");
+            (count > 0).then(|| count.to_le_bytes())
+        });
+    }
+
+    /// Counts the orders that blocks of rules version 1 left open. Afterwards a state without a count has no
+    /// order, so the orders are read once in a chain's life.
+    pub(crate) fn initialize_order_counts(&mut self) {
+        if self.overlay.iter_prefix(&[ORDER_COUNT_TAG], &[ORDER_COUNT_TAG]).next().is_some() {
+            return;
+        }
+        let mut counts: Vec<(Address, i32)> = Vec::new();
+        for (key, _) in self.overlay.iter_prefix(&[ORDER_TAG], &[ORDER_TAG]) {
+            let owner = PublicKey(*key[1..].first_chunk().expect(SCHEMA_INVARIANT));
+            match counts.last_mut() {
+                Some((last_owner, count)) if *last_owner == owner => *count += 1,
+                _ => counts.push((owner, 1)),
+            }
+        }
+        counts.into_iter().for_each(|(owner, count)| self.write_order_count_change(owner, count));
+    }
+}

@@ -1,0 +1,106 @@
+//! The limits on the state, and removals by an account that cannot pay the fee.
+
+mod support;
+
+use jonquil_exchange::FailureReason::*;
+use jonquil_exchange::*;
+use jonquil_types::RulesVersion;
+use support::{Chain, build_cancel, build_order, build_replacement, get_address};
+
+const FEE: u64 = 10;
+
+fn build_transfer(recipient: u64, asset: AssetId) -> Operation {
+    Operation::Transfer { to: get_address(recipient), asset, amount: 1 }
+}
+
+/// Account 1 fills the state with asks. The accounts from 2 to 40 hold only the quote asset.
+fn build_full_chain() -> Chain {
+    let limits = StateLimits { max_state_entries: 100, ..StateLimits::DEFAULT };
+    let mut chain =
+        Chain::with_limits(0, limits, (1..=40).map(|account| (account, 0, 1000)).chain([(1, 1, 1000)]));
+    assert_eq!(chain.run_query(StateLimitsQuery), limits);
+    let receipts = chain.commit_operations((0..50).map(|id| (1, build_order(id, Side::Sell, 10 + id, 2))));
+    assert_eq!(receipts.last(), Some(&TooManyKeys.into()));
+    assert!((100..104).contains(&count_state_entries(&chain.state).unwrap()));
+    chain
+}
+
+#[test]
+fn full_state_creates_no_order_key_or_account() {
+    let mut chain = build_full_chain();
+    let (entry_count, grant) = (chain.state.get_entry_count(), Operation::GrantKey { key: get_address(3) });
+    let operations =
+        [(2, build_order(0, Side::Buy, 1, 1)), (2, grant.clone()), (2, build_transfer(99, 0)), (99, grant)];
+    assert_eq!(chain.commit_operations(operations), vec![TooManyKeys.into(); 4]);
+    chain.commit_timed(99, 1, Operation::CancelAll { market: None, from_order_id: 0 });
+    assert_eq!(chain.state.get_entry_count(), entry_count);
+}
+
+#[test]
+fn full_state_allows_fills_transfers_replacements_and_cancels() {
+    let mut chain = build_full_chain();
+    assert_eq!(chain.commit_timed(2, 0, build_order(0, Side::Buy, 10, 1)).get_fills().len(), 1);
+    let transfers =
+        [(3, 0), (3, 1), (4, 1), (5, 1)].map(|(recipient, asset)| (1, build_transfer(recipient, asset)));
+    assert_eq!(chain.commit_operations(transfers), vec![Receipt::EMPTY_SUCCESS; 4]);
+    let receipt = chain.commit_timed(2, 0, build_order(0, Side::Buy, 10, 5));
+    assert_eq!((receipt.get_fills().len(), receipt.is_incomplete()), (1, true));
+    assert_eq!(chain.commit_timed(1, 0, build_replacement(1, 100, 11)).get_failure_reason(), None);
+    chain.commit_timed(2, 2, build_cancel(7));
+    assert!(count_state_entries(&chain.state).unwrap() >= 100);
+
+    chain.commit_timed(1, 0, Operation::CancelAll { market: None, from_order_id: 0 });
+    for order_id in [7, 8] {
+        chain.commit_timed(2, 1, build_order(order_id, Side::Buy, 1, 1));
+    }
+    assert_eq!(chain.list_order_ids(2), [8]);
+}
+
+#[test]
+fn new_balances_of_existing_accounts_end_at_their_reserve() {
+    let mut chain = build_full_chain();
+    let receipts = chain.commit_operations((2..=40).map(|recipient| (1, build_transfer(recipient, 1))));
+    assert_eq!(receipts.last(), Some(&TooManyKeys.into()));
+    assert_eq!(chain.commit_timed(40, 0, build_order(0, Side::Buy, 10, 1)), TooManyKeys.into());
+    assert_eq!(chain.commit_timed(2, 0, build_order(0, Side::Buy, 10, 1)).get_fills().len(), 1);
+    assert_eq!(count_state_entries(&chain.state), Ok(100 + 100 / BALANCE_RESERVE_DIVISOR + 1));
+}
+
+#[test]
+fn account_limit_counts_the_orders_of_rules_version_1() {
+    let limits = StateLimits { max_account_orders: 3, ..StateLimits::DEFAULT };
+    let mut chain = Chain::with_limits(0, limits, [(1, 1, 100), (2, 0, 100)]);
+    let build_ask = |order_id| (1, build_order(order_id, Side::Sell, 1, 1));
+    chain.rules_version = RulesVersion::V1;
+    chain.commit_operations((0..4).map(build_ask));
+    chain.rules_version = RulesVersion::V2;
+    let purchase = (2, build_order(0, Side::Buy, 1, 1));
+    chain.commit_operations([(1, build_cancel(3)), build_ask(4), purchase, build_ask(5), build_ask(6)]);
+    assert_eq!(chain.list_order_ids(1), [1, 2, 5]);
+}
+
+#[test]
+fn removal_without_a_free_balance_pays_from_its_hold_or_is_prepaid() {
+    let mut chain = Chain::new(FEE, [(1, 0, 4 * FEE), (1, 1, 1)]);
+    let key = get_address(2);
+    let set_up =
+        [Operation::GrantKey { key }, build_order(1, Side::Sell, 99, 1), build_order(2, Side::Buy, FEE, 1)];
+    chain.commit_operations(set_up.map(|operation| (1, operation)));
+    let removals = [
+        Operation::RevokeKey { key },
+        build_cancel(1),
+        Operation::CancelAll { market: None, from_order_id: 0 },
+    ];
+    let fee_counts = removals.clone().map(|removal| {
+        assert_eq!(chain.commit_timed(1, 1, removal).get_failure_reason(), None);
+        chain.run_query(AccountQuery { address: get_address(0) }).get_balance(0).free / u128::from(FEE)
+    });
+    assert_eq!((fee_counts, chain.list_order_ids(1)), ([3, 3, 4], Vec::new()));
+
+    for account in [1, 99] {
+        let root = chain.compute_unchanged_root(&[account; 3]);
+        let block = chain.build_timed_block(removals.clone().map(|removal| (account, 2, removal)));
+        assert_eq!(chain.commit_block(&block), vec![InsufficientFee.into(); 3]);
+        assert_eq!(chain.state.get_root(), root);
+    }
+}

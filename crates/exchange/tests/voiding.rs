@@ -1,0 +1,161 @@
+//! Cancels that execute before the orders that they name.
+
+mod support;
+
+use jonquil_exchange::FailureReason::*;
+use jonquil_exchange::*;
+use jonquil_types::Timestamp;
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use support::{Chain, build_batch, build_cancel, build_order, build_replacement, get_address};
+
+const CANCEL_ALL: Operation = Operation::CancelAll { market: None, from_order_id: 0 };
+
+fn build_chain() -> Chain {
+    Chain::new(1, [(0, 0, 0), (1, 0, u64::MAX), (2, 0, u64::MAX)])
+}
+
+fn build_bid(order_id: u64) -> Operation {
+    build_order(order_id, Side::Buy, 1, 1)
+}
+
+fn list_permutations(length: usize) -> Vec<Vec<usize>> {
+    let Some(last) = length.checked_sub(1) else { return vec![Vec::new()] };
+    let insert_last = |shorter: Vec<_>| {
+        (0..length).map(move |index| [&shorter[..index], &[last], &shorter[index..]].concat())
+    };
+    list_permutations(last).into_iter().flat_map(insert_last).collect()
+}
+
+/// Returns the open order IDs after `operations`, which are in signing order, have executed in the order of `indexes`.
+fn execute_reordered(operations: &[Operation], indexes: &[usize]) -> Vec<OrderId> {
+    let mut chain = build_chain();
+    indexes.iter().for_each(|&index| _ = chain.commit_timed(1, index as u64, operations[index].clone()));
+    chain.list_order_ids(1)
+}
+
+/// Cancels the order IDs below `100 * batch_count`. The batches have the `valid_from` values from 1 up.
+fn commit_cancel_batches(chain: &mut Chain, batch_count: u64) {
+    let batches = (0..batch_count).map(|index| {
+        let items = Vec::from_iter((100 * index..100 * (index + 1)).map(build_cancel));
+        (1, 1 + index, build_batch(BatchMode::PerItem, &items))
+    });
+    chain.commit_block(&chain.build_timed_block(batches));
+}
+
+#[test]
+fn sequence_that_ends_with_a_cancel_leaves_no_order_in_any_execution_order() {
+    let replace = |order_id, new_order_id| build_replacement(order_id, new_order_id, 1);
+    let build_atomic = |items: &[_]| build_batch(BatchMode::AllOrNothing, items);
+    let sequences = [
+        vec![build_bid(1), replace(1, 2), replace(2, 3), replace(3, 4), build_cancel(4)],
+        vec![build_bid(1), replace(1, 2), replace(2, 1), replace(1, 1), build_cancel(1)],
+        vec![build_bid(1), build_cancel(1), build_bid(1), build_cancel(1)],
+        vec![build_bid(1), build_atomic(&[replace(1, 2), build_bid(3)]), replace(3, 1), CANCEL_ALL],
+        vec![build_bid(1), build_bid(2), build_batch(BatchMode::PerItem, &[1, 2].map(build_cancel))],
+    ];
+    for operations in sequences {
+        for indexes in list_permutations(operations.len()) {
+            assert_eq!(execute_reordered(&operations, &indexes), [0; 0], "{indexes:?} of {operations:?}");
+        }
+    }
+}
+
+#[test]
+fn only_a_matching_order_of_the_same_signer_with_a_smaller_valid_from_is_voided() {
+    let mut chain = build_chain();
+    let delegate = |operation: Operation| Payload {
+        delegation: Some(Delegation { account: get_address(1), grant_id: 1 }),
+        ..operation.into()
+    };
+    let build_ioc = |market, order_id| Operation::Place {
+        market,
+        order_id,
+        side: Side::Buy,
+        price: 1,
+        quantity: 1,
+        time_in_force: TimeInForce::Ioc,
+    };
+    chain.commit_timed(1, 0, Operation::GrantKey { key: get_address(2) });
+    chain.commit_timed(1, 10, build_cancel(1));
+    chain.commit_timed(1, 10, Operation::CancelAll { market: Some(1), from_order_id: 5 });
+    chain.commit_timed(1, 10, Operation::CancelAll { market: Some(MarketId::MAX), from_order_id: 0 });
+    chain.commit_timed(2, 10, delegate(build_cancel(2)));
+    let cases = [
+        (1, 9, build_ioc(0, 1).into(), true),
+        (1, 10, build_ioc(0, 1).into(), false),
+        (1, 9, build_ioc(1, 1).into(), false),
+        (1, 9, build_ioc(1, 5).into(), true),
+        (1, 9, build_ioc(0, 5).into(), false),
+        (1, 9, build_ioc(0, 2).into(), false),
+        (2, 9, delegate(build_ioc(0, 2)), true),
+        (2, 9, delegate(build_ioc(0, 1)), false),
+        (2, 9, build_ioc(0, 2).into(), false),
+    ];
+    for (index, (account, valid_from, payload, is_voided)) in cases.into_iter().enumerate() {
+        let receipt = chain.commit_timed(account, valid_from, payload);
+        assert_eq!(receipt.get_failure_reason(), is_voided.then_some(OrderNotFound), "case {index}");
+    }
+}
+
+#[test]
+fn voided_replacement_cancels_its_old_order_but_not_a_later_one_with_that_id() {
+    let replace = |new_order_id, price| build_replacement(1, new_order_id, price);
+    assert_eq!(execute_reordered(&[build_bid(1), replace(2, 2), build_cancel(2)], &[0, 2, 1]), [0; 0]);
+    assert_eq!(execute_reordered(&[build_bid(1), replace(1, 2), replace(1, 3)], &[0, 2, 1]), [1]);
+    assert_eq!(
+        execute_reordered(&[build_bid(1), replace(2, 2), CANCEL_ALL, build_bid(1)], &[0, 2, 3, 1]),
+        [1]
+    );
+}
+
+#[test]
+fn aborted_batch_voids_with_all_of_its_items_and_a_voided_order_aborts_its_batch() {
+    let mut chain = build_chain();
+    let cancels = build_batch(BatchMode::AllOrNothing, &[1, 2].map(build_cancel));
+    assert_eq!(
+        chain.commit_timed(1, 10, cancels),
+        Receipt::BatchAborted { item_index: 0, reason: OrderNotFound }
+    );
+    let bids = [3, 2, 1].map(build_bid);
+    let receipt = chain.commit_timed(1, 9, build_batch(BatchMode::AllOrNothing, &bids));
+    assert_eq!(receipt, Receipt::BatchAborted { item_index: 1, reason: OrderNotFound });
+    chain.commit_timed(1, 9, build_batch(BatchMode::PerItem, &bids));
+    assert_eq!(chain.list_order_ids(1), [3]);
+    chain.commit_timed(1, 11, build_batch(BatchMode::PerItem, &[CANCEL_ALL, build_bid(1)]));
+    assert_eq!(chain.list_order_ids(1), [1]);
+}
+
+#[test]
+fn long_log_is_exact_within_the_limit_on_page_reads() {
+    let mut chain = build_chain();
+    commit_cancel_batches(&mut chain, 1200);
+    assert_eq!(chain.commit_timed(1, 0, build_bid(0)), OrderNotFound.into());
+    let orders = [(0, 200_000), (0, 200_001), (1200, 0)];
+    let block =
+        chain.build_timed_block(orders.map(|(valid_from, order_id)| (1, valid_from, build_bid(order_id))));
+    let reasons = Vec::from_iter(chain.commit_block(&block).iter().map(Receipt::get_failure_reason));
+    assert_eq!(reasons, [None, Some(WorkLimit), None]);
+}
+
+#[test]
+fn log_expires_with_the_validity_window_at_bounded_work_per_block() {
+    const SIGNER_COUNT: u64 = 1000;
+    let mut chain = Chain::new(0, (0..=SIGNER_COUNT).map(|account| (account, 0, 1)));
+    let count_pages =
+        |chain: &Chain| chain.state.get_entry_count() as u64 - count_state_entries(&chain.state).unwrap();
+    let commit_empty_blocks = |chain: &mut Chain| {
+        [(); 6].map(|()| {
+            chain.commit_block(&chain.build_raw_block(Vec::new()));
+            count_pages(chain)
+        })
+    };
+    chain.commit_block(&chain.build_timed_block((1..=SIGNER_COUNT).map(|account| (account, 1, CANCEL_ALL))));
+    commit_cancel_batches(&mut chain, 1);
+    let page_count = SIGNER_COUNT + 100 / CANCEL_LOG_PAGE_LENGTH as u64;
+
+    chain.time = Timestamp(0) + MAX_VALIDITY_WINDOW;
+    assert_eq!(commit_empty_blocks(&mut chain), [page_count; 6]);
+    chain.time = Timestamp(1) + MAX_VALIDITY_WINDOW;
+    let page_counts = commit_empty_blocks(&mut chain);
+    assert!(page_counts[0] >= SIGNER_COUNT - 256 && page_counts[5] == 0, "{page_counts:?}");
+}
