@@ -186,10 +186,19 @@ class Cluster(Network):
         self.stop_load()
         self.kill_nodes(list(self.processes))
 
-    def save_disk(self, node: int) -> None:
+    def save_disk(self, node: int, is_volume_snapshot: bool = False) -> None:
+        """A volume snapshot keeps the identity of the vote marker, so only peers can reveal its restore."""
+
+        def copy_file(source: str, destination: str) -> None:
+            if is_volume_snapshot and Path(source).parent.name == "votes.marker":
+                Path(destination).hardlink_to(source)
+            else:
+                shutil.copy2(source, destination)
+
         self.send_signal([node], signal.SIGSTOP)
         time.sleep(0.1)
-        shutil.copytree(self.get_data_directory(node), self.get_home(node) / "saved-data")
+        saved_directory = self.get_home(node) / "saved-data"
+        shutil.copytree(self.get_data_directory(node), saved_directory, copy_function=copy_file)
         self.send_signal([node], signal.SIGCONT)
 
     def erase_disk(self, node: int) -> None:

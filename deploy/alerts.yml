@@ -44,4 +44,4 @@ groups:
       - alert: RollbackDetected
         expr: jonquil_rollbacks_detected_total > 0
         annotations:
-          summary: The vote log was lost or old, or the key runs on two nodes.
+          summary: The vote log was lost, copied or old, or the key runs on two nodes.

@@ -40,6 +40,8 @@ pub(crate) struct Signer {
     /// Includes what is not durable yet.
     state: SigningState,
     is_stopped: bool,
+    /// Whether this process has logged the current rollback. A start on a copied log only assumes one.
+    is_rollback_logged: bool,
     awaiting_block_log: VecDeque<WaitingWrite>,
     awaiting_vote_log: VecDeque<(u64, SignedMessage)>,
     vote_log_sequence: u64,
@@ -69,6 +71,7 @@ impl Signer {
             released_votes: state.votes.clone(),
             state,
             is_stopped: false,
+            is_rollback_logged: false,
             awaiting_block_log: VecDeque::new(),
             awaiting_vote_log: VecDeque::new(),
             vote_log_sequence: 0,
@@ -189,12 +192,14 @@ impl Signer {
         self.state.vote_bound = self.state.vote_bound.max(certified_height + 2);
         self.state.proposal_bound = self.state.proposal_bound.max(certified_height + 3);
         (self.state.is_rolled_back, self.state.bound_epoch) = (false, self.epoch);
+        self.is_rollback_logged = false;
         self.queue_write(0, None);
     }
 
     /// Makes the knowledge of a rollback durable, since the peer that revealed it may not do so again.
     pub(crate) fn record_rollback(&mut self) {
-        if !std::mem::replace(&mut self.state.is_rolled_back, true) {
+        self.state.is_rolled_back = true;
+        if !std::mem::replace(&mut self.is_rollback_logged, true) {
             self.queue_write(0, None);
         }
     }

@@ -2,12 +2,32 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{IoContext, StorageResult};
 
 const LOCK_FILE_NAME: &str = "lock";
+
+/// What distinguishes a file from its copies. It survives a rename, a change of owner, a remount and a reboot,
+/// which rules out the change time and the device number.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FileIdentity {
+    pub(crate) inode_number: u64,
+    /// Since the Unix epoch, if the file system reports it. ext4 reuses an inode number at once.
+    pub(crate) birth_time_nanos: Option<u64>,
+}
+
+impl FileIdentity {
+    /// A kernel upgrade can make a file system report birth times, so a missing one matches any.
+    pub(crate) fn is_same_file(self, other: Self) -> bool {
+        self.inode_number == other.inode_number
+            && self.birth_time_nanos.zip(other.birth_time_nanos).is_none_or(|(own, other)| own == other)
+    }
+}
 
 /// A directory tree. Paths are relative and separated by `/`; the root directory is `""`.
 /// Creating, renaming and removing a file are durable only after `sync_directory`.
@@ -18,6 +38,7 @@ pub trait Disk: Send + Sync {
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
     /// Opens a file for reading. The handle stays valid after the file is renamed or removed.
     fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
+    fn get_identity(&self, path: &str) -> io::Result<FileIdentity>;
     /// Returns the names of the files in `directory`, in ascending order.
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>>;
     /// Atomically replaces `to`, which is in the same directory as `from`.
@@ -83,6 +104,13 @@ impl Disk for FileSystemDisk {
 
     fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         Ok(Box::new(File::open(self.root.join(path))?))
+    }
+
+    fn get_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        let metadata = fs::metadata(self.root.join(path))?;
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let birth_time_nanos = birth_time.map(|time| time.as_nanos() as u64);
+        Ok(FileIdentity { inode_number: metadata.ino(), birth_time_nanos })
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {

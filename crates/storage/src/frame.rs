@@ -39,6 +39,7 @@ pub(crate) struct FrameReader {
     file: Box<dyn DiskFile>,
     path: String,
     size: u64,
+    version: u32,
 }
 
 fn encode_header(offset: u64, fields: [u32; 2]) -> HeaderBytes {
@@ -157,7 +158,7 @@ impl FrameReader {
     pub fn open_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
         let file = disk.open_file(path).add_context("open", path)?;
         let size = file.get_size().add_context("open", path)?;
-        let reader = Self { file, path: path.to_owned(), size };
+        let reader = Self { file, path: path.to_owned(), size, version: format.version };
         let [magic, version] = reader.read_header(0)?;
         if magic.to_le_bytes() != format.magic {
             return Err(reader.build_damage_error("the magic number is of another file type".to_owned()));
@@ -166,7 +167,7 @@ impl FrameReader {
             let supported_version = format.version;
             return Err(StorageError::UnsupportedVersion { path: reader.path, version, supported_version });
         }
-        Ok(reader)
+        Ok(Self { version, ..reader })
     }
 
     /// Reads a file that `FrameWriter::replace_file` wrote.
@@ -188,6 +189,10 @@ impl FrameReader {
 
     pub fn get_path(&self) -> &str {
         &self.path
+    }
+
+    pub fn get_version(&self) -> u32 {
+        self.version
     }
 
     pub fn read_payload(&self, offset: u64) -> StorageResult<Vec<u8>> {

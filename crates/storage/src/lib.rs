@@ -15,6 +15,7 @@ mod frame;
 #[cfg(feature = "simulation")]
 mod simulated_disk;
 mod vote_log;
+mod vote_marker;
 
 pub use block_log::{
     BackfillWriter, BlockLog, BlockReader, CommitExtents, DEFAULT_SEGMENT_BYTES, StoredCommit,
@@ -23,9 +24,10 @@ pub use block_log::{
 pub use chain_marker::bind_chain;
 pub use change_proofs::ChangeProofStore;
 pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, CheckpointWriter};
-pub use disk::{Disk, DiskFile, FileSystemDisk};
+pub use disk::{Disk, DiskFile, FileIdentity, FileSystemDisk};
 pub use error::{StorageError, StorageResult, discard_damage};
 pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
 #[cfg(feature = "simulation")]
 pub use simulated_disk::SimulatedDisk;
 pub use vote_log::{VOTE_LOG_PATH, VoteLog, VoteLogContent};
+pub use vote_marker::VOTE_MARKER_DIRECTORY;

@@ -8,13 +8,15 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::disk::{Disk, DiskFile, get_parent_directory};
+use crate::disk::{Disk, DiskFile, FileIdentity, get_parent_directory};
 use crate::error::MEDIA_ERROR_CODE;
 
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Default)]
 struct Inode {
+    /// Unique among the files of a disk and of its copies. It stands for an inode number with a birth time.
+    number: u64,
     /// Shared with snapshots until either side changes it.
     bytes: Arc<Vec<u8>>,
     synced_size: usize,
@@ -36,6 +38,7 @@ struct DiskState {
     unsynced_operations: Vec<DirectoryOperation>,
     /// Incremented by a power loss, which invalidates all open files.
     generation: u64,
+    last_inode_number: u64,
     operation_count: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
@@ -55,8 +58,8 @@ fn build_io_error() -> io::Error {
     io::Error::from_raw_os_error(MEDIA_ERROR_CODE)
 }
 
-fn build_synced_inode(bytes: Arc<Vec<u8>>) -> SharedInode {
-    Arc::new(Mutex::new(Inode { synced_size: bytes.len(), bytes }))
+fn build_synced_inode(number: u64, bytes: Arc<Vec<u8>>) -> SharedInode {
+    Arc::new(Mutex::new(Inode { number, synced_size: bytes.len(), bytes }))
 }
 
 impl Inode {
@@ -87,6 +90,14 @@ impl DirectoryOperation {
         files.extend(self.link.clone());
     }
 
+    /// A file has one name, so a rename also removes the name that a lost earlier rename left.
+    fn persist_in(&self, durable_files: &mut Namespace) {
+        if let Some((_, linked_inode)) = &self.link {
+            durable_files.retain(|_, inode| !Arc::ptr_eq(inode, linked_inode));
+        }
+        self.apply_to(durable_files);
+    }
+
     fn is_in_directory(&self, directory: &str) -> bool {
         let path = self.unlinked_path.as_ref().or(self.link.as_ref().map(|(path, _)| path));
         path.is_some_and(|path| get_parent_directory(path) == directory)
@@ -115,6 +126,11 @@ impl DiskState {
         Ok(())
     }
 
+    fn create_inode(&mut self, bytes: Arc<Vec<u8>>) -> SharedInode {
+        self.last_inode_number += 1;
+        build_synced_inode(self.last_inode_number, bytes)
+    }
+
     fn get_inode(&self, path: &str) -> io::Result<SharedInode> {
         self.files.get(path).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
@@ -133,13 +149,48 @@ impl SimulatedDisk {
         Arc::new(self.clone())
     }
 
-    /// Returns an independent disk with the current files, all durable, and no fault. Copies no file data.
+    /// Returns an independent disk with the current files, all durable, and no fault. As in a snapshot of a
+    /// volume, the files keep their identities. Copies no file data.
     pub fn take_snapshot(&self) -> Self {
-        let copy_file = |(path, inode): (&String, &SharedInode)| {
-            (path.clone(), build_synced_inode(inode.lock().bytes.clone()))
+        self.clone_files(0)
+    }
+
+    /// Like `take_snapshot`, but each file gets a new identity, as from `cp -r` to a new directory.
+    pub fn copy_files(&self) -> Self {
+        let last_inode_number = self.0.lock().last_inode_number;
+        self.clone_files(last_inode_number)
+    }
+
+    fn clone_files(&self, inode_number_offset: u64) -> Self {
+        let clone_file = |(path, inode): (&String, &SharedInode)| {
+            let inode = inode.lock();
+            (path.clone(), build_synced_inode(inode.number + inode_number_offset, inode.bytes.clone()))
         };
-        let files: Namespace = self.0.lock().files.iter().map(copy_file).collect();
-        Self(Arc::new(Mutex::new(DiskState { durable_files: files.clone(), files, ..DiskState::default() })))
+        let state = self.0.lock();
+        let files: Namespace = state.files.iter().map(clone_file).collect();
+        let (durable_files, last_inode_number) =
+            (files.clone(), state.last_inode_number + inode_number_offset);
+        Self(Arc::new(Mutex::new(DiskState {
+            files,
+            durable_files,
+            last_inode_number,
+            ..DiskState::default()
+        })))
+    }
+
+    /// Durably writes the files of `backup` over this disk, as `cp -r` into an existing directory does:
+    /// existing files keep their identities, and no file is removed.
+    pub fn overwrite_files(&self, backup: &Self) {
+        let backup_files = backup.0.lock().files.clone();
+        let state = &mut *self.0.lock();
+        for (path, backup_inode) in backup_files {
+            let bytes = backup_inode.lock().bytes.clone();
+            let inode = state.get_inode(&path).unwrap_or_else(|_| state.create_inode(Arc::default()));
+            state.durable_files.insert(path.clone(), inode.clone());
+            state.files.insert(path, inode.clone());
+            let inode = &mut *inode.lock();
+            (inode.synced_size, inode.bytes) = (bytes.len(), bytes);
+        }
     }
 
     /// Keeps a random subset of the unsynced directory operations and sectors, tears file tails,
@@ -148,7 +199,7 @@ impl SimulatedDisk {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let state = &mut *self.0.lock();
         for operation in state.unsynced_operations.drain(..).filter(|_| rng.random()) {
-            operation.apply_to(&mut state.durable_files);
+            operation.persist_in(&mut state.durable_files);
         }
         for inode in state.durable_files.values_mut() {
             inode.lock().lose_unsynced_data(&mut rng);
@@ -216,7 +267,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
-        let inode = SharedInode::default();
+        let inode = self.0.lock().create_inode(Arc::default());
         self.0.lock().change_directory(None, Some((path, inode.clone())))?;
         Ok(self.build_handle(inode))
     }
@@ -224,6 +275,13 @@ impl Disk for SimulatedDisk {
     fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         let inode = self.0.lock().get_inode(path)?;
         Ok(self.build_handle(inode))
+    }
+
+    fn get_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        Ok(FileIdentity {
+            inode_number: self.0.lock().get_inode(path)?.lock().number,
+            birth_time_nanos: None,
+        })
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -250,7 +308,7 @@ impl Disk for SimulatedDisk {
         for operation in
             state.unsynced_operations.extract_if(.., |operation| operation.is_in_directory(directory))
         {
-            operation.apply_to(&mut state.durable_files);
+            operation.persist_in(&mut state.durable_files);
         }
         Ok(())
     }

@@ -3,14 +3,16 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::SigningState;
 
-use crate::disk::Disk;
+use crate::disk::{Disk, FileIdentity};
 use crate::error::{IoContext, StorageError, StorageResult};
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES};
+use crate::vote_marker::VoteMarker;
 
 pub const VOTE_LOG_PATH: &str = "votes.log";
-const FORMAT: FileFormat = FileFormat { magic: *b"JQVL", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: *b"JQVL", version: 2 };
 /// Small enough that freeing the replaced file takes no noticeable time.
 const ROTATION_BYTES: u64 = 1 << 20;
 
@@ -21,13 +23,39 @@ pub enum VoteLogContent {
     Missing,
     /// A frame that was fsynced is unreadable.
     Damaged,
+    /// The log was written in another directory, where its key may have signed more. Appending this state
+    /// adopts the log.
+    Copied(SigningState),
+    /// `SigningState::is_rolled_back` is set if the log is known to be old.
     Intact(SigningState),
+}
+
+/// Precedes the state in each frame. A log that no node has opened, or one of version 1, has the default.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct MarkerReference {
+    identity: Option<FileIdentity>,
+    sequence: u64,
 }
 
 pub struct VoteLog {
     disk: Arc<dyn Disk>,
-    /// `None` until the first append to a missing or damaged log.
+    /// `None` until the first append, and after a failed one.
     writer: Option<FrameWriter>,
+    /// `None` until the first append, unless the log belongs to an existing marker.
+    marker: Option<VoteMarker>,
+    /// The sequence number of the last frame.
+    sequence: u64,
+}
+
+impl VoteLogContent {
+    /// Returns the state that a node starts from. That of a copy keeps its votes and its lock.
+    pub fn into_signing_state(self) -> Option<SigningState> {
+        match self {
+            Self::Missing | Self::Damaged => None,
+            Self::Copied(state) => Some(SigningState { is_rolled_back: true, ..state }),
+            Self::Intact(state) => Some(state),
+        }
+    }
 }
 
 impl VoteLog {
@@ -35,20 +63,25 @@ impl VoteLog {
     pub fn create_for_new_key(disk: &dyn Disk) -> StorageResult<()> {
         disk.create_directory("").add_context("create the directory of", VOTE_LOG_PATH)?;
         match disk.open_file(VOTE_LOG_PATH) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                FrameWriter::replace_file(disk, VOTE_LOG_PATH, FORMAT, &SigningState::default()).map(drop)
-            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => FrameWriter::replace_file(
+                disk,
+                VOTE_LOG_PATH,
+                FORMAT,
+                &<(MarkerReference, SigningState)>::default(),
+            )
+            .map(drop),
             result => {
                 result.and(Err(io::ErrorKind::AlreadyExists.into())).add_context("create", VOTE_LOG_PATH)
             }
         }
     }
 
-    /// Reads the log. An intact state is durable on return. A missing or damaged log stays so until the
-    /// first append, so a crash before the rollback bounds are known cannot hide the loss.
+    /// Reads the log. An intact state is durable on return. A missing, damaged or copied log stays so until
+    /// the first append, so a crash before the rollback bounds are known cannot hide the loss.
     pub fn open_log(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
-        let content = match read_last_state(&*disk) {
-            Ok(state) => VoteLogContent::Intact(state),
+        let mut log = Self { disk, writer: None, marker: None, sequence: 0 };
+        let content = match read_last_frame(&*log.disk) {
+            Ok((reference, state)) => log.check_marker(reference, state)?,
             Err(error) if error.is_missing_file() => VoteLogContent::Missing,
             Err(error @ StorageError::Damaged { .. }) => {
                 tracing::warn!("{error}");
@@ -56,7 +89,6 @@ impl VoteLog {
             }
             Err(error) => return Err(error),
         };
-        let mut log = Self { disk, writer: None };
         // Rewriting drops a torn tail, and persists a frame that so far was only in the page cache.
         if let VoteLogContent::Intact(state) = &content {
             log.append_state(state)?;
@@ -64,22 +96,53 @@ impl VoteLog {
         Ok((log, content))
     }
 
+    /// Finds the marker that the last frame refers to, and classifies the state of that frame.
+    fn check_marker(
+        &mut self,
+        reference: MarkerReference,
+        mut state: SigningState,
+    ) -> StorageResult<VoteLogContent> {
+        let MarkerReference { identity, sequence } = reference;
+        let markers = VoteMarker::list_markers(&*self.disk)?;
+        self.marker =
+            identity.and_then(|own| markers.iter().copied().find(|it| it.identity.is_same_file(own)));
+        let newest_marker = self.marker.or(markers.into_iter().max_by_key(|marker| marker.sequence));
+        self.sequence = newest_marker.map_or(sequence, |marker| marker.sequence.max(sequence));
+        if self.sequence > sequence {
+            tracing::warn!(
+                "{VOTE_LOG_PATH} is rolled back: it ends at frame {sequence} of {}",
+                self.sequence
+            );
+            state.is_rolled_back = true;
+        }
+        let is_copied = identity.is_some() && self.marker.is_none();
+        Ok(if is_copied && !state.is_rolled_back {
+            VoteLogContent::Copied(state)
+        } else {
+            VoteLogContent::Intact(state)
+        })
+    }
+
     /// Returns once `state` is durable.
     pub fn append_state(&mut self, state: &SigningState) -> StorageResult<()> {
+        let marker = self.marker.map_or_else(|| VoteMarker::create_marker(&*self.disk), Ok)?;
+        let marker = self.marker.insert(marker);
+        self.sequence = self.sequence.saturating_add(1);
+        let frame = (MarkerReference { identity: Some(marker.identity), sequence: self.sequence }, state);
         let writer = match self.writer.take() {
             Some(mut writer) if writer.get_size() < ROTATION_BYTES => {
-                writer.append_value(state)?;
+                writer.append_value(&frame)?;
                 writer.sync_data()?;
                 writer
             }
-            _ => FrameWriter::replace_file(&*self.disk, VOTE_LOG_PATH, FORMAT, state)?,
+            _ => FrameWriter::replace_file(&*self.disk, VOTE_LOG_PATH, FORMAT, &frame)?,
         };
         self.writer = Some(writer);
-        Ok(())
+        marker.set_sequence(&*self.disk, self.sequence)
     }
 }
 
-fn read_last_state(disk: &dyn Disk) -> StorageResult<SigningState> {
+fn read_last_frame(disk: &dyn Disk) -> StorageResult<(MarkerReference, SigningState)> {
     let reader = FrameReader::open_file(disk, VOTE_LOG_PATH, FORMAT)?;
     let mut last_offset = HEADER_BYTES;
     let end_offset = reader.scan_frames(|offset, _| {
@@ -91,5 +154,8 @@ fn read_last_state(disk: &dyn Disk) -> StorageResult<SigningState> {
             .build_damage_error(format!("the frame at offset {end_offset} is invalid and not the last")));
     }
     // The first frame is created atomically and cannot tear, so a log without a valid frame fails here.
-    reader.read_value(last_offset)
+    match reader.get_version() {
+        1 => Ok((MarkerReference::default(), reader.read_value(last_offset)?)),
+        _ => reader.read_value(last_offset),
+    }
 }

@@ -176,10 +176,13 @@ pub fn boot_workers<A: Application>(
     tracing::info!(%height, %checkpoint_height, open_ms, checkpoint_ms, replay_ms, "recovered the chain from the disk");
     discard_unusable_data(&checkpoints, checkpoint_height, &mut block_log, height)?;
 
-    let signing_state = match vote_log_content {
-        VoteLogContent::Intact(state) => Some(state),
-        VoteLogContent::Missing | VoteLogContent::Damaged => None,
-    };
+    if matches!(vote_log_content, VoteLogContent::Copied(_)) {
+        tracing::warn!(
+            "the vote log is a copy and may be old, so this node signs nothing until a quorum of other validators \
+             answers; if it was moved on purpose, see `jonquil recover adopt-vote-log --help`"
+        );
+    }
+    let signing_state = vote_log_content.into_signing_state();
     let undecided_blocks = read_undecided_blocks(&block_log, &cursor, signing_state.as_ref())?;
     let ChainCursor { history_start, recent_blocks, mut mempool, .. } = cursor;
     let committed_state = execution.get_shared_state().clone();

@@ -1,8 +1,8 @@
 //! Draws the faults of a run one after another, and applies them.
 //!
 //! Any number of nodes may crash, pause or be cut off. Loss of fsynced data stays within `f`, together
-//! with the liars, as `docs/protocol.md` requires. Only empty disks may exceed it: they are always
-//! detected, so they may cost progress but never safety.
+//! with the liars, as `docs/protocol.md` requires. Only empty and copied disks may exceed it: they are
+//! always detected, so they may cost progress but never safety.
 
 use std::time::Duration;
 
@@ -222,7 +222,12 @@ impl Simulation<'_> {
                 node.write_fault = Some((fault, until));
             }
             Fault::OldDisk => {
-                self.scheduler.schedule_at(until, Task::RollBack(index, node.disk.take_snapshot()))
+                self.scheduler.schedule_at(until, Task::RollBack(index, node.disk.take_snapshot(), fault))
+            }
+            // The copy of a home that has never run is not detected.
+            Fault::CopiedDisk if node.process.is_none() => {}
+            Fault::CopiedDisk => {
+                self.scheduler.schedule_at(until, Task::RollBack(index, node.disk.copy_files(), fault))
             }
             Fault::EmptyDisk | Fault::EmptyDiskBeyondBudget => {
                 self.roll_back_disk(index, SimulatedDisk::new(), fault)
@@ -255,8 +260,9 @@ impl Simulation<'_> {
     pub fn try_mark_damage(&mut self, node: NodeIndex, fault: Fault) -> bool {
         let mut impaired = self.list_impaired();
         impaired.insert(self.nodes[node].validator);
-        let is_allowed =
-            self.healing.is_none() && (self.is_tolerated(&impaired) || fault == Fault::EmptyDiskBeyondBudget);
+        let may_exceed_budget = fault == Fault::EmptyDiskBeyondBudget
+            || fault == Fault::CopiedDisk && self.plan.has_fault(Fault::EmptyDiskBeyondBudget);
+        let is_allowed = self.healing.is_none() && (self.is_tolerated(&impaired) || may_exceed_budget);
         if is_allowed {
             // A process that survives a bit flip may still be running on an old vote log.
             self.nodes[node].damage.get_or_insert_default().has_booted = false;

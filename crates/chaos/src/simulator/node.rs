@@ -280,7 +280,8 @@ impl Simulation<'_> {
         let stored_vote = signing_state.as_ref().and_then(|state| state.votes.last());
         let stored_vote = stored_vote.map(|signed| signed.vote.get_position());
         if self.nodes[index].damage.is_some() {
-            let witnesses = signing_state.as_ref().map(|_| self.list_witnesses(validator, stored_vote));
+            let trusted_state = signing_state.as_ref().filter(|state| !state.is_rolled_back);
+            let witnesses = trusted_state.map(|_| self.list_witnesses(validator, stored_vote));
             self.nodes[index].damage = Some(Damage { has_booted: true, vote_height, witnesses });
         } else {
             let has_votes = signing_state.is_some() && stored_vote >= sent_vote;

@@ -63,6 +63,7 @@ pub enum Fault {
     PowerLossAtWrite,
     OldDisk,
     OldDiskWhenLocked,
+    CopiedDisk,
     EmptyDisk,
     EmptyDiskBeyondBudget,
     BitFlip,

@@ -27,7 +27,7 @@ pub(super) enum Task {
     Restart(NodeIndex),
     Resume(NodeIndex),
     /// Replaces the node's disk with this earlier copy.
-    RollBack(NodeIndex, SimulatedDisk),
+    RollBack(NodeIndex, SimulatedDisk, super::Fault),
     InjectFault,
     Heal,
     StepClient,

@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
-use jonquil_storage::VOTE_LOG_PATH;
+use jonquil_storage::{SimulatedDisk, VOTE_LOG_PATH};
 use jonquil_types::{Ballot, Height, MonotonicTime, SignedVote, Vote, VoteKind};
 
 use super::network::{LinkEffect, LinkRule};
@@ -154,6 +154,49 @@ fn send_precommit_after_truncation(simulation: &mut Simulation, edit_node: fn(&m
     assert_eq!(durable.commit_height + 1, precommit.vote.height);
     assert!(!durable.bodies.contains(&precommit.vote.ballot.get_block_id().unwrap()));
     Ok(())
+}
+
+/// Nodes 0 to 2 commit while node 3 is down. Then node 2 stays down, and node 3 returns together with nodes 0
+/// and 1, whose disks `restore_disk` builds from the current disk and an older snapshot.
+fn restore_two_disks(
+    simulation: &mut Simulation,
+    restore_disk: fn(&SimulatedDisk, SimulatedDisk) -> SimulatedDisk,
+) -> Checked {
+    simulation.nodes[3].is_excluded = true;
+    simulation.stop_process(3, false);
+    simulation.run_until(|it| it.checker.get_height() >= INITIAL_HEIGHT + 4)?;
+    let snapshots = [0, 1].map(|index| simulation.nodes[index].disk.take_snapshot());
+    simulation.run_until(|it| it.checker.get_height() >= INITIAL_HEIGHT + 12)?;
+    (simulation.nodes[2].is_excluded, simulation.nodes[3].is_excluded) = (true, false);
+    (0..VALIDATOR_COUNT).for_each(|index| simulation.stop_process(index, false));
+    for (node, snapshot) in simulation.nodes.iter_mut().zip(snapshots) {
+        (node.disk, node.damage) = (restore_disk(&node.disk, snapshot), Some(Damage::default()));
+    }
+    let end_time = simulation.scheduler.now + Duration::from_secs(30);
+    simulation.run_until(|it| it.scheduler.now >= end_time)?;
+    assert!((0..2).all(|index| simulation.get_process_mut(index).durable.signing_state.is_rolled_back));
+    Ok(())
+}
+
+#[test]
+fn two_disks_restored_from_file_copies_stall() {
+    assert_script_result(None, |it| restore_two_disks(it, |_, snapshot| snapshot.copy_files()));
+}
+
+#[test]
+fn two_disks_restored_in_place_stall() {
+    assert_script_result(None, |it| {
+        restore_two_disks(it, |disk, snapshot| {
+            disk.overwrite_files(&snapshot);
+            disk.clone()
+        })
+    });
+}
+
+/// No node can detect this rollback, so it counts toward `f`.
+#[test]
+fn two_disks_restored_from_volume_snapshots_fork() {
+    assert_script_result(Some(ViolationKind::Fork), |it| restore_two_disks(it, |_, snapshot| snapshot));
 }
 
 #[test]

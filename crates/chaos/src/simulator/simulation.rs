@@ -178,7 +178,7 @@ impl<'a> Simulation<'a> {
             Task::RefreshSessions => self.refresh_sessions(),
             Task::Restart(node) => self.start_process(node)?,
             Task::Resume(node) => self.resume_process(node)?,
-            Task::RollBack(node, disk) => self.roll_back_disk(node, disk, Fault::OldDisk),
+            Task::RollBack(node, disk, fault) => self.roll_back_disk(node, disk, fault),
             Task::InjectFault => self.inject_next_fault(),
             Task::Heal => self.heal_quorum(),
             Task::StepClient if let Some(mut measurement) = self.measurement.take() => {

@@ -30,6 +30,20 @@ pub enum RecoverCommand {
         #[arg(long)]
         json: bool,
     },
+    /// Accept the vote log of a home that was moved on purpose. Never use it on a backup
+    ///
+    /// A node treats a copied vote log as rolled back. This command states that the copy was made after the
+    /// validator last ran, and that the original will never run again. If that is false, the validator can
+    /// sign conflicting votes.
+    #[command(after_help = "Example:\n  jonquil recover adopt-vote-log --home /var/lib/jonquil")]
+    AdoptVoteLog {
+        /// New home directory of the validator
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Print the intact vote log of a stopped validator as JSON, for `recover vote-log`. It has no secret
     #[command(after_help = "Example:\n  jonquil recover export-votes --home /var/lib/jonquil > alpha.votes")]
     ExportVotes {
@@ -75,6 +89,7 @@ impl StoppedNode {
 pub fn run_recover(command: RecoverCommand) -> Result<()> {
     match command {
         RecoverCommand::Prune { home, keep_blocks, json } => prune::prune_blocks(&home, keep_blocks, json),
+        RecoverCommand::AdoptVoteLog { home, json } => vote_log::adopt_vote_log(&home, json),
         RecoverCommand::ExportVotes { home } => vote_log::export_votes(&home),
         RecoverCommand::VoteLog { home, from, json } => vote_log::rebuild_vote_log(&home, &from, json),
     }

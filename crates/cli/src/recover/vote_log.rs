@@ -1,4 +1,5 @@
-//! Rebuilds a lost vote log from the logs that remain. `journal/lost-vote-logs.md` has the argument.
+//! Adopts a moved vote log, or rebuilds a lost one from the logs that remain. `journal/lost-vote-logs.md`
+//! has the argument for the rebuild.
 //!
 //! The exporters intersect every quorum. So no certificate exists above their newest height and round,
 //! and their highest lock is for the block that may have committed at that height. If that block changes
@@ -62,6 +63,20 @@ fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Optio
     Ok(block.get_metadata().validator_change.as_ref().map(|signed| signed.change.clone()))
 }
 
+pub fn adopt_vote_log(home: &Path, is_json: bool) -> Result<()> {
+    let (mut log, content) = VoteLog::open_log(StoppedNode::open_home(home)?.disk)?;
+    let state = match content {
+        VoteLogContent::Copied(state) | VoteLogContent::Intact(state) if !state.is_rolled_back => state,
+        _ => bail!(
+            "this vote log is missing, damaged or known to be old; start the node to recover from its peers"
+        ),
+    };
+    log.append_state(&state)?;
+    let height = state.votes.last().map_or(Height(0), |signed| signed.vote.height);
+    let text = format!("adopted the vote log, whose last vote is at height {height}");
+    print_output(is_json, &json!({"lastVoteHeight": height}), text)
+}
+
 pub fn export_votes(home: &Path) -> Result<()> {
     let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
     let state = get_complete_state(VoteLog::open_log(disk.clone())?.1)
@@ -109,6 +124,10 @@ fn check_coverage(exports: &[VerifiedExport], committee: &Committee) -> Result<(
     Ok(())
 }
 
+fn get_lock_round(state: &SigningState, height: Height) -> Option<Round> {
+    state.lock.as_ref().filter(|lock| lock.vote.height == height).map(|lock| lock.vote.round)
+}
+
 /// Returns the state, and the first vote that it holds.
 fn derive_state(
     exports: &[VerifiedExport],
@@ -122,10 +141,7 @@ fn derive_state(
     for later in history.get_committees().iter().filter(|later| later.epoch >= committee.epoch) {
         check_coverage(exports, later)?;
     }
-    let get_lock_round = |state: &SigningState| {
-        state.lock.as_ref().filter(|lock| lock.vote.height == height).map(|lock| lock.vote.round)
-    };
-    let locks = exports.iter().filter_map(|export| Some((get_lock_round(&export.state)?, export)));
+    let locks = exports.iter().filter_map(|export| Some((get_lock_round(&export.state, height)?, export)));
     let locked = locks.max_by_key(|(round, _)| *round).map(|(_, export)| export);
     // The block may have committed without any exporter, and the next set may then have committed others.
     if let Some(change) = locked.and_then(|export| export.locked_change.as_ref()) {
@@ -147,10 +163,17 @@ fn derive_state(
     Ok((state, vote))
 }
 
+/// Keeps the lock of a rolled-back log if it is at `height`, and no export has one of a later round.
+fn keep_own_lock(state: &mut SigningState, old_state: SigningState, height: Height) {
+    if get_lock_round(&old_state, height) > get_lock_round(state, height) {
+        (state.lock, state.locked_decision) = (old_state.lock, old_state.locked_decision);
+    }
+}
+
 pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) -> Result<()> {
     let StoppedNode { mut history, disk, .. } = StoppedNode::open_home(home)?;
     let (mut log, content) = VoteLog::open_log(disk)?;
-    if get_complete_state(content).is_some() {
+    if get_complete_state(content.clone()).is_some() {
         bail!("this vote log is intact, and is left unchanged");
     }
     let read_file = |path: &PathBuf| {
@@ -160,7 +183,8 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
     let key = read_key_file(&home.join(KEY_FILE_NAME))?;
     let is_own = |export: &VerifiedExport| export.public_key == key.get_public_key();
     ensure!(!exports.iter().any(is_own), "an export of this validator predates the loss of its log");
-    let (state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
+    let (mut state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
+    keep_own_lock(&mut state, content.into_signing_state().unwrap_or_default(), height);
     log.append_state(&state)?;
     let locked_id = state.lock.and_then(|lock| lock.vote.ballot.get_block_id());
     let lock_text = locked_id.map_or("with no lock".into(), |block_id| format!("locked on block {block_id}"));
@@ -198,6 +222,11 @@ mod tests {
         let (state, vote) = derive_state(&exports, &history, &get_key(6)).unwrap();
         assert_eq!((vote.height, vote.round, state.vote_bound), (Height(9), Round(5), Height(8)));
         assert_eq!((&state.lock, state.votes[0].vote), (&exports[1].state.lock, vote));
+        for (height, lock_round, expected_round) in [(9, 3, 3), (9, 1, 2), (8, 7, 2)] {
+            let mut state = state.clone();
+            keep_own_lock(&mut state, build_export(6, height, lock_round, lock_round).state, vote.height);
+            assert_eq!(get_lock_round(&state, vote.height), Some(Round(expected_round)));
+        }
 
         let repeated = [exports[0].clone(), exports[1].clone(), exports[1].clone()];
         let error = derive_state(&repeated, &history, &get_key(6)).unwrap_err();

@@ -88,6 +88,53 @@ fn chain_resumes_after_one_and_after_two_lost_disks() {
     }
 }
 
+/// Replaces the data directory of a stopped validator with a copy of itself.
+fn move_data_directory(network: &Network, index: usize) {
+    let mut command = std::process::Command::new("sh");
+    command.args(["-ec", "cp -a data copy; rm -r data; mv copy data"]);
+    let home = network.workspace.get_path(&network.operators[index].home);
+    assert!(command.current_dir(home).status().unwrap().success());
+}
+
+#[test]
+fn one_copied_home_recovers_by_itself_and_two_need_adoption() {
+    let mut network = start_network();
+    network.send_payment();
+    network.operators[0].stop_node();
+    move_data_directory(&network, 0);
+    network.start_nodes([0]);
+    network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
+    // This height is above the vote bound.
+    let vote_height = network.send_payment()["height"].as_f64().unwrap() + 3.0;
+    network.operators.iter().for_each(|operator| operator.wait_for_metric("last_vote_height", vote_height));
+
+    for index in [1, 2] {
+        network.operators[index].stop_node();
+        move_data_directory(&network, index);
+    }
+    network.start_nodes([1, 2]);
+    network.operators[3].wait_for_readiness("stalled");
+    for operator in &mut network.operators[1..=2] {
+        operator.wait_for_log_text(&network.workspace, "the vote log is a copy");
+        operator.wait_for_readiness("recovering");
+        operator.stop_node();
+        let result = network.workspace.run_json(&format!("recover adopt-vote-log --home {}", operator.home));
+        assert!(result["lastVoteHeight"].as_f64().unwrap() >= vote_height, "{result}");
+    }
+    // The quorum now needs both adopted logs.
+    network.operators[3].stop_node();
+    network.start_nodes([1, 2]);
+    network.operators[..3].iter().for_each(|operator| operator.wait_for_readiness("ok"));
+    network.send_payment();
+    assert_eq!(network.read_balance(1), "997");
+    assert_eq!(network.operators[1].read_metric("rollbacks_detected_total"), Some(0.0));
+
+    fs::remove_file(network.workspace.get_path("v3/data/votes.log")).unwrap();
+    network
+        .workspace
+        .assert_failure("recover adopt-vote-log --home v3", "missing, damaged or known to be old");
+}
+
 /// Flips a bit in the stored body of the only payment, which holds the public key of `sender`.
 fn damage_payment(home: &Path, sender: &str) {
     let sender: jonquil_types::Address = sender.parse().unwrap();

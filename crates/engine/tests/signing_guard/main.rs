@@ -167,6 +167,15 @@ fn a_rollback_that_is_revealed_in_the_handshake_survives_a_restart() {
     assert_eq!(list_vote_heights(&mut node, 3), [3]);
 }
 
+/// Otherwise an operator could still adopt a copy that a peer has shown to be old.
+#[test]
+fn a_revealed_rollback_is_logged_although_the_start_assumed_one() {
+    let mut node = Node::start_validator(Disk::default());
+    let vote = Some(sign_own_vote(&node, build_prevote(1, 0, None)));
+    node.deliver_answers(&PEERS[..1], ChallengeAnswer { vote, ..node.build_answer(0) });
+    assert!(node.disk.signing_state.is_some_and(|state| state.is_rolled_back));
+}
+
 /// The model's counterexample to `BoundsFromLateReveal`: the forgotten votes reach height 4.
 #[test]
 fn an_unrecorded_own_vote_stops_signing_until_a_quorum_of_others_has_answered() {

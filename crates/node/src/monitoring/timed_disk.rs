@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use jonquil_storage::{Disk, DiskFile};
+use jonquil_storage::{Disk, DiskFile, FileIdentity};
 use prometheus_client::metrics::histogram::Histogram;
 
 use super::metrics::HistogramFamily;
@@ -35,6 +35,10 @@ impl Disk for TimedDisk {
 
     fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         self.disk.open_file(path)
+    }
+
+    fn get_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        self.disk.get_identity(path)
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {

@@ -46,8 +46,9 @@ fn unknown_version_of_any_file_is_an_error_that_names_the_file() {
     };
     let disk = SimulatedDisk::new();
     use_all_files(&disk).unwrap();
-    assert_eq!(disk.list_file_sizes().len(), 7);
-    for (path, _) in disk.list_file_sizes() {
+    let files = Vec::from_iter(disk.list_file_sizes().into_iter().filter(|(_, size)| *size > 0));
+    assert_eq!(files.len(), 7);
+    for (path, _) in files {
         let mut version = 0;
         let newer_disk = copy_with_edit(&disk, &path, |bytes| {
             bytes[4] += 1;

@@ -1,4 +1,11 @@
-use jonquil_storage::{SimulatedDisk, VOTE_LOG_PATH, VoteLog, VoteLogContent};
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_storage::{
+    Disk, FileSystemDisk, SimulatedDisk, VOTE_LOG_PATH, VOTE_MARKER_DIRECTORY, VoteLog, VoteLogContent,
+};
 use jonquil_types::{Height, SigningState};
 
 use crate::fixtures::*;
@@ -15,6 +22,17 @@ fn read_content(disk: &SimulatedDisk) -> VoteLogContent {
 
 fn build_intact_content(index: u64) -> VoteLogContent {
     VoteLogContent::Intact(build_state(index))
+}
+
+fn build_rolled_back_content(index: u64) -> VoteLogContent {
+    VoteLogContent::Intact(SigningState { is_rolled_back: true, ..build_state(index) })
+}
+
+/// Gives the marker the name that it had during the fsync of the last frame.
+fn revert_marker(disk: &SimulatedDisk) {
+    let sequence: u64 = disk.list_files(VOTE_MARKER_DIRECTORY).unwrap()[0].parse().unwrap();
+    let [from, to] = [sequence, sequence - 1].map(|name| format!("{VOTE_MARKER_DIRECTORY}/{name}"));
+    disk.rename_file(&from, &to).unwrap();
 }
 
 /// Returns the disk, and the file size after each state from 0 to `last_index`.
@@ -62,6 +80,7 @@ fn new_key_does_not_replace_an_existing_log() {
 #[test]
 fn tail_torn_at_any_byte_gives_the_previous_state() {
     let (disk, sizes) = write_log(3);
+    revert_marker(&disk);
     for size in sizes[2]..sizes[3] {
         let truncated_disk = copy_with_edit(&disk, VOTE_LOG_PATH, |bytes| bytes.truncate(size));
         let (mut log, content) = VoteLog::open_log(truncated_disk.to_shared()).unwrap();
@@ -72,10 +91,10 @@ fn tail_torn_at_any_byte_gives_the_previous_state() {
 }
 
 #[test]
-fn bit_flip_is_damage_unless_it_is_in_the_last_frame() {
+fn bit_flip_is_damage_or_in_the_last_frame_a_rollback() {
     let (disk, sizes) = write_log(2);
     visit_bit_flips(&disk, |disk, offset| {
-        let expected = if offset < sizes[1] { VoteLogContent::Damaged } else { build_intact_content(1) };
+        let expected = if offset < sizes[1] { VoteLogContent::Damaged } else { build_rolled_back_content(1) };
         assert_eq!(read_content(disk), expected, "offset {offset}");
     });
     // The only frame was created atomically, so it cannot be a torn tail.
@@ -105,4 +124,83 @@ fn rotation_bounds_the_file_and_keeps_the_state() {
     assert!(sizes[1000] < sizes[500] && sizes.iter().all(|size| *size < 1_100_000));
     disk.lose_power(0);
     assert_eq!(read_content(&disk), build_intact_content(1000));
+}
+
+#[test]
+fn copy_keeps_its_lock_and_stays_a_copy_until_the_first_append() {
+    let (copy, expected) = (write_log(2).0.copy_files(), VoteLogContent::Copied(build_state(2)));
+    assert_eq!(read_content(&copy), expected);
+    assert_eq!(expected.clone().into_signing_state(), build_rolled_back_content(2).into_signing_state());
+    let append_state =
+        |disk: &SimulatedDisk| VoteLog::open_log(disk.to_shared())?.0.append_state(&build_state(9));
+    visit_crash_points(&copy, append_state, |disk, result| {
+        let content = read_content(disk);
+        assert!(
+            content == build_intact_content(9) || (result.is_err() && content == expected),
+            "{content:?}"
+        );
+    });
+}
+
+#[test]
+fn restore_in_place_is_a_rollback_after_any_crash_and_in_a_later_copy() {
+    let disk = write_log(0).0;
+    let mut log = VoteLog::open_log(disk.to_shared()).unwrap().0;
+    log.append_state(&build_state(1)).unwrap();
+    let backup = disk.copy_files();
+    log.append_state(&build_state(2)).unwrap();
+    disk.overwrite_files(&backup);
+    assert_eq!(read_content(&disk.copy_files()), build_rolled_back_content(1));
+    visit_crash_points(
+        &disk,
+        |disk| drop(VoteLog::open_log(disk.to_shared())),
+        |disk, ()| assert_eq!(read_content(disk), build_rolled_back_content(1)),
+    );
+}
+
+#[test]
+fn copy_of_an_unused_log_is_adopted_after_any_crash() {
+    let disk = SimulatedDisk::new();
+    VoteLog::create_for_new_key(&disk).unwrap();
+    visit_crash_points(
+        &disk.copy_files(),
+        |disk| drop(VoteLog::open_log(disk.to_shared())),
+        |disk, ()| {
+            assert_eq!(read_content(disk), build_intact_content(0));
+            assert_eq!(read_content(&disk.copy_files()), VoteLogContent::Copied(build_state(0)));
+        },
+    );
+}
+
+fn run_shell_command(directory: &Path, command: &str) {
+    assert!(Command::new("sh").args(["-ec", command]).current_dir(directory).status().unwrap().success());
+}
+
+#[test]
+fn restores_on_the_real_disk_are_detected() {
+    for (command, expected) in [
+        (
+            "mv data moved; chmod -R go= moved; touch moved/* moved/*/*; mv moved data",
+            build_intact_content(2),
+        ),
+        ("rm -r data; cp -a backup data", VoteLogContent::Copied(build_state(1))),
+        ("rm -r data; mv backup data", VoteLogContent::Copied(build_state(1))),
+        ("cp -a backup/. data", build_rolled_back_content(1)),
+        ("cp backup/votes.log data", build_rolled_back_content(1)),
+        ("mv backup/votes.log data", build_rolled_back_content(1)),
+        ("cp -a unused/. data", build_rolled_back_content(0)),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileSystemDisk::new(directory.path().join("data")));
+        VoteLog::create_for_new_key(&*disk).unwrap();
+        run_shell_command(directory.path(), "cp -a data unused");
+        let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
+        log.append_state(&build_state(1)).unwrap();
+        run_shell_command(directory.path(), "cp -a data backup");
+        log.append_state(&build_state(2)).unwrap();
+        // Birth times have the resolution of a kernel tick, at most 10 ms.
+        std::thread::sleep(Duration::from_millis(20));
+        run_shell_command(directory.path(), command);
+        assert_eq!(VoteLog::open_log(disk).unwrap().1, expected, "{command}");
+    }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use jonquil_node::DATA_DIRECTORY_NAME;
+use jonquil_storage::VOTE_MARKER_DIRECTORY;
 use jonquil_types::Height;
 use walkdir::WalkDir;
 
@@ -21,13 +22,20 @@ const OLD_DATA_DIRECTORY_NAME: &str = "data.old";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Damage {
+    /// As from a snapshot of the volume: only peers can reveal it.
     Old,
+    /// From a copy of the files, which the node detects by itself.
+    Copied,
     Empty,
     Corrupted,
 }
 
-const DAMAGES: [(Damage, &str); 3] =
-    [(Damage::Old, "old_disk"), (Damage::Empty, "empty_disk"), (Damage::Corrupted, "corrupted_disk")];
+const DAMAGES: [(Damage, &str); 4] = [
+    (Damage::Old, "old_disk"),
+    (Damage::Empty, "empty_disk"),
+    (Damage::Corrupted, "corrupted_disk"),
+    (Damage::Copied, "copied_disk"),
+];
 
 pub async fn run_restart_all(run: &mut Run<'_>) -> Result<()> {
     run.start_and_warm_up().await?;
@@ -58,11 +66,16 @@ fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
         .collect())
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+fn copy_directory(source: &Path, destination: &Path, damage: Damage) -> Result<()> {
     for path in list_files(source)? {
         let copy = destination.join(path.strip_prefix(source)?);
         copy.parent().into_iter().try_for_each(fs::create_dir_all)?;
-        fs::copy(&path, copy)?;
+        // A hard link keeps the identity of the marker, as a snapshot of the volume does.
+        if damage == Damage::Old && path.starts_with(source.join(VOTE_MARKER_DIRECTORY)) {
+            fs::hard_link(&path, copy)?;
+        } else {
+            fs::copy(&path, copy)?;
+        }
     }
     Ok(())
 }
@@ -85,7 +98,7 @@ fn damage_disk(home: &Path, damage: Damage) -> Result<()> {
         return corrupt_files(&directory);
     }
     fs::remove_dir_all(&directory)?;
-    if damage == Damage::Old {
+    if damage != Damage::Empty {
         fs::rename(home.join(OLD_DATA_DIRECTORY_NAME), directory)?;
     }
     Ok(())
@@ -125,10 +138,12 @@ pub async fn run_disk_rollback(run: &mut Run<'_>) -> Result<()> {
         })?;
     }
     run.start_cluster().await?;
-    for &(index, _) in cases.iter().filter(|(_, (damage, _))| *damage == Damage::Old) {
+    for &(index, (damage, _)) in
+        cases.iter().filter(|(_, (it, _))| matches!(it, Damage::Old | Damage::Copied))
+    {
         let home = run.localnet.get_home(index);
         run.localnet.kill_node(index)?;
-        copy_directory(&home.join(DATA_DIRECTORY_NAME), &home.join(OLD_DATA_DIRECTORY_NAME))?;
+        copy_directory(&home.join(DATA_DIRECTORY_NAME), &home.join(OLD_DATA_DIRECTORY_NAME), damage)?;
         run.start_node(index)?;
         run.wait_until_voting(&[index], run.get_height() + 1).await?;
     }
