@@ -7,8 +7,8 @@ use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult, discard_damage};
 use crate::frame::{FileFormat, FrameReader, FrameWriter};
 
-const PATH: &str = "chain.id";
-const FORMAT: FileFormat = FileFormat { magic: *b"JQID", version: 1 };
+pub(crate) const PATH: &str = "chain.id";
+pub(crate) const FORMAT: FileFormat = FileFormat { magic: *b"JQID", version: 1 };
 
 /// Records `chain_id` on first use, and fails if `disk` belongs to another chain.
 pub fn bind_chain(disk: &dyn Disk, chain_id: ChainId) -> StorageResult<()> {

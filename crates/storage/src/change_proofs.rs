@@ -10,8 +10,8 @@ use crate::disk::Disk;
 use crate::error::{StorageResult, discard_damage};
 use crate::frame::{FileFormat, FrameReader, FrameWriter};
 
-const PATH: &str = "validators.dat";
-const FORMAT: FileFormat = FileFormat { magic: *b"JQVS", version: 1 };
+pub(crate) const PATH: &str = "validators.dat";
+pub(crate) const FORMAT: FileFormat = FileFormat { magic: *b"JQVS", version: 1 };
 
 /// Clones share the store.
 #[derive(Clone)]

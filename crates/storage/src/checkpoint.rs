@@ -13,7 +13,8 @@ use parking_lot::RwLock;
 
 use crate::disk::Disk;
 use crate::error::{IoContext, StorageError, StorageResult};
-use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, prepare_directory, remove_file};
+use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_file};
+use crate::recovery::relink_files;
 
 const DIRECTORY: &str = "checkpoints";
 const EXTENSION: &str = ".checkpoint";
@@ -125,9 +126,10 @@ fn format_path(height: Height) -> String {
 }
 
 impl CheckpointStore {
+    /// The listed checkpoints are durable on return.
     pub fn open_store(disk: Arc<dyn Disk>) -> StorageResult<Self> {
         let parse_height = |name: &String| name.strip_suffix(EXTENSION)?.parse().ok().map(Height);
-        let heights = prepare_directory(&*disk, DIRECTORY)?.iter().filter_map(parse_height).collect();
+        let heights = relink_files(&*disk, DIRECTORY, EXTENSION)?.iter().filter_map(parse_height).collect();
         Ok(Self { disk, heights: Arc::new(RwLock::new(heights)) })
     }
 

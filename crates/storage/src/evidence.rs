@@ -12,8 +12,8 @@ use crate::frame::{FileFormat, FrameReader, FrameWriter};
 /// Later evidence against the same validator is dropped: it proves nothing new, and one validator
 /// must not displace the evidence against another or cause unbounded writes.
 pub const MAX_EVIDENCE_PER_VALIDATOR: usize = 4;
-const PATH: &str = "evidence.dat";
-const FORMAT: FileFormat = FileFormat { magic: *b"JQEV", version: 1 };
+pub(crate) const PATH: &str = "evidence.dat";
+pub(crate) const FORMAT: FileFormat = FileFormat { magic: *b"JQEV", version: 1 };
 
 /// Clones share the store.
 #[derive(Clone)]

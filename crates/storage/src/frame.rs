@@ -183,10 +183,6 @@ impl FrameReader {
         self.size
     }
 
-    pub fn sync_data(&self) -> StorageResult<()> {
-        self.file.sync_data().add_context("sync", &self.path)
-    }
-
     pub fn get_path(&self) -> &str {
         &self.path
     }

@@ -12,6 +12,7 @@ mod disk;
 mod error;
 mod evidence;
 mod frame;
+mod recovery;
 #[cfg(feature = "simulation")]
 mod simulated_disk;
 mod vote_log;
@@ -27,6 +28,7 @@ pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, Checkpoint
 pub use disk::{Disk, DiskFile, FileIdentity, FileSystemDisk};
 pub use error::{StorageError, StorageResult, discard_damage};
 pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
+pub use recovery::rewrite_small_files;
 #[cfg(feature = "simulation")]
 pub use simulated_disk::SimulatedDisk;
 pub use vote_log::{VOTE_LOG_PATH, VoteLog, VoteLogContent};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -20,6 +21,10 @@ struct Inode {
     /// Shared with snapshots until either side changes it.
     bytes: Arc<Vec<u8>>,
     synced_size: usize,
+    /// The size at the last failed fsync. Linux marks those pages clean, so no later fsync writes them.
+    failed_sync_size: usize,
+    /// Bytes below `synced_size` that are only in the page cache, because their fsync failed.
+    unwritten_ranges: Vec<Range<usize>>,
 }
 
 type SharedInode = Arc<Mutex<Inode>>;
@@ -29,6 +34,8 @@ type Namespace = BTreeMap<String, SharedInode>;
 struct DirectoryOperation {
     unlinked_path: Option<String>,
     link: Option<(String, SharedInode)>,
+    /// An fsync of the directory has failed since, so no later one makes the operation durable.
+    has_failed_sync: bool,
 }
 
 #[derive(Default)]
@@ -59,11 +66,19 @@ fn build_io_error() -> io::Error {
 }
 
 fn build_synced_inode(number: u64, bytes: Arc<Vec<u8>>) -> SharedInode {
-    Arc::new(Mutex::new(Inode { number, synced_size: bytes.len(), bytes }))
+    Arc::new(Mutex::new(Inode { number, synced_size: bytes.len(), bytes, ..Inode::default() }))
 }
 
 impl Inode {
     fn lose_unsynced_data(&mut self, rng: &mut ChaCha8Rng) {
+        self.failed_sync_size = 0;
+        for range in self.unwritten_ranges.drain(..) {
+            Arc::make_mut(&mut self.bytes)
+                .iter_mut()
+                .take(range.end)
+                .skip(range.start)
+                .for_each(|byte| *byte = 0);
+        }
         if self.synced_size < self.bytes.len() && rng.random_ratio(3, 4) {
             let bytes = Arc::make_mut(&mut self.bytes);
             if rng.random() {
@@ -120,6 +135,7 @@ impl DiskState {
         let operation = DirectoryOperation {
             unlinked_path: unlinked_path.map(str::to_owned),
             link: link.map(|(path, inode)| (path.to_owned(), inode)),
+            has_failed_sync: false,
         };
         operation.apply_to(&mut self.files);
         self.unsynced_operations.push(operation);
@@ -210,7 +226,8 @@ impl SimulatedDisk {
     }
 
     /// Lets `operation_count` more writes, fsyncs and directory operations succeed, then fails all of
-    /// them with an I/O error. `None` ends the fault.
+    /// them with an I/O error. `None` ends the fault. What a failed fsync covered stays readable until a
+    /// power loss, but no later fsync makes it durable.
     pub fn fail_after_operations(&self, operation_count: Option<u64>) {
         let mut state = self.0.lock();
         state.first_failing_operation =
@@ -304,11 +321,17 @@ impl Disk for SimulatedDisk {
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
         let state = &mut *self.0.lock();
-        state.count_operation()?;
+        state.count_operation().inspect_err(|_| {
+            for operation in &mut state.unsynced_operations {
+                operation.has_failed_sync |= operation.is_in_directory(directory);
+            }
+        })?;
         for operation in
             state.unsynced_operations.extract_if(.., |operation| operation.is_in_directory(directory))
         {
-            operation.persist_in(&mut state.durable_files);
+            if !operation.has_failed_sync {
+                operation.persist_in(&mut state.durable_files);
+            }
         }
         Ok(())
     }
@@ -344,8 +367,12 @@ impl DiskFile for SimulatedFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.lock_disk()?.count_operation()?;
-        let mut inode = self.inode.lock();
+        let result = self.lock_disk()?.count_operation();
+        let inode = &mut *self.inode.lock();
+        result.inspect_err(|_| inode.failed_sync_size = inode.bytes.len())?;
+        if inode.synced_size < inode.failed_sync_size {
+            inode.unwritten_ranges.push(inode.synced_size..inode.failed_sync_size);
+        }
         inode.synced_size = inode.bytes.len();
         Ok(())
     }

@@ -15,7 +15,7 @@ use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_state::{Application, State};
 use jonquil_storage::{
     BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult,
-    VoteLog, VoteLogContent, bind_chain, discard_damage,
+    VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files,
 };
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState, ValidatorHistory,
@@ -152,6 +152,7 @@ pub fn boot_workers<A: Application>(
     // First, because it frees the space of an incomplete checkpoint, which may have filled the disk.
     let checkpoints = CheckpointStore::open_store(disk.clone())?;
     bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
+    rewrite_small_files(&**disk)?;
     let (vote_log, vote_log_content) = VoteLog::open_log(disk.clone())?;
     let evidence = EvidenceStore::open_store(disk.clone())?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), parameters.genesis)?;

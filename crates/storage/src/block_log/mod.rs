@@ -29,6 +29,7 @@ use self::segment::{
 use crate::disk::Disk;
 use crate::error::{IoContext, StorageResult, discard_damage};
 use crate::frame::{FrameWriter, prepare_directory};
+use crate::recovery::rewrite_file;
 
 /// Also about the most that a start scans.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 128 << 20;
@@ -201,12 +202,12 @@ pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<u
     Ok(removed.len())
 }
 
-/// Scans a segment that has no index, and fsyncs what a killed process left in the page cache.
+/// Makes a segment that has no index durable, and scans it.
 fn recover_segment(disk: &dyn Disk, sequence: u64) -> StorageResult<UnsealedSegment> {
+    rewrite_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
     let Some(log) = discard_damage(open_log(disk, sequence))? else {
         return Ok(UnsealedSegment::new(sequence));
     };
-    log.sync_data()?;
     UnsealedSegment::scan_log(sequence, &log)
 }
 

@@ -40,6 +40,7 @@ fn any_crash_leaves_two_complete_checkpoints_and_no_temporary_file() {
             let heights = CheckpointStore::open_store(disk.to_shared()).unwrap().list_heights();
             assert!(if is_acknowledged { heights == [Height(6), Height(4)] } else { heights.len() >= 2 });
             assert_eq!(disk.list_file_sizes().len(), heights.len());
+            disk.lose_power(0);
             for height in heights {
                 assert_eq!(read_content(disk, height).unwrap(), build_content(height.0));
             }

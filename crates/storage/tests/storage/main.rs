@@ -3,6 +3,7 @@
 mod backfill;
 mod block_log;
 mod checkpoint;
+mod failed_sync;
 mod fixtures;
 mod other_files;
 mod vote_log;

@@ -5,7 +5,7 @@ use jonquil_types::{
 
 use crate::fixtures::*;
 
-fn build_evidence(signer: u16, height: u64) -> Evidence {
+pub fn build_evidence(signer: u16, height: u64) -> Evidence {
     let build_vote = |block_id| SignedVote {
         vote: Vote { height: Height(height), round: Round(0), ballot: Ballot::Prevote(block_id) },
         signer: ValidatorIndex(signer),

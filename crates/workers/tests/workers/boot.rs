@@ -7,7 +7,8 @@ use jonquil_workers::{WorkerError, read_genesis_state, write_genesis_state};
 
 use crate::harness::*;
 
-/// Runs `run_workload` with a power loss at each of its disk operations, and on disks that fill up.
+/// Runs `run_workload` with a power loss and with an I/O error at each of its disk operations, and on disks
+/// that fill up.
 fn visit_crash_points<T>(
     initial_disk: &SimulatedDisk,
     mut run_workload: impl FnMut(&SimulatedDisk) -> T,
@@ -31,6 +32,11 @@ fn visit_crash_points<T>(
             }
             check_recovery(&disk, progress);
         }
+        let disk = initial_disk.take_snapshot();
+        disk.fail_after_operations(Some(operation_count));
+        let progress = run_workload(&disk);
+        disk.fail_after_operations(None);
+        check_recovery(&disk, progress);
     }
 }
 
