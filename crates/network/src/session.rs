@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use jonquil_types::Channel;
+use jonquil_types::{Backoff, Channel};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -77,13 +77,14 @@ impl PeerSessions {
             Some((self.accept_session(&mut inbound).await?, inbound))
         }))
         .fuse();
-        let (mut replacement, mut dial_delay) = (None, Duration::ZERO);
+        let (mut replacement, mut backoff) =
+            (None, Backoff::new(MIN_REDIAL_DELAY, MAX_REJECTED_REDIAL_DELAY));
         loop {
             let streams = match replacement.take() {
                 Some(streams) => streams,
                 None => tokio::select! {
                     Some(streams) = inbound_sessions.next() => streams,
-                    Some(streams) = self.dial_session(dial_delay) => streams,
+                    Some(streams) = self.dial_session(backoff) => streams,
                     streams = self.warn_while_unreachable() => streams,
                 },
             };
@@ -101,10 +102,10 @@ impl PeerSessions {
                 tracing::info!(peer = %self.peer.index, "cannot start a session: {error}");
                 None
             });
-            dial_delay = match started_at.elapsed() >= STABLE_SESSION_DURATION {
-                true => Duration::ZERO,
-                false => (dial_delay * 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY),
-            };
+            backoff.record_failure();
+            if started_at.elapsed() >= STABLE_SESSION_DURATION {
+                backoff.reset_delay();
+            }
             sleep(MIN_SESSION_GAP).await;
         }
     }
@@ -123,14 +124,17 @@ impl PeerSessions {
     }
 
     /// Dials all addresses at once until one answers. Returns `None` if the peer has no address.
-    async fn dial_session(&self, initial_delay: Duration) -> Option<[Stream; 2]> {
-        let dials = self.dialers.iter().map(|dialer| self.dial_address(dialer, initial_delay));
+    async fn dial_session(&self, backoff: Backoff) -> Option<[Stream; 2]> {
+        let dials = self.dialers.iter().map(|dialer| self.dial_address(dialer, backoff));
         dials.collect::<FuturesUnordered<_>>().next().await
     }
 
-    async fn dial_address(&self, dialer: &Dialer, mut delay: Duration) -> [Stream; 2] {
+    async fn dial_address(&self, dialer: &Dialer, mut backoff: Backoff) -> [Stream; 2] {
         let mut reported_error_kind = None;
         loop {
+            let is_rejected = reported_error_kind == Some(ErrorKind::InvalidData);
+            let delay = backoff.record_failure();
+            let delay = if is_rejected { delay } else { delay.min(MAX_REDIAL_DELAY) };
             sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
             let error = match dialer.dial_session().await {
                 Ok(streams) => return streams,
@@ -139,9 +143,6 @@ impl PeerSessions {
             if reported_error_kind.replace(error.kind()) != Some(error.kind()) {
                 tracing::info!(peer = %self.peer.index, "cannot connect to {:?}: {error}", dialer.get_address());
             }
-            let is_rejected = error.kind() == ErrorKind::InvalidData;
-            let max_delay = if is_rejected { MAX_REJECTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY };
-            delay = (delay * 2).clamp(MIN_REDIAL_DELAY, max_delay);
         }
     }
 
