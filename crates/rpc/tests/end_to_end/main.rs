@@ -6,6 +6,7 @@ mod backfill;
 mod envelopes;
 mod failover;
 mod history;
+mod huge_blocks;
 mod lying_nodes;
 mod markets;
 mod memory_limits;

@@ -28,6 +28,8 @@ pub struct Chain {
     /// Both apply to the nodes that start later.
     pub has_account_index: AtomicBool,
     pub limits: Mutex<RpcLimits>,
+    /// Applies to the blocks that are committed later.
+    pub rules_version: Mutex<RulesVersion>,
     pub seed: u64,
     genesis_state: State,
     ledger: Mutex<Ledger>,
@@ -146,6 +148,7 @@ impl Chain {
             genesis,
             has_account_index: true.into(),
             limits: Mutex::default(),
+            rules_version: RulesVersion::LATEST.into(),
             seed,
             genesis_state,
             ledger: Mutex::default(),
@@ -206,7 +209,11 @@ impl Chain {
         let mut transactions: Vec<_> = ledger.pending.drain(..).chain(extra).collect();
         transactions.retain(|item| item.get_window().contains_time(position.time));
         ledger.used_nonces.extend(transactions.iter().map(Transaction::get_nonce_key));
-        let metadata = BlockMetadata { validator_change: ledger.pending_change.take(), ..Default::default() };
+        let metadata = BlockMetadata {
+            validator_change: ledger.pending_change.take(),
+            rules_version: *self.rules_version.lock(),
+            ..Default::default()
+        };
         let block = Arc::new(Block::new(position, metadata, transactions));
         let state = ledger.state.get_or_insert_with(|| self.genesis_state.clone());
         let (overlay, _) = execute_block::<Exchange>(state, &block).unwrap();

@@ -1,0 +1,50 @@
+//! The first rules version does not bound the output of a block, and whatever it committed must be served.
+
+use std::time::Duration;
+
+use jonquil_client::{BlockDetail, Client, ClientConfig};
+use jonquil_exchange::{BatchMode, Operation, Side, TimeInForce};
+use jonquil_types::{RulesVersion, Timestamp, Transaction, ValidityWindow};
+
+use crate::mock_chain::*;
+
+const BATCH_COUNT: u64 = 4700;
+const FILL_COUNT: usize = 100 * BATCH_COUNT as usize;
+
+fn sign_batches(chain: &Chain, account: u64, side: Side, valid_from: Timestamp) -> Vec<Transaction> {
+    let (signer, time_in_force) = (chain.build_signer(account), TimeInForce::Gtc);
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(1) };
+    let build_order =
+        |order_id| Operation::Place { market: 0, order_id, side, price: 1, quantity: 1, time_in_force };
+    let sign_batch = |index| {
+        let items = (100 * index..100 * (index + 1)).map(build_order).collect();
+        signer
+            .sign_payload(&Operation::Batch { mode: BatchMode::PerItem, items }.into(), index, window)
+            .unwrap()
+    };
+    (0..BATCH_COUNT).map(sign_batch).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_above_the_memory_limits_is_read_and_streamed_with_proofs() {
+    let (chain, time) = (Chain::new(4), Timestamp::read_system_clock());
+    chain.limits.lock().max_buffered_bytes = (48 << 20).try_into().unwrap();
+    *chain.rules_version.lock() = RulesVersion::V1;
+    chain.set_block_time(Some(time));
+    chain.commit_block(sign_batches(&chain, 1, Side::Buy, time));
+    let height = chain.commit_block(sign_batches(&chain, 2, Side::Sell, time));
+    let node = chain.start_node().await;
+    let timeout = Duration::from_secs(60);
+    let config = ClientConfig { request_timeout: timeout, resend_timeout: timeout, ..Default::default() };
+    let client = Client::new(&chain.genesis, &[node.get_endpoint()], config).unwrap();
+
+    let (_, receipts) = client.get_block(Some(height), BlockDetail::Full).await.unwrap().contents.unwrap();
+    assert!(receipts.get_size() > 64 << 20 && receipts == chain.get_block(height).output.receipts);
+    let mut trades = client.subscribe_market_fills(0, Some(height)).await.unwrap();
+    let mut entries = client.subscribe_confirmations(get_address(2), Some(height)).await.unwrap();
+    let (trades, entries) = tokio::join!(trades.receive_update(), entries.receive_update());
+    assert_eq!(
+        (trades.unwrap().value.len(), entries.unwrap().value.len()),
+        (FILL_COUNT, BATCH_COUNT as usize)
+    );
+}
