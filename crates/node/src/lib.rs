@@ -35,6 +35,7 @@ pub mod queues {
     pub use crate::backend::PendingSubmission;
     pub use crate::engine_thread::STATUS_INTERVAL;
     pub use crate::inbox::{Input, Lane, Lanes};
+    pub use crate::workers::MAX_EXECUTION_HELPERS;
 }
 
 pub use config::*;

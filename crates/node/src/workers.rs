@@ -41,7 +41,7 @@ const MAX_QUEUED_BLOCK_JOBS: usize = 128;
 /// the rest the engine waits.
 const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 /// The serial part of execution leaves little for more to gain.
-const MAX_EXECUTION_HELPERS: usize = 3;
+pub const MAX_EXECUTION_HELPERS: usize = 3;
 /// The execution thread waits for a full queue, which is drained between any two chunks.
 const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Limit on the responses of one serving thread to all peers together, so that requests cannot fill the uplink.

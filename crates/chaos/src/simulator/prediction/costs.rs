@@ -8,6 +8,9 @@ use serde::Deserialize;
 pub(super) struct Costs {
     /// The slowest host needs this multiple of the CPU time of the fastest.
     pub host_speed_spread: f64,
+    /// In this share of its seconds, a host's other guests multiply its costs by `contention_factor`.
+    pub contention_share: f64,
+    pub contention_factor: f64,
     /// Cores that the hypervisor and the kernel take from each machine.
     pub reserved_cores: f64,
     /// A thread pays this when it starts to work after it was idle.
@@ -32,12 +35,16 @@ pub(super) struct Costs {
     pub pool_insert: f64,
     /// Selection or reconstruction, and the check of the block.
     pub block_transaction: f64,
+    /// A commit records the nonces at once, and removes the transactions from the pool afterwards.
     pub pool_commit: f64,
+    pub pool_removal: f64,
     /// The fee worker pays this for each transaction that it reads.
     pub fee_check: f64,
     pub executed_transaction: f64,
     /// One batch item, fill or cancelled order.
     pub execution_step: f64,
+    /// The share of execution that helper threads can take part in.
+    pub parallel_execution_share: f64,
     /// Applying an overlay costs this share of its execution.
     pub apply_share: f64,
     pub fsync: f64,
@@ -60,6 +67,8 @@ impl Default for Costs {
     fn default() -> Self {
         Self {
             host_speed_spread: 2.0,
+            contention_share: 0.05,
+            contention_factor: 2.0,
             reserved_cores: 0.2,
             wake_up: 10.0,
             packet: 140.0,
@@ -74,12 +83,14 @@ impl Default for Costs {
             signature_batch_exponent: 0.76,
             engine_event: 3.0,
             received_transaction: 0.4,
-            pool_insert: 1.5,
-            block_transaction: 1.0,
-            pool_commit: 1.0,
+            pool_insert: 2.0,
+            block_transaction: 0.5,
+            pool_commit: 0.2,
+            pool_removal: 0.8,
             fee_check: 0.3,
             executed_transaction: 3.7,
             execution_step: 4.0,
+            parallel_execution_share: 0.35,
             apply_share: 0.15,
             fsync: 150.0,
             fsync_delay: 2000.0,

@@ -45,6 +45,7 @@ struct Cluster {
     tallies: OutcomeTallies,
     /// The sum over the honest validators that are not frozen, for each second of the load.
     usage_per_second: Vec<Usage>,
+    rng: ChaCha8Rng,
 }
 
 impl Cluster {
@@ -88,6 +89,7 @@ impl Cluster {
             usage_per_second: Vec::new(),
             environment,
             load,
+            rng,
         };
         for index in &fault_order[..arguments.frozen.into()] {
             cluster.schedule_freeze(*index, LOAD_START + arguments.freeze_at);
@@ -104,6 +106,14 @@ impl Cluster {
         }
     }
 
+    fn draw_contention(&mut self) {
+        let Costs { contention_share, contention_factor, .. } = self.environment.costs;
+        for validator in &mut self.validators {
+            let is_contended = self.rng.random::<f64>() < contention_share;
+            validator.contention_factor = if is_contended { contention_factor } else { 1.0 };
+        }
+    }
+
     /// Runs until every transaction has an outcome, or `drain_timeout` after the end of the load.
     fn run_load(&mut self, drain_timeout: Duration) -> Result<RunDescription> {
         let (mut now, mut next_sample_at) = (MonotonicTime(0), LOAD_START);
@@ -114,6 +124,7 @@ impl Cluster {
                 continue;
             }
             next_sample_at = now + Duration::from_secs(1);
+            self.draw_contention();
             let usage = self.validators.iter_mut().filter_map(|validator| validator.take_sample(now)).sum();
             self.usage_per_second.extend((now > LOAD_START).then_some(usage));
             if let Some(run) = self.load.describe_completed_run() {

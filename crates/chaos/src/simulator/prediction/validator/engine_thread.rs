@@ -11,6 +11,8 @@ use super::{Step, Validator};
 use crate::simulator::prediction::costs::Costs;
 use crate::simulator::prediction::environment::{Environment, read_clock};
 
+const REMOVALS_PER_TIMEOUT: usize = 1024;
+
 /// One part of a pass of the loop.
 #[expect(clippy::large_enum_variant, reason = "most operations are inputs")]
 enum Operation {
@@ -30,6 +32,8 @@ pub(super) struct EngineThread {
     gossip_jobs: Vec<(ValidatorIndex, Vec<Transaction>)>,
     pending_submissions: BTreeMap<u64, PendingSubmission>,
     next_token: u64,
+    /// The committed transactions whose removal from the pool is not yet paid for.
+    unremoved_count: usize,
 }
 
 fn compute_event_cost(event: &Event, costs: &Costs) -> f64 {
@@ -67,6 +71,7 @@ impl EngineThread {
             gossip_jobs: Vec::new(),
             pending_submissions: BTreeMap::new(),
             next_token: 0,
+            unremoved_count: 0,
         }
     }
 
@@ -117,7 +122,14 @@ impl Validator {
                 break event;
             }
         };
-        let event_cost = compute_event_cost(&event, &environment.costs);
+        let removed_count = if matches!(event, Event::Timeout) {
+            engine.unremoved_count.min(REMOVALS_PER_TIMEOUT)
+        } else {
+            0
+        };
+        engine.unremoved_count -= removed_count;
+        let event_cost = compute_event_cost(&event, &environment.costs)
+            + removed_count as f64 * environment.costs.pool_removal;
         engine.protocol.handle_event(event, read_clock(self.now));
         let actions = engine.protocol.drain_actions();
         let action_cost: f64 =
@@ -171,7 +183,8 @@ impl Validator {
             Action::WriteVoteLog { sequence, .. } => self.workers.vote_log_sequence = Some(sequence),
             Action::WriteBlockLog { sequence, record } => self.workers.block_log.push((sequence, record)),
             Action::Execute(job) => {
-                if matches!(job, ExecutionJob::Commit(_)) {
+                if let ExecutionJob::Commit(certified) = &job {
+                    self.engine.unremoved_count += certified.block.get_transactions().len();
                     self.engine.status_due_at = self.now;
                 }
                 self.workers.execution.push_back(job);

@@ -67,6 +67,7 @@ const SINGLE_THREADS: [ThreadKind; 14] = [
     ("verify-block", ThreadClass::Normal, Validator::verify_block_data),
     ("fees", ThreadClass::Normal, Validator::check_fees),
     ("execution", ThreadClass::Normal, Validator::run_execution_job),
+    ("execution", ThreadClass::Normal, Validator::run_execution_helpers),
     ("vote-log", ThreadClass::Normal, Validator::write_vote_log),
     ("block-log", ThreadClass::Normal, Validator::write_block_log),
     ("serving", ThreadClass::Background, Validator::serve_sync_request),
@@ -111,6 +112,8 @@ pub(super) struct Validator {
     now: MonotonicTime,
     tasks: TaskQueue<Task>,
     cost_factor: f64,
+    /// Multiplies `cost_factor` during the current second.
+    pub contention_factor: f64,
     processor: Processor<(usize, Step)>,
     threads: Vec<Thread>,
     inbox: Lanes,
@@ -164,12 +167,13 @@ impl Validator {
             now,
             tasks: TaskQueue::default(),
             cost_factor: specification.cost_factor,
+            contention_factor: 1.0,
             processor: Processor::new(core_count as f64 - environment.costs.reserved_cores),
             threads: kinds.map(|kind| Thread { kind, idle_since: Some(now), cpu_micros: 0.0 }).collect(),
             inbox: Lanes::default(),
             network: Network::new(environment.regions.len(), specification.links, seed),
             verification: Verification::new(verification_count, environment),
-            workers: WorkerQueues::new(protocol.create_response_filter()),
+            workers: WorkerQueues::new(protocol.create_response_filter(), core_count),
             engine: EngineThread::new(protocol),
             rpc: RpcServer::default(),
             last_sample: StatusSample {
@@ -242,7 +246,7 @@ impl Validator {
             let Some(step) = take_step(self, environment) else { continue };
             let wake_up = if idle_since < self.now { environment.costs.wake_up } else { 0.0 };
             // Every step takes time, so that a thread that is always runnable cannot stop the clock.
-            let work = ((step.cost + wake_up) * self.cost_factor).max(1.0);
+            let work = ((step.cost + wake_up) * self.cost_factor * self.contention_factor).max(1.0);
             self.threads[index].idle_since = None;
             self.threads[index].cpu_micros += work;
             self.processor.start_job(work, class == ThreadClass::Background, (index, step), self.now);

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest};
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
 use jonquil_node::ResponseFilter;
-use jonquil_node::queues::{Input, Lane};
+use jonquil_node::queues::{Input, Lane, MAX_EXECUTION_HELPERS};
 use jonquil_types::{BlockRecord, Funding, Height, ValidatorIndex, VerifiedTransaction};
 
 use super::{Step, Validator};
@@ -23,6 +23,9 @@ pub(super) struct WorkerQueues {
     pub sync_requests: VecDeque<(ValidatorIndex, SyncRequest)>,
     response_filter: ResponseFilter,
     committed_height: Height,
+    helper_count: usize,
+    /// The cost that the execution thread has handed to its helpers.
+    helper_cost: f64,
 }
 
 fn build_fsync_step(byte_count: usize, event: Event, costs: &Costs) -> Step {
@@ -31,9 +34,10 @@ fn build_fsync_step(byte_count: usize, event: Event, costs: &Costs) -> Step {
 }
 
 impl WorkerQueues {
-    pub fn new(response_filter: ResponseFilter) -> Self {
-        let (vote_log_sequence, block_log, execution, fee_jobs, sync_requests, committed_height) =
+    pub fn new(response_filter: ResponseFilter, core_count: usize) -> Self {
+        let (vote_log_sequence, block_log, execution, fee_jobs, sync_requests, committed_height, helper_cost) =
             Default::default();
+        let helper_count = (core_count - 1).min(MAX_EXECUTION_HELPERS);
         Self {
             vote_log_sequence,
             block_log,
@@ -42,6 +46,8 @@ impl WorkerQueues {
             sync_requests,
             response_filter,
             committed_height,
+            helper_count,
+            helper_cost,
         }
     }
 }
@@ -109,8 +115,12 @@ impl Validator {
         Ok(match job {
             ExecutionJob::Execute(block) => {
                 let executed = ledger.execute_block(&block, environment)?;
+                let helper_count = self.workers.helper_count as f64;
+                let helper_cost = executed.cost * environment.costs.parallel_execution_share * helper_count
+                    / (helper_count + 1.0);
+                self.workers.helper_cost += helper_cost;
                 Step::with_event(
-                    executed.cost,
+                    executed.cost - helper_cost,
                     Event::Executed { block_id: block.get_id(), output: executed.output.clone() },
                 )
             }
@@ -125,6 +135,11 @@ impl Validator {
             ExecutionJob::Discard(_) | ExecutionJob::DeferCheckpoints(_) => Step::new(0.0, |_, _| {}),
             job => bail!("no validator serves a snapshot, but the engine started {job:?}"),
         })
+    }
+
+    pub(super) fn run_execution_helpers(&mut self, _: &Environment) -> Option<Step> {
+        let cost = std::mem::take(&mut self.workers.helper_cost);
+        (cost > 0.0).then(|| Step::new(cost, |_, _| {}))
     }
 
     pub(super) fn serve_sync_request(&mut self, environment: &Environment) -> Option<Step> {
