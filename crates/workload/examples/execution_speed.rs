@@ -19,7 +19,7 @@ use jonquil_types::{
     RulesVersion, Transaction, Vote, encode_value, hash_value,
 };
 use jonquil_workload::trace::{TraceHeader, TraceRecord};
-use jonquil_workload::{Allocations, Generator, GeneratorConfig};
+use jonquil_workload::{Allocations, Generator, GeneratorConfig, LoadOptions};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -173,11 +173,8 @@ fn main() -> Result<()> {
         account_count,
         rate: transaction_count * BLOCKS_PER_SECOND,
         read_rate: 0,
-        hot_account_rate: 0,
-        hot_ingress_share: 0.0,
         burst_factor: 1.0,
-        surge: None,
-        block_interval: Duration::from_secs(1) / BLOCKS_PER_SECOND,
+        ..LoadOptions::default().to_generator_config(Duration::from_secs(1) / BLOCKS_PER_SECOND)
     })?;
     let (mut state, market) = build_state(account_count)?;
     let (mut parent_id, eviction_buffer) = (BlockId::default(), vec![1; EVICTION_BYTES]);

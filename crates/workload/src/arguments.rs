@@ -1,5 +1,6 @@
 //! Command-line arguments of `load` and `check`.
 
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use jonquil_types::Timestamp;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use serde::{Deserialize, Serialize};
 
-use crate::generator::GeneratorConfig;
+use crate::generator::{GeneratorConfig, RateVariation, Sweeps};
 use crate::{Allocations, Surge};
 
 /// A window starts 5 s before its transaction is sent.
@@ -41,9 +42,35 @@ pub struct LoadOptions {
     /// Transactions per second, out of --rate, that one account sends
     #[arg(long, value_name = "RATE", default_value_t = 0, conflicts_with = "trace")]
     pub hot_account_rate: u32,
-    /// Share of the flow, 0 to 1, that is directed to three validators of the first region
+    /// Share of the flow, 0 to 1, that is directed to three validators of --hot-region
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, conflicts_with = "trace")]
     pub hot_ingress_share: f64,
+    /// Region of the hot account and the hot ingress: a name from the genesis file, or an index [default: 0]
+    #[arg(long, value_name = "REGION", conflicts_with = "trace")]
+    pub hot_region: Option<String>,
+    /// Share of the transactions, 0 to 1, that are batches of 20 to 100 quotes
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, conflicts_with = "trace")]
+    pub batch_share: f64,
+    /// Update each quote with a cancel and a separate place, instead of one replacement
+    #[arg(long, conflicts_with = "trace")]
+    pub separate_cancels: bool,
+    /// In each --sweep-interval, rest this many orders and then fill them with one order
+    #[arg(long, value_name = "COUNT", conflicts_with = "trace")]
+    pub sweep_depth: Option<NonZeroU32>,
+    /// Time between sweeps
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_interval)]
+    #[arg(requires = "sweep_depth")]
+    pub sweep_interval: NonZeroU64,
+    /// Transactions in the last second of each --rate-interval
+    #[arg(long, value_name = "RATE", group = "variation", conflicts_with = "trace")]
+    pub peak_rate: Option<u32>,
+    /// Give each --rate-interval a random rate between --rate and this one
+    #[arg(long, value_name = "RATE", group = "variation", conflicts_with = "trace")]
+    pub max_rate: Option<u32>,
+    /// Period of --peak-rate or --max-rate
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_interval)]
+    #[arg(requires = "variation")]
+    pub rate_interval: NonZeroU64,
     /// Rate during the 100 ms burst of each second, as a multiple of the mean; 1 disables bursts
     #[arg(long, value_name = "FACTOR", default_value_t = 3.0, conflicts_with = "trace")]
     pub burst_factor: f64,
@@ -58,6 +85,12 @@ pub struct LoadOptions {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_whole_seconds)]
     #[arg(requires = "surge_rate")]
     pub surge_duration: u64,
+    /// Verified reads per second during the surge [default: --read-rate]
+    #[arg(long, value_name = "RATE", requires = "surge_rate")]
+    pub surge_read_rate: Option<u32>,
+    /// Let the surge fall linearly to the normal rates over its duration
+    #[arg(long, requires = "surge_rate")]
+    pub surge_decay: bool,
     /// Length of each validity window, 10s to 2m. Validators store each nonce until its window ends
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_validity_window)]
     pub validity_window: Duration,
@@ -156,6 +189,10 @@ fn parse_whole_seconds(text: &str) -> Result<u64> {
     Ok(duration.as_secs())
 }
 
+fn parse_interval(text: &str) -> Result<NonZeroU64> {
+    NonZeroU64::new(parse_whole_seconds(text)?).context("expected at least 1s")
+}
+
 fn parse_validity_window(text: &str) -> Result<Duration> {
     let (length, range) = (humantime::parse_duration(text)?, MIN_VALIDITY_WINDOW..=MAX_VALIDITY_WINDOW);
     ensure!(range.contains(&length), "expected a length in {range:?}");
@@ -193,10 +230,19 @@ impl LoadOptions {
     }
 
     pub fn get_surge(&self) -> Option<Surge> {
-        self.surge_rate.map(|rate| Surge { rate, start_s: self.surge_start, duration_s: self.surge_duration })
+        self.surge_rate.map(|rate| Surge {
+            rate,
+            start_s: self.surge_start,
+            duration_s: self.surge_duration,
+            read_rate: self.surge_read_rate,
+            is_decaying: self.surge_decay,
+        })
     }
 
+    /// Leaves `hot_region` at 0, because only a genesis can resolve a region's name.
     pub fn to_generator_config(&self, block_interval: Duration) -> GeneratorConfig {
+        let interval_s = self.rate_interval;
+        let peaks = self.peak_rate.map(|rate| RateVariation::Peaks { rate, interval_s });
         GeneratorConfig {
             seed: self.seed,
             account_count: self.accounts,
@@ -204,8 +250,13 @@ impl LoadOptions {
             read_rate: self.read_rate.unwrap_or(self.rate / 20),
             hot_account_rate: self.hot_account_rate,
             hot_ingress_share: self.hot_ingress_share,
+            hot_region: 0,
             burst_factor: self.burst_factor,
             surge: self.get_surge(),
+            variation: peaks.or(self.max_rate.map(|max_rate| RateVariation::Random { max_rate, interval_s })),
+            batch_share: self.batch_share,
+            has_separate_cancels: self.separate_cancels,
+            sweeps: self.sweep_depth.map(|depth| Sweeps { depth, interval_s: self.sweep_interval }),
             block_interval,
         }
     }

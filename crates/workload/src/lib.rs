@@ -19,7 +19,7 @@ pub use check::{CheckReport, check_records, run_check};
 pub use driver::{
     Request, RequestContent, Schedule, Signer, build_failover_order, list_regions, run_load, run_load_command,
 };
-pub use generator::{Generator, GeneratorConfig};
+pub use generator::{Generator, GeneratorConfig, RateVariation, Sweeps};
 pub use history::{History, HistoryEvent, HistoryWriter, ReceiptDigest};
 pub use read_load::{ReadLoadArguments, ReadLoadReport, run_read_load};
 pub use report::Report;

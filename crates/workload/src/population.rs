@@ -24,6 +24,7 @@ pub(crate) struct Population {
     pub payers: Range<u32>,
     pub merchants: Range<u32>,
     maker_markets: Vec<MarketId>,
+    quiet_maker: u32,
 }
 
 /// Returns the fractional part of `(index + 1) * step`. For an irrational `step`, any run of consecutive
@@ -54,6 +55,10 @@ impl Population {
         let market_weights = build_zipf_weights(MARKET_COUNT.into());
         let select_market =
             |maker| select_weighted_index(&market_weights, compute_quantile(maker, 5f64.sqrt())) as MarketId;
+        let maker_markets: Vec<_> = makers.clone().map(select_market).collect();
+        let count_competitors = |maker: &u32| {
+            maker_markets.iter().filter(|market| **market == maker_markets[*maker as usize]).count()
+        };
         Self {
             header: TraceHeader {
                 version: TRACE_VERSION,
@@ -62,12 +67,19 @@ impl Population {
                 market_count: MARKET_COUNT,
                 initial_balance: INITIAL_BALANCE,
             },
-            maker_markets: makers.clone().map(select_market).collect(),
+            quiet_maker: makers.clone().min_by_key(count_competitors).unwrap_or(0),
+            maker_markets,
             payers: traders.end..account_count,
             merchants: traders.end..traders.end + MERCHANT_COUNT,
             makers,
             traders,
         }
+    }
+
+    /// Returns the traders of one market with the fewest makers in rotation, as `index` ascends.
+    pub fn select_quiet_trader(&self, index: u64) -> u32 {
+        let turn = index as usize % (self.traders.len() / self.makers.len());
+        self.traders.start + (turn * self.makers.len()) as u32 + self.quiet_maker
     }
 
     /// Returns the one market of a maker or trader. Every trader's market has a maker.

@@ -7,15 +7,26 @@ use serde::{Deserialize, Serialize};
 /// An account that sends at most this many transactions per second is within its fair share.
 pub const FAIR_SHARE_RATE: u8 = 50;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Surge {
     /// Transactions per second, evenly spaced.
     pub rate: u32,
     pub start_s: u64,
     pub duration_s: u64,
+    /// Reads per second. `None` keeps the rate of the rest of the run.
+    pub read_rate: Option<u32>,
+    /// Whether both rates fall linearly to those of the rest of the run.
+    #[serde(default)]
+    pub is_decaying: bool,
 }
 
 impl Surge {
+    /// Returns the rate in `second`, which is part of the surge. `initial_rate` is at least `base_rate`.
+    pub(crate) fn compute_rate(&self, base_rate: u32, initial_rate: u32, second: u64) -> u32 {
+        let elapsed_s = if self.is_decaying { second - self.start_s } else { 0 };
+        initial_rate - (u64::from(initial_rate - base_rate) * elapsed_s / self.duration_s) as u32
+    }
+
     pub fn get_seconds(&self) -> Range<u64> {
         self.start_s..self.start_s.saturating_add(self.duration_s)
     }

@@ -8,7 +8,9 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use jonquil_exchange::{AssetId, MAX_MEMO_BYTES, MarketId, Operation, Payload, Side, TimeInForce};
+use jonquil_exchange::{
+    AssetId, BatchMode, MAX_BATCH_ITEMS, MAX_MEMO_BYTES, MarketId, Operation, Payload, Side, TimeInForce,
+};
 use jonquil_types::{Address, PublicKey, TRANSACTION_ENVELOPE_BYTES, strip_byte_order_mark};
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +41,20 @@ pub struct TraceRecord {
     /// Size in bytes to which a random memo pads the signed transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size: Option<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<BatchShape>,
     #[serde(flatten)]
     pub operation: TraceOperation,
+}
+
+/// Repeats a place, a replace or a cancel in one per-item batch, with consecutive order IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchShape {
+    pub item_count: u8,
+    /// The price of each item minus that of the item before it.
+    #[serde(default)]
+    pub price_step: i32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,23 +99,41 @@ impl TraceOperation {
     pub fn is_read(&self) -> bool {
         matches!(self, Self::ReadAccount {} | Self::ReadBook { .. })
     }
+
+    /// Returns item `index` of a batch, or `None` unless this is a place, a replace or a cancel.
+    fn to_order_operation(self, index: u8, price_step: i32) -> Option<Operation> {
+        let shift_id = |order_id: u64| order_id.wrapping_add(index.into());
+        let shift_price = |price: u64| price.saturating_add_signed(i64::from(index) * i64::from(price_step));
+        Some(match self {
+            Self::Place { market, order_id, side, price, quantity, time_in_force } => {
+                let (order_id, price) = (shift_id(order_id), shift_price(price));
+                Operation::Place { market, order_id, side, price, quantity, time_in_force }
+            }
+            Self::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
+                let (order_id, new_order_id, price) =
+                    (shift_id(order_id), shift_id(new_order_id), shift_price(price));
+                Operation::Replace { market, order_id, new_order_id, price, quantity, post_only }
+            }
+            Self::Cancel { market, order_id } => Operation::Cancel { market, order_id: shift_id(order_id) },
+            Self::Transfer { .. } | Self::ReadAccount {} | Self::ReadBook { .. } => return None,
+        })
+    }
 }
 
 impl TraceRecord {
     /// Returns `None` for a read. The memo is zeroed, and as long as `size` requires.
     pub fn to_payload(&self, get_address: impl FnOnce(u32) -> Address) -> Option<Payload> {
-        let mut payload = Payload::from(match self.operation {
-            TraceOperation::Transfer { to, asset, amount } => {
+        let mut payload = Payload::from(match (self.operation, self.batch) {
+            (TraceOperation::Transfer { to, asset, amount }, _) => {
                 Operation::Transfer { to: get_address(to), asset, amount }
             }
-            TraceOperation::Place { market, order_id, side, price, quantity, time_in_force } => {
-                Operation::Place { market, order_id, side, price, quantity, time_in_force }
-            }
-            TraceOperation::Replace { market, order_id, new_order_id, price, quantity, post_only } => {
-                Operation::Replace { market, order_id, new_order_id, price, quantity, post_only }
-            }
-            TraceOperation::Cancel { market, order_id } => Operation::Cancel { market, order_id },
-            TraceOperation::ReadAccount {} | TraceOperation::ReadBook { .. } => return None,
+            (operation, Some(BatchShape { item_count, price_step })) => Operation::Batch {
+                mode: BatchMode::PerItem,
+                items: (0..item_count)
+                    .map(|index| operation.to_order_operation(index, price_step))
+                    .collect::<Option<_>>()?,
+            },
+            (operation, None) => operation.to_order_operation(0, 0)?,
         });
         let unpadded_size = TRANSACTION_ENVELOPE_BYTES + borsh::object_length(&payload).ok()?;
         payload.memo = vec![0; usize::from(self.size.unwrap_or(0)).saturating_sub(unpadded_size)];
@@ -131,6 +163,16 @@ impl TraceHeader {
             Ok(())
         };
         check_index("account", record.account, "account_count", self.account_count)?;
+        if let Some(BatchShape { item_count, .. }) = record.batch {
+            ensure!(
+                (1..=MAX_BATCH_ITEMS).contains(&item_count.into()),
+                "item_count {item_count} is outside 1..={MAX_BATCH_ITEMS}"
+            );
+            ensure!(
+                record.operation.to_order_operation(0, 0).is_some(),
+                "batch needs the op place, replace or cancel"
+            );
+        }
         if let Some(size) = record.size.filter(|size| usize::from(*size) > MAX_MEMO_BYTES)
             && record
                 .to_payload(|_| PublicKey([0; 32]))

@@ -1,9 +1,10 @@
 mod support;
 
+use clap::{Args, Command, FromArgMatches};
 use jonquil_exchange::Receipt;
 use jonquil_workload::trace::{TraceOperation, TraceRecord};
-use jonquil_workload::{Allocations, Generator, GeneratorConfig, Surge};
-use support::{TestChain, build_config};
+use jonquil_workload::{Allocations, Generator, GeneratorConfig, LoadOptions};
+use support::{BLOCK_INTERVAL, TestChain, build_config};
 
 fn generate_records(config: GeneratorConfig, second_count: u64) -> Vec<TraceRecord> {
     Generator::new(config).unwrap().take_while(|record| record.at_us < second_count * 1_000_000).collect()
@@ -117,11 +118,103 @@ fn quotes_recover_from_lost_transactions() {
     assert!(failure_share < 0.04, "{failure_share}");
 }
 
-#[test]
-fn a_surge_raises_the_rate_of_its_seconds_only() {
-    let surge = Some(Surge { rate: 2500, start_s: 1, duration_s: 2 });
-    let records = generate_transactions(GeneratorConfig { surge, ..build_config(1000, 500) }, 5);
+fn parse_config(options: &str) -> GeneratorConfig {
+    let line = format!("load --accounts 1000 --rate 500 {options}");
+    let matches =
+        LoadOptions::augment_args(Command::new("load")).try_get_matches_from(line.split_whitespace());
+    LoadOptions::from_arg_matches(&matches.unwrap()).unwrap().to_generator_config(BLOCK_INTERVAL)
+}
+
+/// Returns the number of transactions, or of reads, in each of the first six seconds.
+fn count_per_second(options: &str, is_read: bool) -> [usize; 6] {
+    let (records, mut counts) = (generate_records(parse_config(options), 6), [0; 6]);
     assert!(records.is_sorted_by_key(|record| record.at_us));
-    let seconds = records.chunk_by(|left, right| left.at_us / 1_000_000 == right.at_us / 1_000_000);
-    assert_eq!(seconds.map(<[_]>::len).collect::<Vec<_>>(), [500, 2500, 2500, 500, 500]);
+    for record in records.iter().filter(|record| record.operation.is_read() == is_read) {
+        counts[(record.at_us / 1_000_000) as usize] += 1;
+    }
+    counts
+}
+
+#[test]
+fn a_surge_raises_the_rates_of_its_seconds_only() {
+    let step = "--surge-rate 2500 --surge-start 1s --surge-duration 4s";
+    assert_eq!(count_per_second(step, false), [500, 2500, 2500, 2500, 2500, 500]);
+    assert_eq!(count_per_second(step, true), [25; 6]);
+    let decaying = format!("{step} --surge-decay --surge-read-rate 425");
+    assert_eq!(count_per_second(&decaying, false), [500, 2500, 2000, 1500, 1000, 500]);
+    assert_eq!(count_per_second(&decaying, true), [25, 425, 325, 225, 125, 25]);
+}
+
+#[test]
+fn the_rate_peaks_or_varies_at_random_once_per_interval() {
+    assert_eq!(count_per_second("--peak-rate 750 --rate-interval 3s", false), [500, 500, 750, 500, 500, 750]);
+    let [first, second] = [0, 1]
+        .map(|seed| count_per_second(&format!("--max-rate 5000 --rate-interval 2s --seed {seed}"), false));
+    assert!(first.iter().all(|rate| (500..=5000).contains(rate)) && first != second);
+    assert_eq!(first.chunk_by(PartialEq::eq).map(<[_]>::len).collect::<Vec<_>>(), [2, 2, 2]);
+}
+
+/// Executes 12 s of the workload, and returns its records with their receipts.
+fn execute_options(options: &str) -> Vec<(TraceRecord, Receipt)> {
+    let (mut chain, mut results) = (TestChain::new(1000), Vec::new());
+    let records = generate_transactions(parse_config(options), 12);
+    for block_records in records.chunk_by(|left, right| left.at_us / 200_000 == right.at_us / 200_000) {
+        let transactions = block_records.iter().filter_map(|record| chain.sign_record(record)).collect();
+        let output = chain.commit_block(transactions).1;
+        let receipts = output.receipts.iter_receipts().map(|bytes| Receipt::from_bytes(bytes).unwrap());
+        results.extend(block_records.iter().copied().zip(receipts));
+    }
+    results
+}
+
+#[test]
+fn batches_have_20_to_100_items_that_succeed() {
+    for options in ["--batch-share 0.1", "--batch-share 0.1 --separate-cancels"] {
+        let receipts = execute_options(options).into_iter().map(|(_, receipt)| receipt);
+        let batches: Vec<_> = receipts
+            .filter_map(|it| if let Receipt::Batch { results } = it { Some(results) } else { None })
+            .collect();
+        assert!((500..700).contains(&batches.len()), "{}", batches.len());
+        assert!(batches.iter().all(|results| (20..=100).contains(&results.len())));
+        let results = batches.concat();
+        let failure_count = results.iter().filter(|result| result.get_failure_reason().is_some()).count();
+        assert!(failure_count < results.len() / 100, "{failure_count} of {} items failed", results.len());
+    }
+}
+
+#[test]
+fn separate_cancels_replace_every_replacement() {
+    const MAKER_COUNT: u32 = 50;
+    let results = execute_options("--separate-cancels");
+    let records: Vec<_> = results.iter().map(|(record, _)| *record).collect();
+    assert_eq!(
+        compute_share(&records, |record| matches!(record.operation, TraceOperation::Replace { .. })),
+        0.0
+    );
+    assert!(
+        compute_share(&records, |record| matches!(record.operation, TraceOperation::Cancel { .. })) > 0.18
+    );
+    let mut quotes = results.iter().filter(|(record, _)| record.account < MAKER_COUNT);
+    assert!(quotes.all(|(_, receipt)| receipt.get_failure_reason().is_none()));
+}
+
+#[test]
+fn each_sweep_fills_nearly_its_depth() {
+    let results = execute_options("--sweep-depth 5050 --sweep-interval 4s");
+    let fill_counts = results.iter().map(|(_, receipt)| receipt.get_fills().len());
+    let fill_counts: Vec<_> = fill_counts.filter(|count| *count > 20).collect();
+    assert!(
+        fill_counts.len() == 3 && fill_counts.iter().all(|count| (4900..=5050).contains(count)),
+        "{fill_counts:?}"
+    );
+}
+
+/// Published figures are comparable only while this digest holds.
+#[test]
+fn the_default_workload_is_pinned() {
+    let text = serde_json::to_vec(&generate_records(build_config(2_000_000, 5000), 15)).unwrap();
+    assert_eq!(
+        jonquil_types::hash_parts(&[&text]).to_string(),
+        "f579c7fd468175f09a7723bb910913449291a0e435023613beacf59bcccf3741"
+    );
 }

@@ -173,7 +173,7 @@ fn a_stall_at_the_end_of_the_run_is_a_commit_gap() {
 #[test]
 fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
     let build_figures = |latencies: &[u64]| {
-        let surge = Some(Surge { rate: 2, start_s: 1, duration_s: 1 });
+        let surge = Some(Surge { rate: 2, start_s: 1, duration_s: 1, ..Surge::default() });
         let mut measurements =
             Measurements { run: RunDescription { surge, ..Default::default() }, ..Default::default() };
         for (second, latency) in latencies.iter().enumerate() {
@@ -186,6 +186,7 @@ fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
             tally.decision_latency.record_duration(convert_millis(5));
             measurements.add_second("asia", second, tally);
         }
+        measurements.goodput_per_second = vec![1, 7, 100];
         Report::new(measurements, NodeFigures::default()).surge.unwrap()
     };
     let figures = build_figures(&[400, 900, 400, 600, 500, 400, 400]);
@@ -195,7 +196,7 @@ fn surge_figures_cover_its_seconds_and_recovery_needs_three_normal_ones() {
         (figures.during.decision_latency_ms.max, figures.after.decision_latency_ms.max),
         (None, Some(5.0))
     );
-    assert_eq!(figures.recovery_s, Some(2));
+    assert_eq!((figures.recovery_s, figures.goodput_per_s), (Some(2), 7.0));
     assert_eq!(build_figures(&[400, 900, 400, 600, 400, 400]).recovery_s, None);
 }
 

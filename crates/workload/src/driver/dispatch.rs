@@ -7,13 +7,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use jonquil_client::{Client, Confirmation, Outcome, TransactionLookup};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use jonquil_client::{Outcome, TransactionLookup};
 use jonquil_types::{Height, Transaction, TransactionId};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::unconstrained;
 
 use super::RunClock;
+use super::assignment::ThreadAssignment;
 use super::endpoints::Endpoints;
 use super::recorder::{Event, RequestEvent, Step};
 use super::schedule::Batch;
@@ -27,8 +31,8 @@ const TICK: Duration = Duration::from_millis(1);
 const MAX_OUTSTANDING_REQUESTS: usize = 1_000_000;
 /// The dispatch thread waits for a client thread that is this many requests behind.
 const MAX_QUEUED_REQUESTS: usize = 16_384;
-/// Requests that a client thread starts before it runs its other tasks.
-const MAX_STARTED_REQUESTS: usize = 256;
+/// Requests that a client thread starts, and outcomes that it reports, before it runs its other tasks.
+const MAX_REQUESTS_PER_TURN: usize = 256;
 /// One confirmation in this many is looked up on a second node, which must give the same height.
 const AUDIT_INTERVAL: u64 = 1000;
 
@@ -44,11 +48,12 @@ struct Dispatcher {
 struct ClientThread {
     requests: mpsc::Sender<Request>,
     /// Answered once `requests` is closed and all of them are sent.
-    completion: oneshot::Receiver<Result<()>>,
+    completion: oneshot::Receiver<()>,
 }
 
 /// Starts one client thread for each of `thread_endpoints`. They end when the returned sender is dropped.
 pub(super) fn start_dispatch(
+    endpoints: Arc<Endpoints>,
     thread_endpoints: Vec<Endpoints>,
     batches: Receiver<Batch>,
     account_count: u32,
@@ -63,7 +68,8 @@ pub(super) fn start_dispatch(
     let threads = thread_endpoints.into_iter().map(start_thread).collect::<Result<_>>()?;
     thread::Builder::new().name("load-dispatch".into()).spawn(move || {
         // The recorder waits for the last event, so a panic must produce one too.
-        let dispatch = std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, threads, clock));
+        let dispatch =
+            std::panic::AssertUnwindSafe(|| dispatch_batches(&batches, &endpoints, threads, clock));
         let summary =
             std::panic::catch_unwind(dispatch).unwrap_or_else(|_| Err(anyhow!("dispatch panicked")));
         events.send(Event::ScheduleEnded(summary)).ok();
@@ -73,9 +79,11 @@ pub(super) fn start_dispatch(
 
 fn dispatch_batches(
     batches: &Receiver<Batch>,
+    endpoints: &Endpoints,
     threads: Vec<ClientThread>,
     clock: RunClock,
 ) -> Result<RunDescription> {
+    let mut assignment = ThreadAssignment::new(threads.len(), endpoints.nodes.len());
     let summary = loop {
         let requests = match batches.recv().context("the schedule thread stopped")? {
             Batch::Requests(requests) => requests.recv().context("a signing thread stopped")?,
@@ -83,15 +91,15 @@ fn dispatch_batches(
         };
         for request in requests {
             wait_until(clock, request.key.at_us);
-            // One endpoint has one thread, which keeps each account's order. The factor separates the
-            // regions' busiest endpoints.
-            let index = (request.key.region as usize * 11 + request.endpoint as usize) % threads.len();
+            let RequestKey { at_us, region, account, .. } = request.key;
+            let index =
+                assignment.select_thread(at_us, endpoints.get_node_index(region, request.endpoint), account);
             threads[index].requests.blocking_send(request).ok().context("a client thread stopped")?;
         }
     };
     for ClientThread { requests, completion } in threads {
         drop(requests);
-        completion.blocking_recv().context("a client thread stopped")??;
+        completion.blocking_recv().context("a client thread stopped")?;
     }
     wait_until(clock, summary.duration_us);
     Ok(summary)
@@ -109,60 +117,77 @@ impl Dispatcher {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ((requests, queue), (reply, completion)) =
             (mpsc::channel(MAX_QUEUED_REQUESTS), oneshot::channel());
-        let dispatcher = Arc::new(self);
-        runtime.spawn(async move {
-            reply.send(dispatcher.dispatch_requests(queue).await).ok();
-        });
+        runtime.spawn(Arc::new(self).serve_requests(queue, reply));
         thread::Builder::new()
             .name("load-client".into())
             .spawn(move || runtime.block_on(stop_signal.changed()))?;
         Ok(ClientThread { requests, completion })
     }
 
-    async fn dispatch_requests(self: Arc<Self>, mut queue: mpsc::Receiver<Request>) -> Result<()> {
-        let mut requests = Vec::new();
-        while queue.recv_many(&mut requests, MAX_STARTED_REQUESTS).await > 0 {
-            requests.drain(..).try_for_each(|request| self.dispatch_request(request))?;
+    /// One task awaits all submissions. With a task for each, the confirmations of a block would fill the run
+    /// queue, and the next requests and the library's writes would wait behind them.
+    async fn serve_requests(
+        self: Arc<Self>,
+        mut queue: mpsc::Receiver<Request>,
+        completion: oneshot::Sender<()>,
+    ) {
+        let (mut requests, mut submissions) = (Vec::new(), FuturesUnordered::new());
+        let mut completion = Some(completion);
+        loop {
+            tokio::select! {
+                biased;
+                request_count = queue.recv_many(&mut requests, MAX_REQUESTS_PER_TURN), if completion.is_some() => {
+                    submissions.extend(requests.drain(..).filter_map(|request| self.dispatch_request(request)));
+                    if let Some(completion) = completion.take_if(|_| request_count == 0) {
+                        completion.send(()).ok();
+                    }
+                }
+                _ = unconstrained(submissions.next()), if !submissions.is_empty() => {}
+                else => return,
+            }
+            // Tokio's budget would make every remaining submission return `Pending` once.
+            let resolve_next = || unconstrained(submissions.next()).now_or_never().flatten();
+            std::iter::from_fn(resolve_next).take(MAX_REQUESTS_PER_TURN).for_each(drop);
             tokio::task::yield_now().await;
         }
-        Ok(())
     }
 
-    /// Returns whether the recorder still runs.
-    fn report_step(&self, key: RequestKey, step: Step) -> bool {
+    /// The recorder stops only together with this thread.
+    fn report_step(&self, key: RequestKey, step: Step) {
         let event = RequestEvent { key, time_us: self.clock.read_elapsed_us(), step };
-        self.events.send(Event::Request(event)).is_ok()
+        self.events.send(Event::Request(event)).ok();
     }
 
-    fn dispatch_request(self: &Arc<Self>, request: Request) -> Result<()> {
+    /// Returns the future that reports the outcome of a transaction.
+    fn dispatch_request(self: &Arc<Self>, request: Request) -> Option<impl Future<Output = ()> + use<>> {
         let Request { key, endpoint, content } = request;
         let transaction_bytes = match &content {
             RequestContent::Transaction(transaction) => Some(transaction.get_size()),
             RequestContent::Read(_) => None,
         };
-        if !self.report_step(key, Step::Sent { transaction_bytes }) {
-            bail!("the run has stopped");
-        }
-        if Arc::strong_count(self) > MAX_OUTSTANDING_REQUESTS {
-            self.report_step(key, Step::Dropped);
-            return Ok(());
-        }
+        self.report_step(key, Step::Sent { transaction_bytes });
         match content {
-            RequestContent::Transaction(transaction) => self.submit_transaction(key, endpoint, transaction),
-            RequestContent::Read(query) => {
-                tokio::spawn(self.clone().execute_read(key, endpoint, query));
+            _ if Arc::strong_count(self) > MAX_OUTSTANDING_REQUESTS => self.report_step(key, Step::Dropped),
+            RequestContent::Transaction(transaction) => {
+                return Some(self.submit_transaction(key, endpoint, transaction));
             }
+            RequestContent::Read(query) => _ = tokio::spawn(self.clone().execute_read(key, endpoint, query)),
         }
-        Ok(())
+        None
     }
 
-    fn submit_transaction(self: &Arc<Self>, key: RequestKey, endpoint: u32, transaction: Transaction) {
+    fn submit_transaction(
+        self: &Arc<Self>,
+        key: RequestKey,
+        endpoint: u32,
+        transaction: Transaction,
+    ) -> impl Future<Output = ()> + use<> {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
         let is_audited = transaction.get_nonce().is_multiple_of(AUDIT_INTERVAL);
         // The client queues the transaction in this call, which keeps each account's order.
         let outcome =
             self.endpoints.select_client(key.region, endpoint).submit_timed_transaction(transaction);
-        tokio::spawn(async move {
+        async move {
             let (outcome, accepted_at) = outcome.await;
             let accepted_at_us = accepted_at.map(|time| (time - dispatcher.clock.start).as_micros() as u64);
             let mut audited = None;
@@ -172,13 +197,22 @@ impl Dispatcher {
             }
             dispatcher.report_step(key, Step::Resolved { id, outcome, accepted_at_us });
             if let Some(first_height) = audited {
-                let client = dispatcher.endpoints.select_remote_client(key.region, endpoint);
-                // Boxed, so that the other tasks do not reserve its memory.
-                if let Some(second) = Box::pin(fetch_confirmation(client, id, first_height)).await {
-                    dispatcher.report_step(key, Step::Audited { first_height, second });
-                }
+                tokio::spawn(dispatcher.audit_confirmation(key, endpoint, id, first_height));
             }
-        });
+        }
+    }
+
+    async fn audit_confirmation(
+        self: Arc<Self>,
+        key: RequestKey,
+        endpoint: u32,
+        id: TransactionId,
+        first_height: Height,
+    ) {
+        let client = self.endpoints.select_remote_client(key.region, endpoint).with_min_height(first_height);
+        if let Ok(TransactionLookup::Confirmed(second)) = client.get_transaction(id).await {
+            self.report_step(key, Step::Audited { first_height, second });
+        }
     }
 
     /// The checker relies on two orders: a read takes its start time before it loads the shown height, and
@@ -201,12 +235,5 @@ impl Dispatcher {
 
     fn raise_shown_height(&self, account: u32, height: Height) {
         self.shown_heights[account as usize].fetch_max(height.0, Ordering::SeqCst);
-    }
-}
-
-async fn fetch_confirmation(client: &Client, id: TransactionId, height: Height) -> Option<Confirmation> {
-    match client.with_min_height(height).get_transaction(id).await {
-        Ok(TransactionLookup::Confirmed(confirmation)) => Some(confirmation),
-        _ => None,
     }
 }

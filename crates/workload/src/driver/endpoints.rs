@@ -136,6 +136,12 @@ impl Endpoints {
         &clients[endpoint as usize % clients.len()]
     }
 
+    /// Returns the index in `nodes` of the first endpoint of [`Self::select_client`].
+    pub fn get_node_index(&self, region: u32, endpoint: u32) -> usize {
+        let orders = &self.orders[region as usize];
+        orders[endpoint as usize % orders.len()][0]
+    }
+
     /// Returns a client in the region after `region`, for a second opinion.
     pub fn select_remote_client(&self, region: u32, endpoint: u32) -> &Client {
         self.select_client((region + 1) % self.clients.len() as u32, endpoint.wrapping_add(1))

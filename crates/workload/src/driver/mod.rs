@@ -7,6 +7,7 @@
 //!
 //! A run owns its threads and its Tokio runtimes, so nothing of it outlives the report or a cancellation.
 
+mod assignment;
 mod dispatch;
 mod endpoints;
 mod monitor;
@@ -40,7 +41,8 @@ use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
 /// Time to sign the first requests, when no start time is given.
 const START_DELAY: Duration = Duration::from_millis(300);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
-const RATE_PER_CLIENT_THREAD: u32 = 10_000;
+/// A client thread opens no connection and never wakes until the rate needs it.
+const MAX_CLIENT_THREADS: usize = 32;
 const PREFLIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The start of the run on both clocks. After it is set, only the monotonic clock is read.
@@ -114,16 +116,6 @@ pub async fn run_load(options: &LoadOptions, genesis: &Genesis, endpoints: &[Str
     receiver.await.context("the load driver panicked")?
 }
 
-/// A thread more than necessary costs wake-ups. The rate of a trace is not known in advance.
-fn count_client_threads(options: &LoadOptions) -> usize {
-    let rate = if options.trace.is_some() {
-        4 * RATE_PER_CLIENT_THREAD
-    } else {
-        options.surge_rate.unwrap_or(options.rate)
-    };
-    (rate.div_ceil(options.shard.count).div_ceil(RATE_PER_CLIENT_THREAD) as usize).max(1).min(count_cores())
-}
-
 fn count_cores() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
@@ -146,8 +138,9 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let signer =
         Signer::new(network_seed, account_count, chain_id, clock.started_at, options.validity_window);
     let batches = schedule.start_signing(signer, clock)?;
-    let thread_endpoints = endpoints.create_copies(count_client_threads(options), genesis, addresses)?;
-    let (events, stop_signal) = start_dispatch(thread_endpoints, batches, account_count, clock)?;
+    let thread_endpoints =
+        endpoints.create_copies(count_cores().min(MAX_CLIENT_THREADS), genesis, addresses)?;
+    let (events, stop_signal) = start_dispatch(endpoints, thread_endpoints, batches, account_count, clock)?;
     let mut recorder = Recorder::new(list_regions(genesis), history);
     let run = record_events(&mut recorder, &events, clock, options).await?;
     drop((events, stop_signal));

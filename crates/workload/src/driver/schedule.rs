@@ -96,19 +96,22 @@ fn lower_signing_priority() {
     }
 }
 
-fn find_region(options: &LoadOptions, region_names: &[String]) -> Result<Option<usize>> {
+fn find_region(option: &str, region: Option<&String>, region_names: &[String]) -> Result<Option<usize>> {
     let find_index = |region: &String| {
         (region_names.iter().position(|name| name.eq_ignore_ascii_case(region)))
             .or_else(|| region.parse().ok().filter(|index| *index < region_names.len()))
-            .with_context(|| format!("--region {region:?} is none of {region_names:?}, nor an index of one"))
+            .with_context(|| format!("{option} {region:?} is none of {region_names:?}, nor an index of one"))
     };
-    options.region.as_ref().map(find_index).transpose()
+    region.map(find_index).transpose()
 }
 
 impl Schedule {
     pub fn new(options: &LoadOptions, genesis: &Genesis) -> Result<Self> {
         let (duration, region_names) = (options.duration, list_regions(genesis));
-        let part = Part { region_index: find_region(options, &region_names)?, shard: options.shard };
+        let part = Part {
+            region_index: find_region("--region", options.region.as_ref(), &region_names)?,
+            shard: options.shard,
+        };
         let region_count = region_names.len() as u32;
         ensure!(
             duration.is_none_or(|duration| !duration.is_zero() && duration <= MAX_RUN_DURATION),
@@ -128,7 +131,9 @@ impl Schedule {
                         "the surge ends at {end_s} s, but --duration is {duration_s} s"
                     );
                 }
-                let config = options.to_generator_config(genesis.block_interval);
+                let hot_region = find_region("--hot-region", options.hot_region.as_ref(), &region_names)?;
+                let mut config = options.to_generator_config(genesis.block_interval);
+                config.hot_region = hot_region.unwrap_or(0) as u32;
                 let generator = Generator::new(config)?;
                 (generator.get_header(), format!("{config:?}"), Box::new(generator.map(Ok)))
             }

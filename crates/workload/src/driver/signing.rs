@@ -148,7 +148,15 @@ mod tests {
         let build_record = |account| {
             (
                 RequestKey { account, ..RequestKey::default() },
-                TraceRecord { at_us: 0, region: 0, endpoint: 0, account, size: Some(250), operation },
+                TraceRecord {
+                    at_us: 0,
+                    region: 0,
+                    endpoint: 0,
+                    account,
+                    size: Some(250),
+                    batch: None,
+                    operation,
+                },
             )
         };
         for request in signer.prepare_requests(&[0, 1, 3, 0, 0, 9].map(build_record), u64::MAX) {

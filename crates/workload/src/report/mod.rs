@@ -26,7 +26,7 @@ pub use self::outcomes::{OutcomeTallies, RequestKey};
 pub use self::surge::SurgeFigures;
 use crate::{LoadOptions, Shard, Surge, Violation};
 
-const MAX_EXPECTED_SEND_LAG_MS: f64 = 50.0;
+const MAX_EXPECTED_SEND_LAG_MS: f64 = 10.0;
 const MAX_START_DIFFERENCE: Duration = Duration::from_millis(500);
 
 /// Outcome counts. A request that is offered and has no outcome is unresolved.

@@ -22,6 +22,9 @@ pub struct SurgeFigures {
     pub before: ClientFigures,
     pub during: ClientFigures,
     pub after: ClientFigures,
+    /// Confirmations that were verified during the surge, per second. A backlog that drains later does not count.
+    #[serde(default)]
+    pub goodput_per_s: f64,
     pub commit_gap_ms: Percentiles,
     /// From the end of the surge. `None` if the run ended first.
     pub recovery_s: Option<usize>,
@@ -44,11 +47,14 @@ impl SurgeFigures {
             latencies.is_some_and(|(latency, baseline)| latency <= baseline * RECOVERY_TOLERANCE)
         };
         let later_seconds = measurements.seconds.get(end_s as usize..).unwrap_or_default();
+        let goodput =
+            measurements.goodput_per_second.iter().take(end_s as usize).skip(surge.start_s as usize);
         Some(Self {
             surge,
             before,
             during: sum_seconds(surge.get_seconds()),
             after: sum_seconds(end_s..u64::MAX),
+            goodput_per_s: compute_ratio(goodput.sum::<u64>() as f64, surge.duration_s as f64),
             commit_gap_ms: nodes.surge_commit_gap_ms,
             recovery_s: later_seconds
                 .windows(RECOVERY_SECOND_COUNT)
@@ -65,6 +71,7 @@ impl fmt::Display for SurgeFigures {
         write_row(formatter, "confirm, if not refused", during.accepted_latency_ms)?;
         write_row(formatter, "cancel within fair share", during.fair_cancel_latency_ms)?;
         write_row(formatter, "accepted or refused", during.decision_latency_ms)?;
+        write_row(formatter, "read", during.read_latency_ms)?;
         write_row(formatter, "send lag", during.send_lag_ms)?;
         write_row(formatter, "commit gap", self.commit_gap_ms)?;
         write_row(formatter, "confirm, after", after.confirm_latency_ms)?;
@@ -72,10 +79,11 @@ impl fmt::Display for SurgeFigures {
             self.recovery_s.map_or("no recovery".into(), |seconds| format!("recovery in {seconds} s"));
         writeln!(
             formatter,
-            "  {} tx/s for {} s: {:.0} tx/s confirmed, {} refused, {} unresolved; {recovery}",
+            "  {} tx/s {} {} s: goodput {:.0} tx/s, {} refused, {} unresolved; {recovery}",
             surge.rate,
+            if surge.is_decaying { "decaying over" } else { "for" },
             surge.duration_s,
-            compute_ratio(during.counts.confirmed as f64, surge.duration_s as f64),
+            self.goodput_per_s,
             during.counts.refused,
             during.unresolved
         )

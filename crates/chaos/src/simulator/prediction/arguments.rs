@@ -25,6 +25,9 @@ pub struct PredictArguments {
     /// Target time between blocks [default: that of `jonquil testnet`]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
+    /// Fee of each transaction, in asset 0. Every account can pay it
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    pub fee: u64,
     /// Set a key of config.toml on every validator, such as engine.consensus.vote_relay_count=1
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,

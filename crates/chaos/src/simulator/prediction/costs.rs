@@ -67,11 +67,11 @@ impl Default for Costs {
     fn default() -> Self {
         Self {
             host_speed_spread: 2.0,
-            contention_share: 0.05,
-            contention_factor: 2.0,
+            contention_share: 0.2,
+            contention_factor: 1.25,
             reserved_cores: 0.2,
-            wake_up: 10.0,
-            packet: 140.0,
+            wake_up: 25.0,
+            packet: 100.0,
             packet_byte: 0.004,
             mtu: 60_000,
             socket_write: 15.0,

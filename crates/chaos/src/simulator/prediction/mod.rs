@@ -58,7 +58,8 @@ impl Cluster {
             "mtu and host_speed_spread must be at least 1"
         );
         let network_seed = arguments.load.network_seed.unwrap_or(0);
-        let state = arguments.load.build_allocations()?.build_genesis_state(network_seed)?;
+        let state =
+            arguments.load.build_allocations()?.with_fee(arguments.fee).build_genesis_state(network_seed)?;
         let block_interval = arguments.block_interval.unwrap_or(jonquil::DEFAULT_BLOCK_INTERVAL);
         let genesis =
             build_genesis(network_seed, arguments.validators.into(), block_interval, state.get_root());

@@ -54,7 +54,7 @@ enum ThreadClass {
 /// The name, the class, and the function that returns the next step if the thread has work.
 type ThreadKind = (&'static str, ThreadClass, fn(&mut Validator, &Environment) -> Option<Step>);
 
-const SINGLE_THREADS: [ThreadKind; 14] = [
+const SINGLE_THREADS: &[ThreadKind] = &[
     ("tunnel", ThreadClass::System, Validator::receive_packet),
     ("tunnel", ThreadClass::System, Validator::transmit_packet),
     ("net-consensus", ThreadClass::Normal, |validator, environment| {
@@ -157,8 +157,10 @@ impl Validator {
             None => Box::new(engine),
         };
         let verification_count = config.threads.get_verification_count(core_count);
-        let kinds =
-            SINGLE_THREADS.into_iter().chain(std::iter::repeat_n(VERIFICATION_THREAD, verification_count));
+        let kinds = SINGLE_THREADS
+            .iter()
+            .copied()
+            .chain(std::iter::repeat_n(VERIFICATION_THREAD, verification_count));
         let mut validator = Self {
             index,
             is_honest: behavior.is_none(),

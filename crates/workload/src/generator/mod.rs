@@ -3,23 +3,28 @@
 //! The stream depends only on [`GeneratorConfig`], never on outcomes, so several machines can each
 //! generate it and send their own part. Every whole second holds exactly the transactions of its rate.
 
+mod config;
+mod quotes;
+mod sweeps;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use jonquil_exchange::{Side, TimeInForce};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
-use crate::Surge;
-use crate::population::{
-    MIN_ACCOUNT_COUNT, Population, build_zipf_weights, compute_quantile, select_weighted_index,
-};
-use crate::trace::{MAX_ACCOUNT_COUNT, TraceHeader, TraceOperation, TraceRecord};
+use self::config::SecondLoad;
+pub(crate) use self::config::check_account_count;
+pub use self::config::{GeneratorConfig, RateVariation};
+use self::quotes::Quotes;
+pub use self::sweeps::Sweeps;
+use crate::population::{Population, build_zipf_weights, compute_quantile, select_weighted_index};
+use crate::trace::{BatchShape, TraceHeader, TraceOperation, TraceRecord};
 
-pub const MAX_RATE: u32 = 2_000_000;
 /// Shares of the transactions; the rest are transfers.
 const QUOTE_SHARE: f64 = 0.40;
 const TAKER_SHARE: f64 = 0.10;
@@ -35,25 +40,14 @@ const BURST_LENGTH: f64 = 0.1;
 /// Resting buys are below this price and resting sells above it, so a post-only order never crosses.
 const MID_PRICE: u64 = 10_000;
 const MAX_PRICE_OFFSET: u64 = 40;
-/// A quote is cancelled and placed again after this many updates, which restores it after a full fill.
-const QUOTE_CYCLE_LENGTH: u64 = 50;
 const LIMIT_ORDER_LIFETIME: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct GeneratorConfig {
-    pub seed: u64,
-    pub account_count: u32,
-    /// Transactions per second, `hot_account_rate` included.
-    pub rate: u32,
-    pub read_rate: u32,
-    pub hot_account_rate: u32,
-    /// Share of the transactions that enter through three endpoints of region 0.
-    pub hot_ingress_share: f64,
-    /// Rate during a burst, as a multiple of the mean rate.
-    pub burst_factor: f64,
-    pub surge: Option<Surge>,
-    /// Each quote is updated once per interval.
-    pub block_interval: Duration,
+/// A record without its time, ingress and size.
+#[derive(Clone, Copy)]
+struct Content {
+    account: u32,
+    operation: TraceOperation,
+    batch: Option<BatchShape>,
 }
 
 pub struct Generator {
@@ -64,52 +58,26 @@ pub struct Generator {
     /// `hot_ingress_share` among the accounts other than the hot one.
     hot_ingress_threshold: f64,
     second: u64,
-    /// Both counts start again each second.
+    load: SecondLoad,
+    /// These three counts start again each second.
     record_count: u64,
     transaction_count: u64,
+    /// The transactions that are not from the hot account.
+    mixed_transaction_count: u64,
     /// Start of the current second's burst, in seconds from the start of that second.
     burst_start: f64,
-    quote_count: u64,
-    quote_update_count: u64,
+    sweep_transaction_count: u64,
+    quotes: Quotes,
+    ladders: Quotes,
     /// Account and order ID of the traders' resting orders, oldest first.
     limit_orders: VecDeque<(u32, u64)>,
     max_limit_order_count: usize,
 }
 
-impl GeneratorConfig {
-    fn check_parameters(&self) -> Result<()> {
-        let Self {
-            account_count, rate, read_rate, hot_account_rate, hot_ingress_share, burst_factor, ..
-        } = *self;
-        check_account_count(account_count)?;
-        ensure!((1..=MAX_RATE).contains(&rate), "--rate {rate} is outside 1..={MAX_RATE}");
-        ensure!(read_rate <= MAX_RATE, "--read-rate {read_rate} exceeds {MAX_RATE}");
-        ensure!(hot_account_rate <= rate, "--hot-account-rate {hot_account_rate} exceeds --rate {rate}");
-        ensure!(
-            (0.0..=1.0).contains(&hot_ingress_share),
-            "--hot-ingress-share {hot_ingress_share} is outside 0..=1"
-        );
-        ensure!((1.0..=9.0).contains(&burst_factor), "--burst-factor {burst_factor} is outside 1..=9");
-        if let Some(surge) = self.surge {
-            let range = rate..=MAX_RATE;
-            ensure!(range.contains(&surge.rate), "--surge-rate {} is outside {range:?}", surge.rate);
-        }
-        Ok(())
+impl Content {
+    fn new(account: u32, operation: TraceOperation) -> Self {
+        Self { account, operation, batch: None }
     }
-
-    /// Returns the transaction rate and the burst factor of `second`.
-    fn get_load(&self, second: u64) -> (u32, f64) {
-        let surge = self.surge.filter(|surge| surge.get_seconds().contains(&second));
-        surge.map_or((self.rate, self.burst_factor), |surge| (surge.rate, 1.0))
-    }
-}
-
-pub(crate) fn check_account_count(account_count: u32) -> Result<()> {
-    ensure!(
-        (MIN_ACCOUNT_COUNT..=MAX_ACCOUNT_COUNT).contains(&account_count),
-        "--accounts {account_count} is outside {MIN_ACCOUNT_COUNT}..={MAX_ACCOUNT_COUNT}"
-    );
-    Ok(())
 }
 
 /// Selects exactly `part` evenly spaced indexes out of every `whole` consecutive ones.
@@ -130,8 +98,8 @@ impl Generator {
         config.check_parameters()?;
         let mixed_rate = f64::from(config.rate - config.hot_account_rate);
         let hot_ingress_rate = config.hot_ingress_share * f64::from(config.rate);
-        let quote_interval = config.block_interval.max(Duration::from_millis(100));
-        let limit_order_count = mixed_rate * LIMIT_ORDER_SHARE / 2.0 * LIMIT_ORDER_LIFETIME.as_secs_f64();
+        let single_rate = mixed_rate * (1.0 - config.batch_share);
+        let limit_order_count = single_rate * LIMIT_ORDER_SHARE / 2.0 * LIMIT_ORDER_LIFETIME.as_secs_f64();
         Ok(Self {
             config,
             population: Population::new(config.account_count),
@@ -140,11 +108,14 @@ impl Generator {
             hot_ingress_threshold: (hot_ingress_rate - f64::from(config.hot_account_rate))
                 / mixed_rate.max(1.0),
             second: 0,
+            load: config.compute_load(0),
             record_count: 0,
             transaction_count: 0,
             burst_start: 0.0,
-            quote_count: ((mixed_rate * QUOTE_SHARE * quote_interval.as_secs_f64()) as u64).max(2),
-            quote_update_count: 0,
+            mixed_transaction_count: 0,
+            sweep_transaction_count: 0,
+            quotes: Quotes::new(&config, single_rate * QUOTE_SHARE, false),
+            ladders: Quotes::new(&config, mixed_rate * config.batch_share, true),
             limit_orders: VecDeque::new(),
             max_limit_order_count: (limit_order_count as usize).max(1),
         })
@@ -157,8 +128,8 @@ impl Generator {
     /// Spaces the records of a second evenly, with jitter, and then compresses the burst's part of them.
     fn draw_send_time(&mut self) -> u64 {
         let (second, index) = (self.second, self.record_count);
-        let (rate, burst_factor) = self.config.get_load(second);
-        let total_rate = rate + self.config.read_rate;
+        let SecondLoad { rate, read_rate, burst_factor } = self.load;
+        let total_rate = rate + read_rate;
         if index == 0 {
             self.burst_start = self.random.random_range(0.0..1.0 - BURST_LENGTH);
         }
@@ -192,7 +163,7 @@ impl Generator {
     fn select_ingress(&self, account: u32) -> (u32, u32) {
         let is_hot_account = self.config.hot_account_rate > 0 && account == self.get_hot_account();
         if is_hot_account || compute_quantile(account, 2f64.sqrt()) < self.hot_ingress_threshold {
-            return (0, account % HOT_ENDPOINT_COUNT);
+            return (self.config.hot_region, account % HOT_ENDPOINT_COUNT);
         }
         (
             select_weighted_index(&REGION_WEIGHTS, compute_quantile(account, 3f64.sqrt())),
@@ -200,35 +171,7 @@ impl Generator {
         )
     }
 
-    /// Updates the quotes in rotation. A quote alternates between two order IDs, so it recovers from a
-    /// lost transaction, and no order is ever left behind on the book.
-    fn generate_quote(&mut self) -> (u32, TraceOperation) {
-        let (step, quote) =
-            (self.quote_update_count / self.quote_count, self.quote_update_count % self.quote_count);
-        self.quote_update_count += 1;
-        let account = (quote / 2 % u64::from(self.population.makers.end)) as u32;
-        let market = self.population.get_market(account);
-        let side = if quote % 2 == 0 { Side::Buy } else { Side::Sell };
-        let price = compute_resting_price(side, self.random.random_range(2..=MAX_PRICE_OFFSET / 2));
-        let quantity = self.random.random_range(2_000..=10_000);
-        let position = step + quote % (QUOTE_CYCLE_LENGTH - 1);
-        let (cycle, phase) = (position / QUOTE_CYCLE_LENGTH, position % QUOTE_CYCLE_LENGTH);
-        // A cycle ends by cancelling one ID and the next starts by placing the other, which leaves exactly
-        // one order whether none, one or both were open.
-        let new_order_id = quote * 2 + (step + cycle) % 2;
-        let order_id = new_order_id ^ 1;
-        let operation = if step == 0 || phase == 0 {
-            let time_in_force = TimeInForce::PostOnly;
-            TraceOperation::Place { market, order_id: new_order_id, side, price, quantity, time_in_force }
-        } else if phase == QUOTE_CYCLE_LENGTH - 1 {
-            TraceOperation::Cancel { market, order_id }
-        } else {
-            TraceOperation::Replace { market, order_id, new_order_id, price, quantity, post_only: true }
-        };
-        (account, operation)
-    }
-
-    fn generate_trader_order(&mut self, time_in_force: TimeInForce) -> (u32, TraceOperation) {
+    fn generate_trader_order(&mut self, time_in_force: TimeInForce) -> Content {
         let account = self.draw_zipf_account(self.population.traders.clone());
         let (market, side) = (self.population.get_market(account), self.draw_side());
         let order_id = self.random.random();
@@ -239,37 +182,60 @@ impl Generator {
             compute_resting_price(side, self.random.random_range(1..=MAX_PRICE_OFFSET))
         };
         let quantity = self.random.random_range(1..=20);
-        (account, TraceOperation::Place { market, order_id, side, price, quantity, time_in_force })
+        Content::new(
+            account,
+            TraceOperation::Place { market, order_id, side, price, quantity, time_in_force },
+        )
     }
 
-    fn generate_limit_order(&mut self) -> (u32, TraceOperation) {
+    fn generate_limit_order(&mut self) -> Content {
         let is_full = self.limit_orders.len() >= self.max_limit_order_count;
         match self.limit_orders.pop_front_if(|_| is_full) {
-            Some((account, order_id)) => {
-                (account, TraceOperation::Cancel { market: self.population.get_market(account), order_id })
-            }
+            Some((account, order_id)) => Content::new(
+                account,
+                TraceOperation::Cancel { market: self.population.get_market(account), order_id },
+            ),
             None => self.generate_trader_order(TimeInForce::Gtc),
         }
     }
 
-    fn generate_transfer(&mut self, account: u32) -> (u32, TraceOperation) {
+    fn generate_transfer(&mut self, account: u32) -> Content {
         let to = if self.random.random_bool(MERCHANT_SHARE) {
             self.draw_zipf_account(self.population.merchants.clone())
         } else {
             self.random.random_range(self.population.payers.clone())
         };
-        (account, TraceOperation::Transfer { to, asset: 0, amount: self.random.random_range(1..=10_000) })
+        Content::new(
+            account,
+            TraceOperation::Transfer { to, asset: 0, amount: self.random.random_range(1..=10_000) },
+        )
     }
 
-    fn generate_transaction(&mut self, rate: u32) -> (u32, TraceOperation) {
+    fn generate_transaction(&mut self) -> Content {
+        let GeneratorConfig { hot_account_rate, batch_share, sweeps, .. } = self.config;
         self.transaction_count += 1;
-        if is_selected(self.transaction_count, self.config.hot_account_rate, rate) {
+        if is_selected(self.transaction_count, hot_account_rate, self.load.rate) {
             return self.generate_transfer(self.get_hot_account());
+        }
+        self.mixed_transaction_count += 1;
+        if let Some(sweeps) = sweeps
+            && is_selected(
+                self.mixed_transaction_count,
+                sweeps.count_transactions(self.second),
+                self.load.rate - hot_account_rate,
+            )
+        {
+            self.sweep_transaction_count += 1;
+            return sweeps.build_transaction(self.sweep_transaction_count - 1, &self.population);
+        }
+        // Without batches no number is drawn, which keeps the records of the default workload.
+        if batch_share > 0.0 && self.random.random_bool(batch_share) {
+            return self.ladders.generate_update(&self.population, &mut self.random);
         }
         let transfer_share = 1.0 - QUOTE_SHARE - TAKER_SHARE - LIMIT_ORDER_SHARE;
         let shares = [QUOTE_SHARE, TAKER_SHARE, LIMIT_ORDER_SHARE, transfer_share];
         match select_weighted_index(&shares, self.random.random()) {
-            0 => self.generate_quote(),
+            0 => self.quotes.generate_update(&self.population, &mut self.random),
             1 => self.generate_trader_order(TimeInForce::Ioc),
             2 => self.generate_limit_order(),
             _ => {
@@ -279,12 +245,18 @@ impl Generator {
         }
     }
 
-    fn generate_read(&mut self) -> (u32, TraceOperation) {
+    fn generate_read(&mut self) -> Content {
         if self.random.random_ratio(1, 4) {
             let account = self.draw_zipf_account(self.population.traders.clone());
-            (account, TraceOperation::ReadBook { market: self.population.get_market(account), depth: 10 })
+            Content::new(
+                account,
+                TraceOperation::ReadBook { market: self.population.get_market(account), depth: 10 },
+            )
         } else {
-            (self.draw_zipf_account(self.population.payers.clone()), TraceOperation::ReadAccount {})
+            Content::new(
+                self.draw_zipf_account(self.population.payers.clone()),
+                TraceOperation::ReadAccount {},
+            )
         }
     }
 }
@@ -294,16 +266,18 @@ impl Iterator for Generator {
 
     fn next(&mut self) -> Option<TraceRecord> {
         let at_us = self.draw_send_time();
-        let ((rate, _), read_rate) = (self.config.get_load(self.second), self.config.read_rate);
+        let SecondLoad { rate, read_rate, .. } = self.load;
         let is_read = is_selected(self.record_count, read_rate, rate + read_rate);
-        let (account, operation) =
-            if is_read { self.generate_read() } else { self.generate_transaction(rate) };
+        let Content { account, operation, batch } =
+            if is_read { self.generate_read() } else { self.generate_transaction() };
         self.record_count += 1;
         if self.record_count == u64::from(rate + read_rate) {
-            (self.second, self.record_count, self.transaction_count) = (self.second + 1, 0, 0);
+            self.second += 1;
+            self.load = self.config.compute_load(self.second);
+            (self.record_count, self.transaction_count, self.mixed_transaction_count) = (0, 0, 0);
         }
         let size = (!is_read).then(|| self.draw_size());
         let (region, endpoint) = self.select_ingress(account);
-        Some(TraceRecord { at_us, region, endpoint, account, size, operation })
+        Some(TraceRecord { at_us, region, endpoint, account, size, batch, operation })
     }
 }

@@ -1,0 +1,122 @@
+//! The parameters of the built-in workload, and the load of each of its seconds.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::sweeps::Sweeps;
+use crate::Surge;
+use crate::population::MIN_ACCOUNT_COUNT;
+use crate::trace::MAX_ACCOUNT_COUNT;
+
+pub const MAX_RATE: u32 = 2_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct GeneratorConfig {
+    pub seed: u64,
+    pub account_count: u32,
+    /// Transactions per second, `hot_account_rate` included.
+    pub rate: u32,
+    pub read_rate: u32,
+    pub hot_account_rate: u32,
+    /// Share of the transactions that enter through three endpoints of `hot_region`.
+    pub hot_ingress_share: f64,
+    pub hot_region: u32,
+    /// Rate during a burst, as a multiple of the mean rate.
+    pub burst_factor: f64,
+    /// A surge takes precedence over `variation`.
+    pub surge: Option<Surge>,
+    pub variation: Option<RateVariation>,
+    /// Share of the transactions that update 20 to 100 quotes in one batch.
+    pub batch_share: f64,
+    /// Whether a maker sends a cancel and a place instead of one replacement.
+    pub has_separate_cancels: bool,
+    pub sweeps: Option<Sweeps>,
+    /// Each quote is updated once per interval.
+    pub block_interval: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RateVariation {
+    /// The last second of each interval has `rate`.
+    Peaks { rate: u32, interval_s: NonZeroU64 },
+    /// Each interval has a uniformly random rate from the base rate to `max_rate`.
+    Random { max_rate: u32, interval_s: NonZeroU64 },
+}
+
+/// What one whole second holds.
+#[derive(Clone, Copy)]
+pub(super) struct SecondLoad {
+    pub rate: u32,
+    pub read_rate: u32,
+    pub burst_factor: f64,
+}
+
+pub(crate) fn check_account_count(account_count: u32) -> Result<()> {
+    ensure!(
+        (MIN_ACCOUNT_COUNT..=MAX_ACCOUNT_COUNT).contains(&account_count),
+        "--accounts {account_count} is outside {MIN_ACCOUNT_COUNT}..={MAX_ACCOUNT_COUNT}"
+    );
+    Ok(())
+}
+
+impl GeneratorConfig {
+    pub(super) fn check_parameters(&self) -> Result<()> {
+        let Self { account_count, rate, read_rate, hot_account_rate, burst_factor, .. } = *self;
+        check_account_count(account_count)?;
+        let check_rate = |option: &str, value: u32, min_value: u32| {
+            ensure!(
+                (min_value..=MAX_RATE).contains(&value),
+                "{option} {value} is outside {min_value}..={MAX_RATE}"
+            );
+            Ok(())
+        };
+        check_rate("--rate", rate, 1)?;
+        check_rate("--read-rate", read_rate, 0)?;
+        if let Some(surge) = self.surge {
+            check_rate("--surge-rate", surge.rate, rate)?;
+            check_rate("--surge-read-rate", surge.read_rate.unwrap_or(read_rate), read_rate)?;
+        }
+        match self.variation {
+            Some(RateVariation::Peaks { rate: peak_rate, .. }) => check_rate("--peak-rate", peak_rate, rate)?,
+            Some(RateVariation::Random { max_rate, .. }) => check_rate("--max-rate", max_rate, rate)?,
+            None => {}
+        }
+        ensure!(hot_account_rate <= rate, "--hot-account-rate {hot_account_rate} exceeds --rate {rate}");
+        for (option, share) in
+            [("--hot-ingress-share", self.hot_ingress_share), ("--batch-share", self.batch_share)]
+        {
+            ensure!((0.0..=1.0).contains(&share), "{option} {share} is outside 0..=1");
+        }
+        ensure!((1.0..=9.0).contains(&burst_factor), "--burst-factor {burst_factor} is outside 1..=9");
+        self.sweeps.map_or(Ok(()), |sweeps| sweeps.check_rate(rate - hot_account_rate))
+    }
+
+    pub(super) fn compute_load(&self, second: u64) -> SecondLoad {
+        if let Some(surge) = self.surge.filter(|surge| surge.get_seconds().contains(&second)) {
+            return SecondLoad {
+                rate: surge.compute_rate(self.rate, surge.rate, second),
+                read_rate: surge.compute_rate(
+                    self.read_rate,
+                    surge.read_rate.unwrap_or(self.read_rate),
+                    second,
+                ),
+                burst_factor: 1.0,
+            };
+        }
+        let rate = match self.variation {
+            Some(RateVariation::Peaks { rate, interval_s }) if (second + 1) % interval_s == 0 => rate,
+            Some(RateVariation::Random { max_rate, interval_s }) => {
+                // Stream 0 belongs to the records.
+                let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+                random.set_stream(1 + second / interval_s);
+                random.random_range(self.rate..=max_rate)
+            }
+            _ => self.rate,
+        };
+        SecondLoad { rate, read_rate: self.read_rate, burst_factor: self.burst_factor }
+    }
+}

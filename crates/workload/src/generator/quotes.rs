@@ -1,0 +1,86 @@
+//! The market makers' quotes, which are updated in rotation.
+//!
+//! A quote alternates between two order IDs, so it recovers from a lost transaction, and no order is ever left
+//! behind on the book. A ladder is a quote of many orders at consecutive prices, updated by one batch.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use jonquil_exchange::{MAX_BATCH_ITEMS, Side, TimeInForce};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use super::{Content, GeneratorConfig, MAX_PRICE_OFFSET, compute_resting_price};
+use crate::population::{Population, compute_quantile};
+use crate::trace::{BatchShape, TraceOperation};
+
+/// A quote is cancelled and placed again after this many updates, which restores it after a full fill.
+const QUOTE_CYCLE_LENGTH: u64 = 50;
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+const LADDER_LENGTHS: RangeInclusive<u8> = 20..=MAX_BATCH_ITEMS as u8;
+/// Above the order IDs of the single quotes.
+const FIRST_LADDER_ORDER_ID: u64 = 1 << 32;
+
+pub(super) struct Quotes {
+    has_ladders: bool,
+    has_separate_cancels: bool,
+    quote_count: u64,
+    update_count: u64,
+    /// The place that follows a separate cancel.
+    pending_place: Option<Content>,
+}
+
+impl Quotes {
+    /// `rate` is the transactions per second that update these quotes.
+    pub fn new(config: &GeneratorConfig, rate: f64, has_ladders: bool) -> Self {
+        let has_separate_cancels = config.has_separate_cancels;
+        let transaction_count = (rate * config.block_interval.max(MIN_UPDATE_INTERVAL).as_secs_f64()) as u64;
+        let quote_count = (transaction_count / (1 + u64::from(has_separate_cancels))).max(2);
+        Self { has_ladders, has_separate_cancels, quote_count, update_count: 0, pending_place: None }
+    }
+
+    fn compute_order_id(&self, slot: u64) -> u64 {
+        if self.has_ladders { FIRST_LADDER_ORDER_ID + slot * MAX_BATCH_ITEMS as u64 } else { slot }
+    }
+
+    fn get_batch_shape(&self, quote: u64, side: Side) -> Option<BatchShape> {
+        self.has_ladders.then(|| BatchShape {
+            item_count: LADDER_LENGTHS.start()
+                + (compute_quantile(quote as u32, 2f64.sqrt()) * LADDER_LENGTHS.len() as f64) as u8,
+            price_step: if side == Side::Buy { -1 } else { 1 },
+        })
+    }
+
+    pub fn generate_update(&mut self, population: &Population, random: &mut ChaCha8Rng) -> Content {
+        if let Some(place) = self.pending_place.take() {
+            return place;
+        }
+        let (step, quote) = (self.update_count / self.quote_count, self.update_count % self.quote_count);
+        self.update_count += 1;
+        let account = (quote / 2 % u64::from(population.makers.end)) as u32;
+        let market = population.get_market(account);
+        let side = if quote % 2 == 0 { Side::Buy } else { Side::Sell };
+        let price = compute_resting_price(side, random.random_range(2..=MAX_PRICE_OFFSET / 2));
+        let quantity = random.random_range(2_000..=10_000);
+        let position = step + quote % (QUOTE_CYCLE_LENGTH - 1);
+        let (cycle, phase) = (position / QUOTE_CYCLE_LENGTH, position % QUOTE_CYCLE_LENGTH);
+        // A cycle ends by cancelling one ID and the next starts by placing the other, which leaves exactly
+        // one order whether none, one or both were open.
+        let slot = quote * 2 + (step + cycle) % 2;
+        let (order_id, new_order_id) = (self.compute_order_id(slot ^ 1), self.compute_order_id(slot));
+        let (batch, time_in_force) = (self.get_batch_shape(quote, side), TimeInForce::PostOnly);
+        let place =
+            TraceOperation::Place { market, order_id: new_order_id, side, price, quantity, time_in_force };
+        let operation = if step == 0 || phase == 0 {
+            place
+        } else if phase == QUOTE_CYCLE_LENGTH - 1 {
+            TraceOperation::Cancel { market, order_id }
+        } else if self.has_separate_cancels {
+            self.pending_place = Some(Content { account, operation: place, batch });
+            TraceOperation::Cancel { market, order_id }
+        } else {
+            TraceOperation::Replace { market, order_id, new_order_id, price, quantity, post_only: true }
+        };
+        Content { account, operation, batch }
+    }
+}

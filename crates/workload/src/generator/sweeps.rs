@@ -1,0 +1,65 @@
+//! Deep sweeps: traders rest many sells of one unit at the middle price, and one payer then buys them all.
+//!
+//! No other order rests at that price, so a sweep fills no quote and no post-only order crosses.
+
+use std::num::{NonZeroU32, NonZeroU64};
+
+use anyhow::{Result, ensure};
+use jonquil_exchange::{MAX_BATCH_ITEMS, Side, TimeInForce};
+
+use super::{Content, MID_PRICE};
+use crate::population::Population;
+use crate::trace::{BatchShape, TraceOperation};
+
+/// Above the order IDs of all quotes. The traders' other orders have random IDs.
+const FIRST_ORDER_ID: u64 = 1 << 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sweeps {
+    /// The orders that are placed for each sweep.
+    pub depth: NonZeroU32,
+    pub interval_s: NonZeroU64,
+}
+
+impl Sweeps {
+    /// Returns the number of transactions per interval: the batches of sells, and the sweep.
+    fn get_cycle_length(&self) -> u64 {
+        u64::from(self.depth.get()).div_ceil(MAX_BATCH_ITEMS as u64) + 1
+    }
+
+    pub(super) fn check_rate(&self, available_rate: u32) -> Result<()> {
+        let (depth, rate) = (self.depth, self.get_cycle_length().div_ceil(self.interval_s.get()));
+        ensure!(
+            rate <= available_rate.into(),
+            "--sweep-depth {depth} needs {rate} tx/s, but --rate leaves {available_rate}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn count_transactions(&self, second: u64) -> u32 {
+        let count_before = |second: u64| second * self.get_cycle_length() / self.interval_s;
+        (count_before(second + 1) - count_before(second)) as u32
+    }
+
+    /// `index` counts the transactions of all sweeps. The market is the quietest, whose own takers fill the fewest.
+    pub(super) fn build_transaction(&self, index: u64, population: &Population) -> Content {
+        let (seller, order_id) =
+            (population.select_quiet_trader(index), FIRST_ORDER_ID + index * MAX_BATCH_ITEMS as u64);
+        let build_order = |side, quantity, time_in_force| {
+            let market = population.get_market(seller);
+            TraceOperation::Place { market, order_id, side, price: MID_PRICE, quantity, time_in_force }
+        };
+        let depth = u64::from(self.depth.get());
+        match depth.saturating_sub(index % self.get_cycle_length() * MAX_BATCH_ITEMS as u64) {
+            // Twice the depth also takes the sells that the previous sweep overtook.
+            0 => Content::new(population.payers.start, build_order(Side::Buy, 2 * depth, TimeInForce::Ioc)),
+            remaining_count => Content {
+                batch: Some(BatchShape {
+                    item_count: remaining_count.min(MAX_BATCH_ITEMS as u64) as u8,
+                    price_step: 0,
+                }),
+                ..Content::new(seller, build_order(Side::Sell, 1, TimeInForce::PostOnly))
+            },
+        }
+    }
+}
