@@ -95,6 +95,9 @@ define_read_parameters!(GetOpenOrdersParameters {
     /// Exclusive: the last order ID of the previous page.
     #[serde(default, with = "As::<Option<DisplayFromStr>>")]
     pub after_order_id: Option<OrderId>,
+    /// Ignores `limit`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all: bool,
     #[serde(default = "get_default_limit")]
     pub limit: u32,
     #[serde(default)]

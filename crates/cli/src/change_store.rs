@@ -10,6 +10,8 @@ use jonquil_client::Verifier;
 use jonquil_types::ChangeProof;
 use tempfile::NamedTempFile;
 
+use crate::number_store::lock_file;
+
 /// Returns the number of stored proofs. One that `verifier` has costs no signature check. A missing
 /// file holds none.
 pub fn load_changes(path: &Path, verifier: &Verifier) -> Result<usize> {
@@ -26,6 +28,9 @@ pub fn load_changes(path: &Path, verifier: &Verifier) -> Result<usize> {
 
 /// Replaces the file if `verifier` has more proofs, including those that another command has just stored.
 pub fn store_changes(path: &Path, verifier: &Verifier) -> Result<()> {
+    // The lock has a file of its own, because `path` is replaced.
+    let lock_path = path.with_added_extension("lock");
+    let _lock = lock_file(&lock_path).with_context(|| format!("cannot lock {}", lock_path.display()))?;
     let (stored_count, history) = (load_changes(path, verifier)?, verifier.get_history());
     if history.get_proofs().len() == stored_count {
         return Ok(());
@@ -39,4 +44,46 @@ pub fn store_changes(path: &Path, verifier: &Verifier) -> Result<()> {
         anyhow::Ok(())
     };
     replace_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+    use std::time::Duration;
+
+    use jonquil_types::testing::{build_added_validator, build_genesis, certify_empty_block};
+    use jonquil_types::{Height, ValidatorChange, ValidatorHistory};
+
+    use super::*;
+
+    #[test]
+    fn concurrent_commands_keep_the_longest_history() {
+        const CHANGE_COUNT: u16 = 8;
+        let genesis = build_genesis(0, 4, Duration::from_millis(200), Default::default());
+        let mut history = ValidatorHistory::from_genesis(&genesis);
+        let build_verifier = |index: u16| {
+            let committee = history.get_latest().clone();
+            let added = vec![build_added_validator(0, 4 + index, "localhost:1".into())];
+            let removed = vec![committee.validators.as_slice()[0].public_key];
+            let change = ValidatorChange::new(&committee, removed, added);
+            history
+                .add_block(&certify_empty_block(0, &committee, Height(index.into()) + 1, Some(change)))
+                .unwrap();
+            let verifier = Verifier::new(&genesis);
+            history.get_proofs().iter().for_each(|proof| verifier.add_change_proof(proof).unwrap());
+            verifier
+        };
+        let verifiers = Vec::from_iter((0..CHANGE_COUNT).map(build_verifier));
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), Barrier::new(verifiers.len()));
+        let path = directory.path().join("chain.changes");
+        std::thread::scope(|scope| {
+            for verifier in &verifiers {
+                scope.spawn(|| {
+                    barrier.wait();
+                    store_changes(&path, verifier).unwrap();
+                });
+            }
+        });
+        assert_eq!(load_changes(&path, &Verifier::new(&genesis)).unwrap(), verifiers.len());
+    }
 }

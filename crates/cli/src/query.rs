@@ -63,9 +63,9 @@ pub enum QueryCommand {
         /// Show the orders with a greater ID
         #[arg(long, value_name = "ID")]
         after: Option<OrderId>,
-        /// Orders per page
-        #[arg(long, default_value_t = 100, value_parser = build_limit_parser())]
-        limit: u32,
+        /// Show only this many. The pages of several commands may be of different heights [default: all]
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+        limit: Option<u32>,
         #[command(flatten)]
         session: SessionOptions,
     },
@@ -116,7 +116,9 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
         Account { account, .. } => show_account(session, account).await,
         History { account, cursor, limit, .. } => show_history(session, account, cursor, limit).await,
         Book { market, depth, .. } => show_book(session, market, depth).await,
-        Orders { account, after, limit, .. } => show_orders(session, account, after, limit).await,
+        Orders { account, after, limit, .. } => {
+            show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
+        }
         Keys { account, .. } => show_keys(session, account).await,
         Transaction { id, .. } => show_transaction(session, id).await,
         Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,

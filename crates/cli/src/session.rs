@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind};
+use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, build_next_window};
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
-use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey};
+use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
 use serde_json::Value;
 
 use crate::change_store::{load_changes, store_changes};
 use crate::files::read_json_file;
-use crate::height_store::raise_stored_height;
 use crate::launcher::DEFAULT_ENDPOINT;
+use crate::number_store::update_number;
 use crate::output::print_output;
 
 #[derive(Debug, Args)]
@@ -32,7 +32,7 @@ pub struct SessionOptions {
     #[arg(long, alias = "endpoint", value_name = "URL", env = "JONQUIL_ENDPOINTS")]
     #[arg(value_delimiter = ',', default_value = DEFAULT_ENDPOINT)]
     pub endpoints: Vec<String>,
-    /// Directory of the verified height and validator changes of each chain [default: ~/.local/state/jonquil]
+    /// Directory of each chain's verified height, validator changes and last valid_from [default: ~/.local/state/jonquil]
     #[arg(long, value_name = "DIR", env = "JONQUIL_STATE_DIR")]
     state_dir: Option<PathBuf>,
     /// Print JSON
@@ -79,7 +79,7 @@ impl Session {
         let directory = options.state_dir.clone().or_else(get_default_directory);
         let directory = directory.context("the user has no home directory; pass --state-dir")?;
         let height_path = directory.join(format!("{}.height", client.get_chain_id()));
-        client.raise_highest_height(raise_stored_height(&height_path, Height(0))?);
+        client.raise_highest_height(Height(update_number(&height_path, |stored| stored)?));
         let trusted_id = client.get_verifier().get_history().get_committees()[0].epoch_id;
         let changes_path = directory.join(format!("{trusted_id}.changes"));
         load_changes(&changes_path, client.get_verifier())?;
@@ -104,11 +104,22 @@ impl Session {
         }
     }
 
+    /// Returns a window that starts after that of every earlier command with this state directory.
+    pub fn reserve_window(&self) -> Result<ValidityWindow> {
+        let now = Timestamp::read_system_clock();
+        let mut window = build_next_window(Timestamp(0), now);
+        update_number(&self.height_path.with_extension("valid_from"), |last_valid_from| {
+            window = build_next_window(Timestamp(last_valid_from), now);
+            window.valid_from.0
+        })?;
+        Ok(window)
+    }
+
     fn store_progress(&self) -> Result<()> {
         let ((height, epoch), (stored_height, stored_epoch)) =
             (get_progress(&self.client), self.stored_progress.get());
         if height > stored_height {
-            raise_stored_height(&self.height_path, height)?;
+            update_number(&self.height_path, |stored| stored.max(height.0))?;
         }
         if epoch > stored_epoch {
             store_changes(&self.changes_path, self.client.get_verifier())?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
-use jonquil_client::{Confirmation, Outcome, TransactionSigner};
+use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
     AssetId, BatchMode, Delegation, GrantId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce,
 };
@@ -231,7 +231,12 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
         TransactionCommand::Submit { transaction, session } => {
             let bytes =
                 BASE64_STANDARD.decode(transaction.trim()).context("the transaction is not base64")?;
-            submit_transaction(&Session::new(&session)?, Transaction::from_bytes(&bytes)?).await
+            submit_transaction(
+                &Session::new(&session)?,
+                Transaction::from_bytes(&bytes)?,
+                Client::resubmit_transaction,
+            )
+            .await
         }
     }
 }
@@ -266,20 +271,24 @@ async fn run_operation(
         };
         signer = signer.with_delegation(delegation);
     }
-    let transaction =
-        signer.sign_operation(build_operation(&session)?, options.memo.unwrap_or_default().as_bytes())?;
+    let (operation, memo) = (build_operation(&session)?, options.memo.unwrap_or_default());
+    let transaction = signer.sign_in_window(operation, memo.as_bytes(), session.reserve_window()?)?;
     if options.sign_only {
         let encoded = BASE64_STANDARD.encode(transaction.as_bytes());
         return session.print_result(&json!({"id": transaction.get_id(), "transaction": encoded}), &encoded);
     }
-    submit_transaction(&session, transaction).await
+    submit_transaction(&session, transaction, Client::submit_transaction).await
 }
 
-async fn submit_transaction(session: &Session, transaction: Transaction) -> Result<()> {
+async fn submit_transaction<F: Future<Output = Outcome>>(
+    session: &Session,
+    transaction: Transaction,
+    submit: impl FnOnce(&Client, Transaction) -> F,
+) -> Result<()> {
     let (id, encoded) = (transaction.get_id(), BASE64_STANDARD.encode(transaction.as_bytes()));
     // Printed first, because after an interruption only these bytes give a safe retry or a verified expiry.
     eprintln!("Submitting {id}; if interrupted, continue with: jonquil tx submit {encoded}");
-    let (status, cause) = match session.client.submit_transaction(transaction).await {
+    let (status, cause) = match submit(&session.client, transaction).await {
         Outcome::Confirmed(confirmation) => {
             let receipt = print_confirmation(session, &confirmation)?;
             match receipt.get_failure_reason() {

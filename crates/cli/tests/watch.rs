@@ -50,3 +50,21 @@ fn watch_fails_over_shows_a_stall_and_exits_with_its_reader() {
     assert!(watcher.wait().unwrap().success());
     workspace.assert_failure("status --watch", "no endpoint answered");
 }
+
+#[test]
+fn watch_keeps_its_height_when_only_an_outdated_node_answers() {
+    let Cluster { workspace, localnet } = &mut start_cluster();
+    let mut command = workspace.build_command("status --watch --interval 100ms --json");
+    let mut watcher = command.stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let lines = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let mut heights = lines.filter_map(|line| Some((line["height"].as_u64()?, line["endpoint"].clone())));
+    let (first_height, _) = heights.next().unwrap();
+    localnet.pause_node(3).unwrap();
+    let (later_height, _) = heights.find(|(height, _)| *height > first_height + 60).unwrap();
+    (0..3).for_each(|index| localnet.kill_node(index).unwrap());
+    localnet.resume_node(3).unwrap();
+    let (last_height, _) = heights.find(|(_, endpoint)| *endpoint == *localnet.get_endpoints()[3]).unwrap();
+    drop(heights);
+    assert!(watcher.wait().unwrap().success() && last_height >= later_height);
+}

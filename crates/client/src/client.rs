@@ -3,44 +3,50 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
-use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, hash_value};
+use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, Timestamp, hash_value};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::watch;
 
-use crate::endpoint::Endpoint;
-use crate::expiry::IdListCache;
+use crate::connection::Purpose;
+use crate::driver::Driver;
+use crate::endpoint::{Endpoint, EndpointState};
+use crate::expiry::ExpiryQueue;
+use crate::id_lists::IdListCache;
 use crate::recency::TipPolls;
-use crate::resend_timer::ResendTimer;
-use crate::retry_budget::RetryBudget;
-use crate::submission::Waiters;
+use crate::routing::{EndpointIndex, RouteId, Router};
 use crate::{ClientConfig, ClientError, Verifier};
-
-/// The longest block interval to which `ClientConfig::resend_timeout` applies unscaled.
-const REFERENCE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Clones and views share connections, endpoint health and the highest verified height. Every
 /// method that contacts a node must be called inside a Tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) context: Arc<Context>,
-    all_endpoints: Arc<[Arc<Endpoint>]>,
-    /// In order of preference; never empty.
-    pub(crate) endpoints: Arc<[Arc<Endpoint>]>,
-    pub(crate) tip_polls: Arc<TipPolls>,
+    pub(crate) route: Arc<Route>,
+    /// Where reads start, instead of at the active endpoint.
+    pub(crate) first_endpoint: Option<EndpointIndex>,
+    /// Selects the connections of reads.
+    pub(crate) purpose: Purpose,
     min_height: Option<Height>,
 }
 
 pub(crate) struct Context {
     pub config: ClientConfig,
     pub chain: Arc<ChainCache>,
-    pub waiters: Waiters,
-    pub resend_timer: ResendTimer,
-    pub retry_budget: RetryBudget,
-    /// When the newest transaction was sent that was confirmed without a resend.
-    pub newest_confirmed_send: Mutex<Option<Instant>>,
+    pub endpoints: Vec<EndpointState>,
+    pub driver: Driver,
+    pub created_at: Timestamp,
     highest_height: AtomicU64,
+}
+
+/// The endpoints of a view.
+pub(crate) struct Route {
+    pub id: RouteId,
+    /// In order of preference; never empty.
+    pub order: Vec<EndpointIndex>,
+    pub tip_polls: TipPolls,
+    pub expiry_queue: ExpiryQueue,
+    active_endpoint: watch::Receiver<EndpointIndex>,
 }
 
 /// Verified facts about one chain, shared by all of its clients in the process.
@@ -68,7 +74,31 @@ fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
     })
 }
 
+impl Route {
+    fn new(driver: &Driver, order: Vec<EndpointIndex>) -> Arc<Self> {
+        let (id, active_endpoint) = driver.add_route(&order);
+        Arc::new(Self {
+            id,
+            order,
+            tip_polls: TipPolls::default(),
+            expiry_queue: ExpiryQueue::default(),
+            active_endpoint,
+        })
+    }
+
+    /// Returns a receiver of the active endpoint, which changes with the next failover.
+    pub fn watch_activations(&self) -> watch::Receiver<EndpointIndex> {
+        let mut receiver = self.active_endpoint.clone();
+        receiver.mark_unchanged();
+        receiver
+    }
+}
+
 impl Context {
+    pub fn get_endpoint(self: &Arc<Self>, index: EndpointIndex) -> Endpoint {
+        Endpoint { context: self.clone(), index }
+    }
+
     pub fn raise_highest_height(&self, height: Height) {
         self.highest_height.fetch_max(height.0, Ordering::AcqRel);
     }
@@ -85,32 +115,17 @@ impl Client {
         if trusted.chain_id != genesis.compute_chain_id() {
             return Err(ClientError::ForeignCheckpoint);
         }
-        let chain = get_chain_cache(trusted);
-        // A transaction that misses a block or two must not look dropped on a chain with slower blocks.
-        let interval_ratio = genesis.block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0);
-        let config = ClientConfig {
-            resend_timeout: config.resend_timeout.mul_f64(interval_ratio),
-            max_block_age: config.max_block_age.saturating_add(genesis.block_interval),
-            ..config
-        };
+        let names: Vec<_> = endpoints.iter().map(|text| text.trim().to_owned()).collect();
         let context = Arc::new(Context {
-            resend_timer: ResendTimer::new(config.resend_timeout),
-            retry_budget: RetryBudget::new(),
-            config,
-            chain,
-            waiters: Waiters::default(),
-            newest_confirmed_send: Mutex::default(),
+            endpoints: names.iter().map(|name| EndpointState::new(name)).collect::<Result<_, _>>()?,
+            driver: Driver::new(Router::new(&names, &config, genesis.block_interval)),
+            config: config.scale_timeouts(genesis.block_interval),
+            chain: get_chain_cache(trusted),
+            created_at: Timestamp::read_system_clock(),
             highest_height: 0.into(),
         });
-        let endpoints: Arc<[_]> =
-            endpoints.iter().map(|text| Endpoint::new(text, context.clone())).collect::<Result<_, _>>()?;
-        Ok(Self {
-            context,
-            all_endpoints: endpoints.clone(),
-            endpoints,
-            tip_polls: Arc::default(),
-            min_height: None,
-        })
+        let route = Route::new(&context.driver, (0..names.len()).collect());
+        Ok(Self { context, route, first_endpoint: None, purpose: Purpose::Interactive, min_height: None })
     }
 
     /// Returns a view that uses only the endpoints at `indexes` in the list given to [`Client::new`],
@@ -120,11 +135,17 @@ impl Client {
     /// If `indexes` is empty or an index is out of range.
     pub fn with_endpoint_order(&self, indexes: &[usize]) -> Self {
         assert!(!indexes.is_empty(), "indexes must not be empty");
-        Self {
-            endpoints: indexes.iter().map(|&index| self.all_endpoints[index].clone()).collect(),
-            tip_polls: Arc::default(),
-            ..self.clone()
-        }
+        let count = self.context.endpoints.len();
+        assert!(indexes.iter().all(|&index| index < count), "indexes {indexes:?} must be below {count}");
+        Self { route: Route::new(&self.context.driver, indexes.to_vec()), ..self.clone() }
+    }
+
+    pub(crate) fn with_first_endpoint(&self, index: EndpointIndex) -> Self {
+        Self { first_endpoint: Some(index), ..self.clone() }
+    }
+
+    pub(crate) fn with_purpose(&self, purpose: Purpose) -> Self {
+        Self { purpose, ..self.clone() }
     }
 
     /// Returns a view whose reads require `min_height` instead of the highest verified height.
@@ -154,14 +175,5 @@ impl Client {
     pub(crate) fn get_min_height(&self) -> Height {
         let get_decided_height = || self.get_verifier().get_history().get_decided_height();
         self.min_height.unwrap_or_else(|| self.get_highest_height().max(get_decided_height()))
-    }
-
-    /// Returns the index of the preferred endpoint among those that are not in `tried`, or `None`
-    /// if all are. A suspended endpoint is the last resort, first one that still accepts submissions.
-    pub(crate) fn select_endpoint(&self, tried: &[usize]) -> Option<usize> {
-        let mut untried = (0..self.endpoints.len()).filter(|index| !tried.contains(index));
-        (untried.clone().find(|&index| self.endpoints[index].check_availability()))
-            .or_else(|| untried.clone().find(|&index| self.endpoints[index].is_accepting()))
-            .or_else(|| untried.next())
     }
 }

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use jonquil_types::Committee;
 
+/// The longest block interval to which the timeouts apply unscaled.
+pub(crate) const REFERENCE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
     /// For the TCP and WebSocket handshakes together.
@@ -13,15 +16,15 @@ pub struct ClientConfig {
     /// Minimum time between two `sendTransactions` calls to one node. The first submission after an
     /// idle period is sent at once.
     pub coalescing_interval: Duration,
-    /// Time without a confirmation after which the same bytes go to the next endpoint. It grows
-    /// up to eightfold while most confirmations are slow, and doubles with each resend after the third.
-    /// A block interval above 200 ms lengthens it in proportion.
+    /// Time from its acceptance after which a transaction is overdue, and another node is asked whether it has
+    /// spread. A block interval above 200 ms lengthens it in proportion.
     pub resend_timeout: Duration,
-    /// Sends of one transaction, the first included.
+    /// Sends of one transaction, the first included, not counting those that are refused.
     pub max_send_count: usize,
     /// Nodes that must refuse a transaction before it is reported as refused, if there are that many.
     pub max_refusal_count: usize,
-    /// Nodes that one read is sent to, not counting those that cannot be connected to or lack the history.
+    /// Nodes that one read is sent to, not counting those that cannot be connected to or lack the history. After
+    /// nodes that are behind, silent or faulty, it continues with any that is known to be current.
     pub max_read_attempt_count: usize,
     /// An answer whose block is older than this, plus the block interval, is compared with the latest block of every
     /// endpoint. It is replaced if one of those is newer by as much.
@@ -34,6 +37,18 @@ pub struct ClientConfig {
     pub change_timeout: Duration,
     /// Replaces the validators of the genesis file as the root of trust. Earlier heights cannot be read.
     pub trusted_checkpoint: Option<Committee>,
+}
+
+impl ClientConfig {
+    /// A transaction that misses a block or two must not look dropped on a chain with slower blocks.
+    pub(crate) fn scale_timeouts(&self, block_interval: Duration) -> Self {
+        let interval_ratio = block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0);
+        Self {
+            resend_timeout: self.resend_timeout.mul_f64(interval_ratio),
+            max_block_age: self.max_block_age.saturating_add(block_interval),
+            ..self.clone()
+        }
+    }
 }
 
 impl Default for ClientConfig {

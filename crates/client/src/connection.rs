@@ -1,7 +1,9 @@
 //! One WebSocket connection to one node.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use jonquil_api::coalescing::wrap_stream;
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
@@ -15,21 +17,37 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 
-use crate::endpoint::Endpoint;
+use crate::client::Context;
+use crate::routing::EndpointIndex;
 use crate::{ClientConfig, ClientError};
 
 /// Further calls wait for the socket.
 const MAX_QUEUED_CALLS: usize = 4096;
 /// A longer backlog ends the subscription. That of confirmations ends the connection, and a stream resumes.
 pub(crate) const MAX_QUEUED_NOTIFICATIONS: usize = 256;
+/// A node may take this many times `request_timeout` to build the answer to a bulk read.
+const BULK_TIMEOUT_FACTOR: u32 = 8;
+/// A large message is arriving while the connection receives `MIN_TRANSFER_BYTES` in each such interval.
+const TRANSFER_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const MIN_TRANSFER_BYTES: u64 = 512 << 10;
+
+/// Large answers have a connection of their own, so that they delay no submission, confirmation or probe.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Interactive,
+    Bulk,
+}
 
 pub(crate) type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Connection {
     client: json_rpc::Client,
     endpoint_name: String,
+    /// Replaces the timeout of `client` on a bulk connection.
+    bulk_timeout: Option<Duration>,
     /// The `sequence` of the next `sendTransactions` call.
     pub next_sequence: AtomicU64,
     received_bytes: Arc<AtomicU64>,
@@ -49,6 +67,7 @@ impl Connection {
         stream: TcpStream,
         url: &Url,
         endpoint_name: &str,
+        purpose: Purpose,
         config: &ClientConfig,
     ) -> Result<(Arc<Self>, Subscription<ConfirmationBatch>), ConnectError> {
         stream.set_nodelay(true)?;
@@ -64,15 +83,22 @@ impl Connection {
             .max_response_size(MAX_RESPONSE_BYTES)
             .build_with_stream(url, stream)
             .await?;
+        let bulk_timeout = (purpose == Purpose::Bulk).then(|| config.request_timeout * BULK_TIMEOUT_FACTOR);
+        let max_transfer_time = TRANSFER_INTERVAL * (MAX_RESPONSE_BYTES / MIN_TRANSFER_BYTES as u32);
         let client = json_rpc::Client::builder()
-            .request_timeout(config.request_timeout)
+            .request_timeout(bulk_timeout.map_or(config.request_timeout, |time| time + max_transfer_time))
             .max_concurrent_requests(MAX_QUEUED_CALLS)
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
             .build_with_tokio(sender, receiver);
         let names = methods::CONFIRMATIONS;
         let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await?;
-        let connection =
-            Self { client, endpoint_name: endpoint_name.to_owned(), next_sequence: 0.into(), received_bytes };
+        let connection = Self {
+            client,
+            bulk_timeout,
+            endpoint_name: endpoint_name.to_owned(),
+            next_sequence: 0.into(),
+            received_bytes,
+        };
         Ok((Arc::new(connection), subscription))
     }
 
@@ -85,10 +111,27 @@ impl Connection {
         method: &str,
         parameters: impl Serialize + Send,
     ) -> Result<R, ClientError> {
-        self.client
-            .request(method, NamedParameters(parameters))
-            .await
-            .map_err(|error| self.convert_error(error))
+        let mut request = pin!(self.client.request(method, NamedParameters(parameters)));
+        let result = match self.bulk_timeout {
+            None => Some(request.await),
+            Some(bulk_timeout) => match timeout(bulk_timeout, &mut request).await.ok() {
+                None => self.wait_for_transfer(request).await,
+                result => result,
+            },
+        };
+        result.unwrap_or(Err(json_rpc::Error::RequestTimeout)).map_err(|error| self.convert_error(error))
+    }
+
+    /// Awaits `message` for as long as the connection receives at the rate of a large transfer.
+    pub async fn wait_for_transfer<T>(&self, message: impl Future<Output = T>) -> Option<T> {
+        let (mut message, limit) = (pin!(message), self.get_received_bytes() + u64::from(MAX_RESPONSE_BYTES));
+        loop {
+            let expected_bytes = self.get_received_bytes() + MIN_TRANSFER_BYTES;
+            match timeout(TRANSFER_INTERVAL, &mut message).await {
+                Err(_) if (expected_bytes..limit).contains(&self.get_received_bytes()) => {}
+                result => return result.ok(),
+            }
+        }
     }
 
     pub async fn open_subscription(
@@ -121,24 +164,26 @@ fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {
 /// Verifies each notification and wakes its submissions, until the connection ends or the node lies.
 /// Holds weak references, so that dropping the last client closes the connection.
 pub(crate) async fn receive_confirmations(
-    endpoint: Weak<Endpoint>,
+    context: Weak<Context>,
+    index: EndpointIndex,
     connection: Weak<Connection>,
     mut subscription: Subscription<ConfirmationBatch>,
 ) {
+    let get_endpoint = || Some(context.upgrade()?.get_endpoint(index));
     while let Some(Ok(batch)) = subscription.next().await {
-        let Some(endpoint) = endpoint.upgrade() else { return };
+        let Some(endpoint) = get_endpoint() else { return };
         match endpoint.verify_answer(|verifier| verifier.verify_confirmations(&batch)).await {
             Ok(confirmations) => {
                 endpoint.context.raise_highest_height(batch.height);
-                endpoint.context.waiters.deliver_confirmations(confirmations);
+                endpoint.report_height(batch.height, confirmations);
             }
             Err(error) => {
-                tracing::warn!(endpoint = endpoint.name, %error, "a confirmation failed verification");
+                tracing::warn!(endpoint = endpoint.get_name(), %error, "a confirmation failed verification");
                 break;
             }
         }
     }
-    if let Some(endpoint) = endpoint.upgrade() {
+    if let Some(endpoint) = get_endpoint() {
         endpoint.close_connection(&connection);
     }
 }

@@ -1,25 +1,26 @@
 //! The verifying client. It trusts the genesis file and no node.
 //!
-//! [`verification`] checks certificates and proofs without I/O. [`Client`] adds connections,
-//! failover and resubmission.
+//! [`verification`] checks certificates and proofs, and [`routing`] decides on failover and resends, both without
+//! I/O. [`Client`] adds the connections.
 
-mod backoff;
 mod book;
 mod client;
 mod config;
 mod connection;
-mod drop_record;
+mod connector;
+mod driver;
 mod endpoint;
 mod error;
 mod expiry;
+mod failover;
 mod history;
+mod id_lists;
 mod links;
 mod markets;
+mod method_pauses;
 mod reads;
 mod recency;
-mod resend_timer;
-mod retry_budget;
-mod send_window;
+pub mod routing;
 mod signing;
 mod stream;
 mod submission;
@@ -33,7 +34,7 @@ pub use config::ClientConfig;
 pub use error::ClientError;
 pub use history::{AccountEntry, HistoryPage};
 pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
-pub use signing::{SigningError, TransactionSigner, build_default_window};
+pub use signing::{SigningError, TransactionSigner, build_default_window, build_next_window, reserve_window};
 pub use stream::Stream;
 pub use submission::Outcome;
 pub use topics::AccountFill;

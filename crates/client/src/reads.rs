@@ -6,58 +6,19 @@ use jonquil_api::{
     NodeStatus, StateResult, TransactionResult, methods,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query,
-    TradeKeys, TradeKeysQuery,
+    Account, AccountQuery, AllOpenOrdersQuery, MAX_QUERY_LIMIT, MarketId, OpenOrders, OpenOrdersQuery,
+    OrderBook, OrderBookQuery, OrderId, Query, TradeKeys, TradeKeysQuery,
 };
 use jonquil_types::{Address, BlockTimeline, Evidence, Height, Timestamp, TransactionId};
+use parking_lot::Mutex;
 use serde::Serialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 
+use crate::connection::Purpose;
 use crate::verification::check_min_height;
 use crate::{Client, ClientError, TransactionLookup, VerificationError, Verified, VerifiedBlock};
 
 impl Client {
-    /// Asks one node after another until `verify` accepts an answer. `Ok(None)` from `verify` means
-    /// that the answer is valid, but that another node may have a better one.
-    pub(crate) async fn try_endpoints<R: DeserializeOwned, T>(
-        &self,
-        method: &str,
-        parameters: impl Serialize + Send + Sync,
-        mut verify: impl FnMut(R) -> Result<Option<T>, VerificationError>,
-    ) -> Result<T, ClientError> {
-        let (mut tried, mut attempt_count, mut failure) = (Vec::new(), 0, None);
-        while attempt_count < self.context.config.max_read_attempt_count.max(1)
-            && let Some(index) = self.select_endpoint(&tried)
-        {
-            tried.push(index);
-            let endpoint = &self.endpoints[index];
-            let result = loop {
-                let epoch = self.get_verifier().get_epoch();
-                let error = match endpoint.call_method(method, &parameters).await.map(&mut verify) {
-                    Ok(Ok(value)) => break Ok(value),
-                    Ok(Err(error)) => error,
-                    Err(error) => break Err(error),
-                };
-                if let Err(error) = endpoint.follow_changes(epoch, error).await {
-                    break Err(error);
-                }
-            };
-            // The only node with an old block may be anywhere in the list.
-            let is_uncounted = |error: &ClientError| {
-                matches!(error, ClientError::Unreachable { .. })
-                    || error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::HistoryPruned)
-            };
-            attempt_count += usize::from(!result.as_ref().is_err_and(is_uncounted));
-            match result {
-                Ok(Some(value)) => return Ok(value),
-                Ok(None) => {}
-                Err(error) if error.is_fork() => return Err(error),
-                Err(error) => failure = Some(error.select_informative(failure)),
-            }
-        }
-        Err(failure.unwrap_or(ClientError::NoEndpoints))
-    }
-
     /// `build_parameters` takes `minHeight` and `knownHeights`.
     pub(crate) async fn read_state<Q: Query, P: Serialize + Send + Sync>(
         &self,
@@ -130,32 +91,61 @@ impl Client {
         result
     }
 
-    /// Returns up to `limit` open orders with IDs above `after_order_id`, in ascending order.
+    /// Returns up to `limit` open orders with IDs above `after_order_id`, in ascending order, all of one
+    /// height. `u32::MAX` gives the whole list; the results of several calls may list an order and its replacement.
     pub async fn get_open_orders(
         &self,
         address: Address,
         after_order_id: Option<OrderId>,
         limit: u32,
     ) -> Result<Verified<OpenOrders>, ClientError> {
-        let build_parameters = |min_height, known_heights| GetOpenOrdersParameters {
-            address,
-            after_order_id,
-            limit,
-            proof_only: true,
-            min_height,
-            known_heights,
+        let build_parameters = |all| {
+            move |min_height, known_heights| GetOpenOrdersParameters {
+                address,
+                after_order_id,
+                all,
+                limit,
+                proof_only: true,
+                min_height,
+                known_heights,
+            }
         };
-        self.read_state(
-            methods::GET_OPEN_ORDERS,
-            OpenOrdersQuery { address, after_order_id, limit },
-            build_parameters,
-        )
-        .await
+        let (method, query) = (methods::GET_OPEN_ORDERS, OpenOrdersQuery { address, after_order_id, limit });
+        let page = self.read_state(method, query, build_parameters(false)).await?;
+        if !page.value.has_more || limit <= MAX_QUERY_LIMIT {
+            return Ok(page);
+        }
+        let client = self.with_min_height(page.get_height()).with_purpose(Purpose::Bulk);
+        let mut answer = client.read_state(method, AllOpenOrdersQuery(query), build_parameters(true)).await?;
+        answer.value.has_more = answer.value.orders.len() > limit as usize;
+        answer.value.orders.truncate(limit as usize);
+        Ok(answer)
     }
 
     /// Asks further nodes while none proves a confirmation, since nothing else can be proven. Fails with
     /// `HistoryPruned` if each of them lacks blocks that may include the transaction.
     pub async fn get_transaction(&self, id: TransactionId) -> Result<TransactionLookup, ClientError> {
+        let (lookup, height) = self.look_up_transaction(id, false).await?;
+        if matches!(lookup, TransactionLookup::Confirmed(_)) || self.route.order.len() == 1 {
+            return Ok(lookup);
+        }
+        // A claim has no header that would show that its nodes are cut off.
+        match Box::pin(self.get_block(None, BlockDetail::Header)).await.map(|block| block.header.get_height())
+        {
+            Ok(latest_height) if latest_height > height => {
+                Ok(self.with_min_height(latest_height).look_up_transaction(id, false).await?.0)
+            }
+            _ => Ok(lookup),
+        }
+    }
+
+    /// Also returns the highest height that a node claimed. With `is_listed`, a block up to the minimum height is known
+    /// to include the transaction, so that any answer but its confirmation is false.
+    pub(crate) async fn look_up_transaction(
+        &self,
+        id: TransactionId,
+        is_listed: bool,
+    ) -> Result<(TransactionLookup, Height), ClientError> {
         let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
         let parameters = GetTransactionParameters {
             id,
@@ -163,23 +153,27 @@ impl Client {
             min_height,
             known_heights: verifier.get_known_heights(),
         };
-        let mut claim = None;
+        let claims = Mutex::new(Vec::new());
         let verify = |result: TransactionResult| match verifier.verify_transaction(id, &result)? {
             TransactionLookup::Confirmed(confirmation) => Ok(Some(confirmation)),
+            _ if is_listed => Err(VerificationError::MissingMember("confirmation")),
             lookup => {
                 check_min_height(result.height, min_height)?;
-                if matches!(claim, None | Some(TransactionLookup::Unknown)) {
-                    claim = Some(lookup);
-                }
+                claims.lock().push((lookup, result.height));
                 Ok(None)
             }
         };
         match self.try_endpoints(methods::GET_TRANSACTION, parameters, verify).await {
             Ok(confirmation) => {
-                self.raise_highest_height(confirmation.get_height());
-                Ok(TransactionLookup::Confirmed(confirmation))
+                let height = confirmation.get_height();
+                self.raise_highest_height(height);
+                Ok((TransactionLookup::Confirmed(confirmation), height))
             }
-            Err(error) => claim.ok_or(error),
+            Err(error) => {
+                let (lookups, heights): (Vec<_>, Vec<_>) = claims.into_inner().into_iter().unzip();
+                let lookup = lookups.into_iter().find(|lookup| *lookup != TransactionLookup::Unknown);
+                Ok((lookup.unwrap_or(TransactionLookup::Unknown), heights.into_iter().max().ok_or(error)?))
+            }
         }
     }
 
@@ -198,7 +192,11 @@ impl Client {
         Ok(block)
     }
 
-    pub(crate) async fn fetch_block(
+    fn with_block_detail(&self, detail: BlockDetail) -> Self {
+        self.with_purpose(if detail == BlockDetail::Header { Purpose::Interactive } else { Purpose::Bulk })
+    }
+
+    async fn fetch_block(
         &self,
         height: Option<Height>,
         detail: BlockDetail,
@@ -207,7 +205,10 @@ impl Client {
         let min_height = height.unwrap_or_else(|| self.get_min_height());
         let parameters = GetBlockParameters { height, detail, min_height, known_heights: Vec::new() };
         let verify = |result| self.get_verifier().verify_block(height, min_height, detail, result).map(Some);
-        self.try_endpoints(methods::GET_BLOCK, parameters, verify).await
+        self.with_block_detail(detail)
+            .with_min_height(min_height)
+            .try_endpoints(methods::GET_BLOCK, parameters, verify)
+            .await
     }
 
     /// Not verified: the answer as the node gave it, for a caller that audits the node's own certificate.
@@ -222,7 +223,9 @@ impl Client {
             min_height: height,
             known_heights: Vec::new(),
         };
-        self.try_endpoints(methods::GET_BLOCK, parameters, |result| Ok(Some(result))).await
+        self.with_block_detail(detail)
+            .try_endpoints(methods::GET_BLOCK, parameters, |result| Ok(Some(result)))
+            .await
     }
 
     /// Not verified: what the first node that answers says about itself.

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use jonquil_api::BlockDetail;
-use jonquil_types::{Height, Timestamp};
+use jonquil_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -48,11 +47,7 @@ impl Client {
         let Some(tip) = poll.await?.filter(|tip| self.is_superseded(header, &tip.header)) else {
             return Ok(answer);
         };
-        let mut view = self.with_min_height(tip.header.get_height());
-        let mut endpoints = self.endpoints.to_vec();
-        endpoints[..=tip.endpoint_index].rotate_right(1);
-        view.endpoints = endpoints.into();
-        read(view).await
+        read(self.with_min_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
     }
 
     /// Whether a much newer block than `header` is known to exist. It does not wait for the poll that it may start.
@@ -68,10 +63,10 @@ impl Client {
     /// Returns a poll that began less than `max_block_age` ago, unless `header` needs none. Polls overlap, so that
     /// in a stall only the first reads wait for the timeouts of silent endpoints.
     fn start_tip_poll(&self, header: &VerifiedHeader) -> Option<TipPoll> {
-        if self.endpoints.len() == 1 || !self.is_outdated(header) {
+        if self.route.order.len() == 1 || !self.is_outdated(header) {
             return None;
         }
-        let (mut polls, max_age) = (self.tip_polls.0.lock(), self.context.config.max_block_age);
+        let (mut polls, max_age) = (self.route.tip_polls.0.lock(), self.context.config.max_block_age);
         polls.retain(|(started_at, _)| started_at.elapsed() < max_age);
         if polls.back().is_none_or(|(started_at, _)| started_at.elapsed() >= max_age / 2) {
             let task = tokio::spawn(self.clone().poll_tips());
@@ -83,14 +78,14 @@ impl Client {
     /// Asks every endpoint at once for its latest block, until one has a recent block or all have answered.
     async fn poll_tips(self) -> Result<Option<Tip>, ClientError> {
         let fetch_tip = |endpoint_index: usize| {
-            let mut view = self.with_min_height(Height(0));
-            view.endpoints = self.endpoints[endpoint_index..=endpoint_index].into();
+            let endpoint = self.context.get_endpoint(endpoint_index);
             async move {
-                let block = view.fetch_block(None, BlockDetail::Header).await?;
-                Ok::<_, ClientError>(Tip { endpoint_index, header: block.header })
+                let header = endpoint.fetch_tip(Vec::new()).await?;
+                endpoint.report_height(header.get_height(), Vec::new());
+                Ok::<_, ClientError>(Tip { endpoint_index, header })
             }
         };
-        let mut answers: FuturesUnordered<_> = (0..self.endpoints.len()).map(fetch_tip).collect();
+        let mut answers: FuturesUnordered<_> = self.route.order.iter().copied().map(fetch_tip).collect();
         let mut newest: Option<Tip> = None;
         while let Some(answer) = answers.next().await {
             match answer {

@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::{Notification, PROGRESS_INTERVAL, RetryHint};
-use jonquil_types::{Height, Timestamp};
+use jonquil_types::{Backoff, Height, Timestamp};
 use jsonrpsee::core::client::{Subscription, SubscriptionCloseReason};
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::connection::{Connection, MAX_QUEUED_NOTIFICATIONS};
+use crate::connection::{Connection, MAX_QUEUED_NOTIFICATIONS, MIN_TRANSFER_BYTES, Purpose};
+use crate::routing::{EndpointIndex, Fault};
 use crate::topics::Topic;
 use crate::{Client, ClientError, VerificationError, Verified};
 
 /// The pause after every endpoint has failed, unless a node asks for a longer one, up to the maximum.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// The timeout doubles this often while no endpoint delivers, so that a slow link gets a large update.
-const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The timeout doubles up to this factor while no endpoint delivers, so that a slow link gets a large update.
+const MAX_TIMEOUT_FACTOR: u32 = 8;
 /// A node whose updates fall this many timeouts behind the block times is suspended. By default that is 8 s,
 /// which exceeds what the clock tolerance of the proposers can cause.
 const MAX_DELAY_TIMEOUT_COUNT: u32 = 4;
@@ -45,7 +47,15 @@ struct Source {
     block_time: Option<Timestamp>,
     /// By how much the waits for updates have exceeded the advance of their block times.
     delay: Duration,
-    _connection: Arc<Connection>,
+    connection: Arc<Connection>,
+    activations: watch::Receiver<EndpointIndex>,
+}
+
+/// Why a source delivered no notification.
+enum Interruption {
+    /// The route has another active endpoint.
+    Failover,
+    Timeout,
 }
 
 struct Outage {
@@ -59,6 +69,37 @@ struct Outage {
 }
 
 impl Source {
+    /// From `expected_at` on, the router probes the endpoints for lack of a notification.
+    async fn wait_for_notification(
+        &mut self,
+        client: &Client,
+        expected_at: Instant,
+        deadline: Instant,
+    ) -> Result<Option<serde_json::Result<Notification>>, Interruption> {
+        let Self { subscription, connection, activations, endpoint_index, .. } = self;
+        let wait_for_failover = async {
+            while activations.changed().await.is_ok() && *activations.borrow() == *endpoint_index {}
+            activations.mark_changed();
+        };
+        let wait_for_deadline = async {
+            sleep_until(expected_at).await;
+            let _guard = client.context.start_wait(client.route.id);
+            sleep_until(deadline).await;
+        };
+        let byte_count = connection.get_received_bytes();
+        let interruption = tokio::select! {
+            biased;
+            notification = subscription.next() => return Ok(notification),
+            () = wait_for_failover => Interruption::Failover,
+            () = wait_for_deadline => Interruption::Timeout,
+        };
+        // A large notification delays the probes too, and would take as long from the next node.
+        if connection.get_received_bytes() < byte_count + MIN_TRANSFER_BYTES {
+            return Err(interruption);
+        }
+        connection.wait_for_transfer(subscription.next()).await.ok_or(interruption)
+    }
+
     /// Returns the new `delay`. It needs no synchronized clock, and a slow caller does not raise it.
     fn record_update(
         &mut self,
@@ -136,7 +177,8 @@ impl<T> Stream<T> {
     async fn select_endpoint(&mut self) -> Result<usize, ClientError> {
         loop {
             let tried = self.outage.as_ref().map_or(&[][..], |outage| &outage.tried);
-            if let Some(index) = self.client.select_endpoint(tried) {
+            let (driver, route) = (&self.client.context.driver, self.client.route.id);
+            if let Some(index) = driver.query_router(|router| router.select_endpoint(route, tried)) {
                 return Ok(index);
             }
             let stream_timeout = self.client.context.config.stream_timeout;
@@ -155,53 +197,68 @@ impl<T> Stream<T> {
 
     /// Returns how long a node may send nothing.
     fn get_timeout(&self) -> Duration {
-        let doubling_count =
-            self.outage.as_ref().map_or(0, |outage| outage.round_count).min(MAX_TIMEOUT_DOUBLINGS);
-        let timeout = self.client.context.config.resend_timeout * (2 << doubling_count);
+        let round_count = self.outage.as_ref().map_or(0, |outage| outage.round_count);
+        let min_timeout = self.client.context.config.resend_timeout * 2;
+        let timeout = Backoff::new(min_timeout, min_timeout * MAX_TIMEOUT_FACTOR).compute_delay(round_count);
         if self.topic.is_sparse { timeout + PROGRESS_INTERVAL } else { timeout }
     }
 
-    async fn open_source(&self, endpoint_index: usize) -> Result<Source, ClientError> {
+    /// Returns `None` if a failover came first.
+    async fn open_source(&self, endpoint_index: usize) -> Result<Option<Source>, ClientError> {
         let mut parameters = self.topic.parameters.clone();
         parameters["fromHeight"] = json!(self.next_height);
-        let endpoint = &self.client.endpoints[endpoint_index];
-        let connection = endpoint.get_connection().await?;
-        let result = connection.open_subscription(self.topic.methods, parameters).await;
-        if let Err(ClientError::NoResponse { .. }) = result {
-            endpoint.close_connection(&Arc::downgrade(&connection));
-        }
-        let subscription = result?;
-        Ok(Source {
+        let (context, route) = (&self.client.context, &self.client.route);
+        let (_guard, mut activations) = (context.start_wait(route.id), route.watch_activations());
+        let subscribe = async {
+            let endpoint = context.get_endpoint(endpoint_index);
+            let connection = endpoint.get_connection(Purpose::Interactive).await?;
+            let result = connection.open_subscription(self.topic.methods, parameters).await;
+            if let Err(ClientError::NoResponse { .. }) = result {
+                endpoint.close_connection(&Arc::downgrade(&connection));
+            }
+            Ok::<_, ClientError>((result?, connection))
+        };
+        let (subscription, connection) = tokio::select! {
+            biased;
+            result = subscribe => result?,
+            _ = activations.changed() => return Ok(None),
+        };
+        Ok(Some(Source {
             endpoint_index,
             subscription,
             deadline: None,
             count_since_overflow: 0,
             block_time: None,
             delay: Duration::ZERO,
-            _connection: connection,
-        })
+            connection,
+            activations,
+        }))
     }
 
     /// Returns `None` if the stream must subscribe again through no fault of the node.
     async fn receive_from(&mut self, index: usize) -> Result<Option<Verified<T>>, ClientError> {
-        let (endpoint, timeout) = (self.client.endpoints[index].clone(), self.get_timeout());
+        let (endpoint, timeout) = (self.client.context.get_endpoint(index), self.get_timeout());
         let source = match &mut self.source {
             Some(source) => source,
-            None => self.source.insert(self.open_source(index).await?),
+            None => match self.open_source(index).await? {
+                Some(source) => self.source.insert(source),
+                None => return Ok(None),
+            },
         };
         let deadline = *source.deadline.get_or_insert_with(|| Instant::now() + timeout);
-        let received = timeout_at(deadline, source.subscription.next()).await;
+        let expected_at = deadline - timeout + self.topic.probe_delay;
+        let received = source.wait_for_notification(&self.client, expected_at, deadline).await;
         // From the deadline, so that it includes the waits of cancelled calls.
         let wait_duration = timeout.saturating_sub(deadline.saturating_duration_since(Instant::now()));
         source.deadline = None;
-        if !source.check_continuity() {
+        if !source.check_continuity() || matches!(received, Err(Interruption::Failover)) {
             self.source = None;
             return Ok(None);
         }
-        let build_error = |reason| ClientError::NoResponse { endpoint: endpoint.name.clone(), reason };
+        let build_error = |reason| ClientError::NoResponse { endpoint: endpoint.get_name(), reason };
         let notification = match received {
             Ok(Some(Ok(Notification::Error(error)))) => {
-                return Err(ClientError::Rpc { endpoint: endpoint.name.clone(), error });
+                return Err(ClientError::Rpc { endpoint: endpoint.get_name(), error });
             }
             Ok(Some(Ok(notification))) => notification,
             Ok(Some(Err(error))) => return Err(build_error(error.to_string())),
@@ -216,8 +273,9 @@ impl<T> Stream<T> {
                 let is_slow =
                     |it: &mut Source| it.record_update(wait_duration, block_time, is_lagging) > max_delay;
                 if self.source.take_if(is_slow).is_some() {
-                    endpoint.record_overdue(Instant::now());
+                    endpoint.report_fault(Fault::Unresponsive);
                 }
+                endpoint.report_height(update.get_height(), Vec::new());
                 Ok(Some(update))
             }
             Err(error) => {

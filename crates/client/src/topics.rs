@@ -1,7 +1,9 @@
 //! The kinds of stream, and the verification of their notifications.
 
+use std::time::Duration;
+
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{BlockDetail, EventBatch, Notification};
+use jonquil_api::{BlockDetail, EventBatch, Notification, PROGRESS_INTERVAL};
 use jonquil_exchange::{
     AccountList, LevelChange, ListHeadsQuery, MarketEvents, MarketId, Position, Trade, verify_market_events,
 };
@@ -36,6 +38,8 @@ pub(crate) struct Topic<T> {
     pub parameters: Value,
     /// Whether the node leaves out the heights without data, as the links of the account then prove.
     pub is_sparse: bool,
+    /// For how long the stream waits before it has the router check that its node shows new blocks.
+    pub probe_delay: Duration,
     pub verify_notification: VerifyNotification<T>,
 }
 
@@ -138,6 +142,7 @@ fn build_market_topic<T: 'static>(
         methods,
         parameters: json!({"market": market, "proofOnly": true}),
         is_sparse: false,
+        probe_delay: Duration::ZERO,
         verify_notification,
     }
 }
@@ -151,6 +156,7 @@ fn build_account_topic<T: 'static>(
         methods,
         parameters: json!({"address": address, "proofOnly": true}),
         is_sparse: true,
+        probe_delay: Duration::ZERO,
         verify_notification: Box::new(move |verifier, notification, next_height| {
             verify(verifier, address, next_height, notification)
         }),
@@ -175,8 +181,13 @@ impl Client {
     /// Yields the header of every height.
     pub async fn subscribe_blocks(&self, from_height: Option<Height>) -> Result<Stream<()>, ClientError> {
         let verify_notification = Box::new(verify_block);
-        let topic =
-            Topic { methods: methods::BLOCKS, parameters: json!({}), is_sparse: false, verify_notification };
+        let topic = Topic {
+            methods: methods::BLOCKS,
+            parameters: json!({}),
+            is_sparse: false,
+            probe_delay: Duration::ZERO,
+            verify_notification,
+        };
         self.open_stream(topic, from_height).await
     }
 
@@ -187,7 +198,8 @@ impl Client {
         from_height: Option<Height>,
     ) -> Result<Stream<Vec<AccountEntry>>, ClientError> {
         let topic = build_account_topic(methods::ACCOUNT, address, Verifier::verify_account_notification);
-        self.open_stream(topic, from_height).await
+        // A node serves thousands of idle wallets, which must not all probe it at every block.
+        self.open_stream(Topic { probe_delay: PROGRESS_INTERVAL, ..topic }, from_height).await
     }
 
     /// Yields the account's trades in all markets, with a proof that none is missing.

@@ -14,6 +14,7 @@ use jonquil_api::{
 use jonquil_types::{ChangeProof, Epoch, SignedChange, ValidatorHistory};
 use tokio::time::{sleep, timeout};
 
+use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
 use crate::{Client, ClientError, VerificationError, Verifier};
 
@@ -40,12 +41,11 @@ async fn fetch_pages<F: Future<Output = Result<Epoch, ClientError>>>(
 
 impl Endpoint {
     /// Boxed, so that this rare path does not enlarge the future of every submission.
-    fn fetch_changes<'a>(
-        self: &'a Arc<Self>,
-    ) -> Pin<Box<dyn Future<Output = Result<(), ClientError>> + Send + 'a>> {
+    fn fetch_changes<'a>(&'a self) -> Pin<Box<dyn Future<Output = Result<(), ClientError>> + Send + 'a>> {
         let verifier = &self.context.chain.verifier;
         let fetch_page = move |parameters| async move {
-            let result = self.call_method(methods::GET_VALIDATOR_CHANGES, parameters).await?;
+            let result =
+                self.call_method(Purpose::Interactive, methods::GET_VALIDATOR_CHANGES, parameters).await?;
             add_proofs(verifier, &result).map(|()| result.epoch).map_err(|error| self.reject_answer(error))
         };
         Box::pin(fetch_pages(verifier, fetch_page))
@@ -53,7 +53,7 @@ impl Endpoint {
 
     /// Handles `error` of a verification that began in `old_epoch`. `Ok` means that it is worth repeating.
     pub async fn follow_changes(
-        self: &Arc<Self>,
+        &self,
         old_epoch: Epoch,
         error: VerificationError,
     ) -> Result<(), ClientError> {
@@ -71,7 +71,7 @@ impl Endpoint {
 
     /// Runs `verify` on an answer of this node, under the validator set that the answer needs.
     pub async fn verify_answer<T>(
-        self: &Arc<Self>,
+        &self,
         verify: impl Fn(&Verifier) -> Result<T, VerificationError>,
     ) -> Result<T, ClientError> {
         let verifier = &self.context.chain.verifier;
@@ -113,18 +113,17 @@ impl Client {
         let submit_until_committed = async {
             self.fetch_validator_changes().await?;
             // Each node in turn comes first, because one may accept the change and then withhold it.
-            let mut client = self.clone();
+            let mut turns = self.route.order.iter().cycle();
             loop {
                 if let Some(proof) = verifier.get_history().get_proofs_from(epoch).first() {
                     return Ok(proof.clone());
                 }
                 let verify = |result: ValidatorChangesResult| add_proofs(verifier, &result).map(Some);
+                let client = self.with_first_endpoint(*turns.next().expect("a route has an endpoint"));
                 client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await?;
                 if verifier.get_epoch() <= epoch {
                     sleep(CHANGE_RESEND_INTERVAL).await;
                 }
-                client.endpoints =
-                    client.endpoints.iter().cycle().skip(1).take(self.endpoints.len()).cloned().collect();
             }
         };
         let limit = self.context.config.change_timeout;

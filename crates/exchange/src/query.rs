@@ -99,6 +99,10 @@ pub struct OpenOrdersQuery {
     pub limit: u32,
 }
 
+/// [`OpenOrdersQuery`] without its limit. One proof gives the list of one height, which pages cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AllOpenOrdersQuery(pub OpenOrdersQuery);
+
 /// Lists each asset that the account has ever held, and asset 0 once it has any history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -232,6 +236,19 @@ impl Query for OrderBookQuery {
             has_more_bids: !ranges[0].is_complete,
             has_more_asks: !ranges[1].is_complete,
         })
+    }
+}
+
+impl Query for AllOpenOrdersQuery {
+    type Answer = OpenOrders;
+
+    fn get_ranges(&self) -> Vec<RangeRequest> {
+        let remove_limit = |request| RangeRequest { limit: u32::MAX as usize, ..request };
+        self.0.get_ranges().into_iter().map(remove_limit).collect()
+    }
+
+    fn decode_ranges(&self, ranges: &[VerifiedRange]) -> Result<OpenOrders, DecodeError> {
+        self.0.decode_ranges(ranges)
     }
 }
 

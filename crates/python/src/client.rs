@@ -155,15 +155,16 @@ impl NativeClient {
         self.start_call(py, async move |client| client.get_order_book(market, depth).await)
     }
 
-    /// Return up to `limit` verified open orders, at most 1,000, with IDs above `after_order_id`.
-    #[pyo3(signature = (address, *, after_order_id=None, limit=1000))]
+    /// Return the verified open orders of one height: all, or up to `limit` with IDs above `after_order_id`.
+    #[pyo3(signature = (address, *, after_order_id=None, limit=None))]
     fn get_open_orders(
         &self,
         py: Python<'_>,
         address: &Bound<'_, PyAny>,
         after_order_id: Option<u64>,
-        limit: u32,
+        limit: Option<u32>,
     ) -> PyResult<Call> {
+        let limit = limit.unwrap_or(u32::MAX);
         let address = convert_argument("address", address)?;
         self.start_call(py, async move |client| client.get_open_orders(address, after_order_id, limit).await)
     }

@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use jonquil_client::{TransactionSigner, build_default_window};
+use jonquil_client::{TransactionSigner, build_default_window, reserve_window};
 use jonquil_exchange::{Delegation, Operation, Payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
@@ -112,8 +112,8 @@ impl Signer {
 
     /// Return a new transaction. Two calls make two transactions, and both execute.
     ///
-    /// The nonce is random by default. The validity window starts 5 s ago unless `valid_from_us` is given,
-    /// and ends `lifetime` seconds after now, or after `valid_from_us`.
+    /// The nonce is random by default. The validity window starts at `valid_from_us`, or else 5 s ago and after
+    /// that of every earlier call. It ends `lifetime` seconds after now, or after `valid_from_us`.
     #[pyo3(signature = (operation, *, memo=None, lifetime=None, nonce=None, valid_from_us=None))]
     fn sign_operation(
         &self,
@@ -129,7 +129,10 @@ impl Signer {
             memo: memo.map(convert_memo).transpose()?.unwrap_or_default().to_vec(),
         };
         let start = valid_from_us.map_or_else(Timestamp::read_system_clock, Timestamp);
-        let default_window = build_default_window(start);
+        let default_window =
+            if valid_from_us.is_some() { build_default_window(start) } else { reserve_window() };
+        // After a step back of the clock, the lifetime moves with the window.
+        let start = start + (default_window.valid_from - build_default_window(start).valid_from);
         let window = ValidityWindow {
             valid_from: valid_from_us.map_or(default_window.valid_from, Timestamp),
             expires_at: match lifetime {

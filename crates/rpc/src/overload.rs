@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use jonquil_api::{ErrorKind, RpcError};
+use jonquil_types::TokenBucket;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -30,6 +31,9 @@ const MAX_REFUSED_SHARE: f64 = 0.3;
 const RETRY_DELAY_FACTOR: u32 = 10;
 /// The reads of one connection yield the thread after this time, so that it polls the sockets for submissions.
 const TIME_SLICE: Duration = Duration::from_micros(500);
+/// Reads without a size limit hold the state lock, which commits need. They get the inverse of this share of the time.
+const UNBOUNDED_READ_COST_FACTOR: u32 = 20;
+const MAX_UNBOUNDED_READ_DEBT: Duration = Duration::from_secs(4);
 
 /// Builds the runtime on which `RpcServer` should run.
 pub fn build_runtime(thread_count: usize) -> io::Result<Runtime> {
@@ -61,6 +65,7 @@ impl TimeSlice {
 pub struct ReadShedder {
     state: Mutex<ShedderState>,
     refused_count: AtomicU64,
+    unbounded_read_budget: tokio::sync::Mutex<Option<TokenBucket<Instant>>>,
 }
 
 #[derive(Default)]
@@ -72,6 +77,24 @@ struct ShedderState {
 }
 
 impl ReadShedder {
+    /// Runs `read`, which must not wait, if the time budget of such reads allows it.
+    pub async fn run_unbounded_read<T>(
+        &self,
+        read: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let mut budget = self.unbounded_read_budget.lock().await;
+        let started_at = Instant::now();
+        let budget = budget.get_or_insert(TokenBucket::new(started_at));
+        if let Some(delay) = budget.get_debt(started_at).checked_sub(MAX_UNBOUNDED_READ_DEBT) {
+            return Err(ErrorKind::RateLimited
+                .with_message("reads with `all` have used up their time budget")
+                .with_retry_after(delay));
+        }
+        let result = read.await;
+        budget.add_cost(started_at.elapsed() * UNBOUNDED_READ_COST_FACTOR, started_at);
+        result
+    }
+
     /// Measures how long input waits in a socket, with a socket pair of its own. Never returns.
     pub async fn probe_sockets(&self, (mut writer, mut reader): (UnixStream, UnixStream)) {
         loop {

@@ -10,8 +10,8 @@ use jonquil_api::{
     GetTransactionParameters, NodeStatus, RpcError, StateResult, TransactionResult, TransactionStatus,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Parameters,
-    ParametersQuery, Query, TradeKeys, TradeKeysQuery,
+    Account, AccountQuery, AllOpenOrdersQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook,
+    OrderBookQuery, Parameters, ParametersQuery, Query, TradeKeys, TradeKeysQuery,
 };
 use jonquil_types::{BlockTimeline, Evidence, Height, Timestamp};
 use tokio::time::Instant;
@@ -137,10 +137,22 @@ impl Service {
         self: Arc<Self>,
         parameters: GetOpenOrdersParameters,
     ) -> Result<StateResult<OpenOrders>, RpcError> {
-        let GetOpenOrdersParameters { address, after_order_id, limit, proof_only, min_height, known_heights } =
-            parameters;
+        let GetOpenOrdersParameters {
+            address,
+            after_order_id,
+            all,
+            limit,
+            proof_only,
+            min_height,
+            known_heights,
+        } = parameters;
         let query = OpenOrdersQuery { address, after_order_id, limit };
-        self.answer_query(query, min_height, &known_heights, proof_only).await
+        if !all {
+            return self.answer_query(query, min_height, &known_heights, proof_only).await;
+        }
+        self.wait_for_height(min_height).await?;
+        let answer = self.answer_query(AllOpenOrdersQuery(query), min_height, &known_heights, proof_only);
+        self.shedder.run_unbounded_read(answer).await
     }
 
     pub async fn get_transaction(

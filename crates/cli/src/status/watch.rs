@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use console::{Term, style};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -54,8 +54,10 @@ struct Watcher<'a> {
     endpoints: &'a [String],
     stall_time: Duration,
     endpoint_index: usize,
-    /// The highest verified height, and when it was first seen.
-    progress: Option<(Height, Instant)>,
+    /// The height that earlier commands have verified.
+    stored_height: Height,
+    /// The highest verified header, and when it was first seen.
+    progress: Option<(Header, Instant)>,
     was_advancing: bool,
     stall_count: u64,
     /// The last block before the latest counted stall.
@@ -68,7 +70,16 @@ impl Watcher<'_> {
         let fetch_observation = async {
             let (status, header) = fetch_status(client.clone()).await?;
             let header = header.context("the node serves no verified block")?;
-            let first_height = self.progress.map_or(header.height - FIRST_BLOCK_COUNT, |(height, _)| height);
+            // A node that is behind reports its own phase and mempool, but does not lower the height.
+            let previous = self.progress.as_ref().map(|(previous, _)| previous);
+            let header =
+                previous.filter(|previous| previous.height > header.height).cloned().unwrap_or(header);
+            let (height, stored_height) = (header.height, self.stored_height);
+            ensure!(
+                height >= stored_height,
+                "the node is at height {height}, below the verified height {stored_height}"
+            );
+            let first_height = previous.map_or(height - FIRST_BLOCK_COUNT, |previous| previous.height);
             let mut timelines = client.get_block_timelines(first_height).await?;
             timelines.retain(|timeline| timeline.height <= header.height);
             anyhow::Ok(Observation { endpoint_index, status, header, timelines })
@@ -79,7 +90,7 @@ impl Watcher<'_> {
     }
 
     fn has_new_block(&self, observation: &Observation) -> bool {
-        self.progress.is_none_or(|(height, _)| observation.header.height > height)
+        self.progress.as_ref().is_none_or(|(header, _)| observation.header.height > header.height)
     }
 
     fn is_live(&self, observation: &Observation) -> bool {
@@ -113,9 +124,9 @@ impl Watcher<'_> {
     fn build_line(&mut self, observation: &Observation) -> Line {
         let Observation { endpoint_index, status, header, timelines } = observation;
         (self.endpoint_index, self.was_advancing) = (*endpoint_index, self.has_new_block(observation));
+        self.progress.take_if(|_| self.was_advancing);
         let (height, seen_at) =
-            self.progress.filter(|_| !self.was_advancing).unwrap_or((header.height, Instant::now()));
-        self.progress = Some((height, seen_at));
+            (header.height, self.progress.get_or_insert_with(|| (header.clone(), Instant::now())).1);
         // The local time since the last new certificate bounds what a node can conceal.
         let last_commit_time = timelines.last().map_or(header.time, |timeline| timeline.committed_at);
         let open_gap = (status.time - last_commit_time).max(seen_at.elapsed());
@@ -180,6 +191,7 @@ async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<(
         endpoints: &arguments.session.endpoints,
         stall_time: MIN_STALL_TIME.max(session.get_block_interval().saturating_mul(STALL_BLOCK_COUNT)),
         endpoint_index: 0,
+        stored_height: session.client.get_highest_height(),
         progress: None,
         was_advancing: true,
         stall_count: 0,

@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_types::{Block, Height, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Backoff, Block, Height, Timestamp, Transaction, TransactionId};
 
 use super::get_charged_size;
 
 /// Further transactions are refused.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
-/// A transaction is resent once both this time and `RESEND_BLOCK_COUNT` blocks have passed. Both double
-/// with each resend.
-const RESEND_TIMEOUT: Duration = Duration::from_millis(800);
-const RESEND_BLOCK_COUNT: u64 = 4;
+/// A transaction is resent once this time has passed, and one block for each `TIME_PER_BLOCK` of it.
+const RESEND_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(800), Duration::MAX);
+const TIME_PER_BLOCK: Duration = Duration::from_millis(200);
 /// The transaction is then forgotten. Its client can still resend it.
 const MAX_RESEND_COUNT: u32 = 5;
 /// An upstream is dropping if at one block it has more than this many overdue transactions per committed one.
@@ -106,11 +105,10 @@ impl UnconfirmedSet {
         if !entry.is_acknowledged || entry.resend_count == MAX_RESEND_COUNT {
             self.remove_entry(id);
         } else if entry.deadline.is_none() {
-            let factor = 1 << entry.resend_count;
-            let deadline =
-                (now.max(transaction.get_window().valid_from) + RESEND_TIMEOUT * factor, self.next_number);
+            let timeout = RESEND_TIMEOUT.compute_delay(entry.resend_count);
+            let deadline = (now.max(transaction.get_window().valid_from) + timeout, self.next_number);
             self.next_number += 1;
-            entry.min_resend_height = height + RESEND_BLOCK_COUNT * u64::from(factor);
+            entry.min_resend_height = height + (timeout.as_millis() / TIME_PER_BLOCK.as_millis()) as u64;
             entry.deadline = Some(deadline);
             self.schedule.insert(deadline, id);
         }

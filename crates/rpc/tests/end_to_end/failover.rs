@@ -95,7 +95,7 @@ async fn reads_never_go_back_in_height_across_failover() {
     assert_eq!(read_height(client.clone()).await, Ok(Height(2)));
     let error = read_height(client.with_endpoint_order(&[0])).await.unwrap_err();
     assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
-    assert_eq!(read_height(client.with_min_height(Height(1))).await, Ok(Height(1)));
+    assert_eq!(read_height(client.with_endpoint_order(&[0]).with_min_height(Height(1))).await, Ok(Height(1)));
 
     let waiting_read = read_height(client.with_endpoint_order(&[1]).with_min_height(Height(3)));
     let commit_later = async {
@@ -151,7 +151,8 @@ async fn a_node_whose_transactions_spread_but_commit_late_is_not_avoided() {
     let outcomes: Vec<_> =
         slow.iter().map(|item| tokio::spawn(client.submit_transaction(item.clone()))).collect();
     chain.start_producing(Duration::from_millis(20));
-    while !slow.iter().all(|item| is_submitted(&second, item.get_id())) {
+    // As many copies as would suspend the first node if they counted as drops.
+    while second.backend.submitted_ids.lock().iter().filter(|id| **id == slow[0].get_id()).count() < 3 {
         expect_confirmed(client.submit_transaction(chain.sign_transfer(1)).await);
     }
     // Lets the answers of the second node arrive before the confirmations.
@@ -161,10 +162,10 @@ async fn a_node_whose_transactions_spread_but_commit_late_is_not_avoided() {
         expect_confirmed(outcome.await.unwrap());
     }
     // A loaded machine may have suspended the first node, but only avoidance outlasts this wait.
-    wait_until(async || {
+    let reuse = wait_until(async || {
         let transaction = chain.sign_transfer(1);
         expect_confirmed(client.submit_transaction(transaction.clone()).await);
         is_submitted(&first, transaction.get_id())
-    })
-    .await;
+    });
+    tokio::time::timeout(Duration::from_secs(10), reuse).await.unwrap();
 }

@@ -91,7 +91,11 @@ async fn id_lists_of_a_retired_set_prove_no_expiry() {
     };
     let liar = start_proxy(node.get_endpoint(), |_| (), replace_block).await;
     let client = chain.build_client(&[liar, node.get_endpoint()]);
-    assert_eq!(client.resolve_transaction(&transaction).await, Outcome::Expired, "the long-range limit");
+    assert_eq!(
+        client.with_endpoint_order(&[0]).resolve_transaction(&transaction).await,
+        Outcome::Expired,
+        "the long-range limit"
+    );
     client.get_verifier().add_change_proof(&proof).unwrap();
     expect_confirmed(client.with_endpoint_order(&[1]).resolve_transaction(&transaction).await);
 }

@@ -14,9 +14,9 @@ const MAX_DELAY: Duration = Duration::from_secs(5);
 
 /// For one node, the last such error of each method and the time until which it is repeated.
 #[derive(Default)]
-pub(crate) struct Backoff(Mutex<BTreeMap<String, (ClientError, Instant)>>);
+pub(crate) struct MethodPauses(Mutex<BTreeMap<String, (ClientError, Instant)>>);
 
-impl Backoff {
+impl MethodPauses {
     pub(crate) fn pause_method(&self, method: &str, error: &ClientError, delay: Duration) {
         self.0.lock().insert(method.to_owned(), (error.clone(), Instant::now() + delay.min(MAX_DELAY)));
     }

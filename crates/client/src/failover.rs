@@ -1,0 +1,120 @@
+//! Takes one read from endpoint to endpoint.
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use jonquil_api::ErrorKind;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::routing::EndpointIndex;
+use crate::{Client, ClientError, VerificationError};
+
+/// The endpoints that one read has been sent to.
+struct ReadAttempts<'a> {
+    client: &'a Client,
+    started_at: Instant,
+    tried: Vec<EndpointIndex>,
+    /// Refusals and valid answers, which further nodes would probably repeat.
+    answer_count: usize,
+    /// Nodes that were behind, silent or faulty.
+    fault_count: usize,
+    error: Option<ClientError>,
+}
+
+impl ReadAttempts<'_> {
+    /// Faulty nodes end a read only after `request_timeout`, by when the router has probed all endpoints, and only if
+    /// the next one is not known to have the required height.
+    fn select_endpoint(&mut self) -> Option<EndpointIndex> {
+        let (client, config) = (self.client, &self.client.context.config);
+        let max_count = config.max_read_attempt_count.max(1);
+        if self.answer_count >= max_count {
+            return None;
+        }
+        let is_late = self.answer_count + self.fault_count >= max_count
+            && self.started_at.elapsed() >= config.request_timeout;
+        let required_height = is_late.then(|| client.get_min_height());
+        let index = client.context.driver.query_router(|router| {
+            let index = router.select_endpoint(client.route.id, &self.tried)?;
+            required_height.is_none_or(|height| router.can_serve_height(index, height)).then_some(index)
+        });
+        client
+            .first_endpoint
+            .filter(|_| self.tried.is_empty())
+            .or(index)
+            .inspect(|index| self.tried.push(*index))
+    }
+
+    fn record_error(&mut self, error: ClientError) {
+        match error.get_rpc_error().map(|error| error.kind) {
+            // The only node with an old block may be anywhere in the list.
+            Some(ErrorKind::HistoryPruned) => {}
+            None if matches!(error, ClientError::Unreachable { .. }) => {}
+            None if matches!(error, ClientError::QueueFull { .. }) => self.answer_count += 1,
+            None | Some(ErrorKind::NodeBehind | ErrorKind::ChainStalled | ErrorKind::InternalError) => {
+                self.fault_count += 1
+            }
+            Some(_) => self.answer_count += 1,
+        }
+        self.error = Some(error.select_informative(self.error.take()));
+    }
+}
+
+impl Client {
+    /// Asks one node after another until `verify` accepts an answer. `Ok(None)` from `verify` means that the answer is
+    /// valid, but that another node may have a better one. A failover starts the next call without ending the last.
+    pub(crate) async fn try_endpoints<R: DeserializeOwned, T>(
+        &self,
+        method: &str,
+        parameters: impl Serialize + Send + Sync,
+        verify: impl Fn(R) -> Result<Option<T>, VerificationError>,
+    ) -> Result<T, ClientError> {
+        let (_guard, mut activations) =
+            (self.context.start_wait(self.route.id), self.route.watch_activations());
+        let mut attempts = ReadAttempts {
+            client: self,
+            started_at: Instant::now(),
+            tried: Vec::new(),
+            answer_count: 0,
+            fault_count: 0,
+            error: None,
+        };
+        let start_call = |index| self.ask_endpoint(index, method, &parameters, &verify);
+        let mut calls = FuturesUnordered::new();
+        loop {
+            let is_active_tried = attempts.tried.contains(&activations.borrow_and_update());
+            if calls.is_empty() || !is_active_tried {
+                calls.extend(attempts.select_endpoint().map(start_call));
+            }
+            tokio::select! {
+                biased;
+                result = calls.next() => match result {
+                    None => return Err(attempts.error.unwrap_or(ClientError::NoEndpoints)),
+                    Some(Ok(Some(value))) => return Ok(value),
+                    Some(Ok(None)) => attempts.answer_count += 1,
+                    Some(Err(error)) if error.is_fork() => return Err(error),
+                    Some(Err(error)) => attempts.record_error(error),
+                },
+                _ = activations.changed() => {}
+            }
+        }
+    }
+
+    async fn ask_endpoint<R: DeserializeOwned, T>(
+        &self,
+        index: EndpointIndex,
+        method: &str,
+        parameters: &(impl Serialize + Sync),
+        verify: &impl Fn(R) -> Result<T, VerificationError>,
+    ) -> Result<T, ClientError> {
+        let endpoint = self.context.get_endpoint(index);
+        loop {
+            let epoch = self.get_verifier().get_epoch();
+            let error = match verify(endpoint.call_method(self.purpose, method, parameters).await?) {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            endpoint.follow_changes(epoch, error).await?;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds transactions in the certified ID lists of a range of block times.
+//!
+//! Block times increase with the height. So the blocks that may include a transaction are those from
+//! the first with `time >= valid_from` to the last before the first with `time >= expires_at`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use jonquil_api::BlockDetail;
+use jonquil_types::{Epoch, Height, Timestamp, TransactionId, ValidityWindow};
+use parking_lot::Mutex;
+
+use crate::{Client, ClientError};
+
+/// 64 MB. Past either limit, the lowest heights are evicted.
+const MAX_CACHED_IDS: usize = 8 << 20;
+const MAX_CACHED_LISTS: usize = 4096;
+/// A window has hundreds of blocks, so one round trip for each could exceed `expiry_timeout`.
+const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
+
+/// The first 64 bits of an ID. The absence of a prefix proves the absence of an ID.
+pub(crate) type Prefix = u64;
+/// The sorted prefixes of one block.
+type PrefixList = Arc<[Prefix]>;
+
+/// Keyed also by the latest epoch that was known, because a change proof voids what the retired set signed after it.
+#[derive(Default)]
+pub(crate) struct IdListCache(Mutex<BTreeMap<(Epoch, Height), PrefixList>>);
+
+pub(crate) fn get_prefix(id: &TransactionId) -> Prefix {
+    u64::from_le_bytes(id.0.as_chunks().0[0])
+}
+
+impl IdListCache {
+    fn get_list(&self, key: (Epoch, Height)) -> Option<PrefixList> {
+        self.0.lock().get(&key).cloned()
+    }
+
+    fn insert_list(&self, key: (Epoch, Height), ids: &[TransactionId]) -> PrefixList {
+        let mut prefixes: Vec<_> = ids.iter().map(get_prefix).collect();
+        prefixes.sort_unstable();
+        let list = PrefixList::from(prefixes);
+        let mut lists = self.0.lock();
+        lists.insert(key, list.clone());
+        let mut id_count: usize = lists.values().map(|list| list.len()).sum();
+        while id_count > MAX_CACHED_IDS || lists.len() > MAX_CACHED_LISTS {
+            id_count -= lists.pop_first().map_or(0, |(_, evicted)| evicted.len());
+        }
+        list
+    }
+}
+
+impl Client {
+    /// Returns the height of each of `prefixes` that a block of `window` lists, up to `latest_height`.
+    pub(crate) async fn find_listings(
+        &self,
+        prefixes: &HashSet<Prefix>,
+        window: ValidityWindow,
+        latest_height: Height,
+    ) -> Result<HashMap<Prefix, Height>, ClientError> {
+        let epoch = self.get_verifier().get_epoch();
+        let end = self.find_first_height(window.expires_at, latest_height + 1).await?;
+        let start = self.find_first_height(window.valid_from, end).await?;
+        let downloads = stream::iter(start.0..end.0).map(|height| self.fetch_id_list(epoch, Height(height)));
+        let (mut lists, mut listings) = (downloads.buffered(CONCURRENT_DOWNLOAD_COUNT), HashMap::default());
+        while listings.len() < prefixes.len()
+            && let Some((height, list)) = lists.try_next().await?
+        {
+            let found: Vec<_> = if prefixes.len() < list.len() {
+                prefixes.iter().filter(|prefix| list.binary_search(prefix).is_ok()).collect()
+            } else {
+                list.iter().filter(|prefix| prefixes.contains(prefix)).collect()
+            };
+            listings.extend(found.into_iter().map(|prefix| (*prefix, height)));
+            // Cached lists cause no other await, and confirmations may share this thread.
+            tokio::task::yield_now().await;
+        }
+        Ok(listings)
+    }
+
+    async fn fetch_id_list(&self, epoch: Epoch, height: Height) -> Result<(Height, PrefixList), ClientError> {
+        let (cache, key) = (&self.context.chain.id_lists, (epoch, height));
+        if let Some(list) = cache.get_list(key) {
+            return Ok((height, list));
+        }
+        let block = self.get_block(Some(height), BlockDetail::TransactionIds).await?;
+        Ok((height, cache.insert_list(key, &block.transaction_ids.expect("verify_block requires the IDs"))))
+    }
+
+    /// Returns the first height below `upper` whose block time is at least `time`, or else `upper`. The steps
+    /// double backwards, so that old history, which may be pruned, is not read.
+    async fn find_first_height(&self, time: Timestamp, mut upper: Height) -> Result<Height, ClientError> {
+        let (mut lower, mut step) = (Height(0), 1u64);
+        while lower + 1 < upper {
+            let height = upper - step.min((upper.0 - lower.0) / 2);
+            let header = match self.get_verifier().get_cached_header(height) {
+                Some(header) => header,
+                None => self.get_block(Some(height), BlockDetail::Header).await?.header,
+            };
+            if header.header.time >= time {
+                (upper, step) = (height, step.saturating_mul(2));
+            } else {
+                lower = height;
+            }
+        }
+        Ok(upper)
+    }
+}

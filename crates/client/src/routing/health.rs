@@ -1,0 +1,178 @@
+//! What the client knows about one endpoint.
+
+use std::time::Duration;
+
+use jonquil_api::ErrorKind;
+use jonquil_types::{Backoff, Height, MonotonicTime};
+
+use crate::ClientError;
+
+const SUSPENSION: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
+/// A node that drops submissions passes every probe, and each new trial costs a resend timeout.
+const DROP_SUSPENSION: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_secs(3600));
+
+/// Why an endpoint is suspended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The connection has ended, so the node reports no confirmation of what was sent on it.
+    Disconnected,
+    /// The node is unreachable, does not answer, or is slower than another endpoint.
+    Unresponsive,
+    /// The node says that it has stalled or is behind.
+    Stalled,
+    /// An answer failed verification.
+    InvalidAnswer,
+    /// The node acknowledges submissions, and discards them or their confirmations.
+    Dropping,
+}
+
+impl Fault {
+    /// Whether what the endpoint has accepted must be sent again, even if only to the same endpoint.
+    pub(super) fn loses_submissions(self) -> bool {
+        matches!(self, Self::Disconnected | Self::Dropping)
+    }
+
+    /// Returns `None` for an error that concerns the request or the load, and not the node.
+    pub(super) fn from_error(error: &ClientError) -> Option<Self> {
+        match error {
+            ClientError::Unreachable { .. } | ClientError::NoResponse { .. } => Some(Self::Unresponsive),
+            ClientError::Verification { .. } => Some(Self::InvalidAnswer),
+            ClientError::Rpc { error, .. } => {
+                matches!(error.kind, ErrorKind::ChainStalled | ErrorKind::NodeBehind).then_some(Self::Stalled)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A period whose length doubles when it starts again within the longest length after its end.
+#[derive(Clone, Copy)]
+pub(super) struct Penalty {
+    backoff: Backoff,
+    ends_at: MonotonicTime,
+}
+
+impl Penalty {
+    pub const fn new(backoff: Backoff) -> Self {
+        Self { backoff, ends_at: MonotonicTime(0) }
+    }
+
+    pub fn is_running(&self, now: MonotonicTime) -> bool {
+        now < self.ends_at
+    }
+
+    /// Returns the length of a period that starts at `now`.
+    pub fn update_length(&mut self, now: MonotonicTime) -> Duration {
+        if now - self.ends_at > self.backoff.compute_delay(u32::MAX) {
+            self.backoff.reset_delay();
+        }
+        self.backoff.get_delay()
+    }
+
+    pub fn start_period(&mut self, now: MonotonicTime) {
+        if !self.is_running(now) {
+            self.ends_at = now + self.update_length(now);
+            self.backoff.record_failure();
+        }
+    }
+}
+
+/// The region is a claim of the node. It only selects the standbys.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Region {
+    Unknown,
+    Requested,
+    Known(String),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Suspension {
+    pub fault: Fault,
+    pub failed_at: MonotonicTime,
+    /// A probe must show this height, which proves that the node follows the chain.
+    required_height: Height,
+    /// Whether the last probe since the last fault has.
+    pub has_recovered: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct AnsweredProbe {
+    pub sent_at: MonotonicTime,
+    pub answered_at: MonotonicTime,
+}
+
+#[derive(Clone)]
+pub(super) struct Health {
+    pub region: Region,
+    /// The highest height whose certificate the endpoint has shown, and when it first did.
+    pub height: Height,
+    pub advanced_at: MonotonicTime,
+    /// When the latest probe was sent.
+    pub probed_at: Option<MonotonicTime>,
+    pub is_probing: bool,
+    pub answered_probe: Option<AnsweredProbe>,
+    pub suspension: Option<Suspension>,
+    penalty: Penalty,
+    drop_penalty: Penalty,
+}
+
+impl Health {
+    pub fn new() -> Self {
+        Self {
+            region: Region::Unknown,
+            height: Height(0),
+            advanced_at: MonotonicTime(0),
+            probed_at: None,
+            is_probing: false,
+            answered_probe: None,
+            suspension: None,
+            penalty: Penalty::new(SUSPENSION),
+            drop_penalty: Penalty::new(DROP_SUSPENSION),
+        }
+    }
+
+    pub fn record_height(&mut self, height: Height, now: MonotonicTime) {
+        if height > self.height {
+            (self.height, self.advanced_at) = (height, now);
+        }
+    }
+
+    /// Returns whether the endpoint was available.
+    pub fn record_fault(&mut self, fault: Fault, best_height: Height, now: MonotonicTime) -> bool {
+        let required_height = best_height.max(self.height + 1);
+        let was_available = self
+            .suspension
+            .replace(Suspension { fault, failed_at: now, required_height, has_recovered: false })
+            .is_none();
+        if fault == Fault::Dropping {
+            self.drop_penalty.start_period(now);
+        } else if was_available {
+            self.penalty.start_period(now);
+        }
+        was_available
+    }
+
+    pub fn is_penalized(&self, now: MonotonicTime) -> bool {
+        self.penalty.is_running(now) || self.drop_penalty.is_running(now)
+    }
+
+    /// Returns whether to send a probe, of which one is in flight at most.
+    pub fn start_probe(&mut self, min_interval: Duration, now: MonotonicTime) -> bool {
+        let is_due = !self.is_probing && self.probed_at.is_none_or(|time| now - time >= min_interval);
+        if is_due {
+            (self.is_probing, self.probed_at) = (true, Some(now));
+        }
+        is_due
+    }
+
+    /// Ends the suspension after its penalty, if `probed_height` is at least the best height as of the previous
+    /// probe. No request of the user so pays for finding that out.
+    pub fn review_suspension(&mut self, probed_height: Height, best_height: Height, now: MonotonicTime) {
+        let is_penalized = self.is_penalized(now);
+        self.suspension.take_if(|suspension| {
+            suspension.has_recovered = probed_height >= suspension.required_height;
+            suspension.required_height = suspension.required_height.max(best_height);
+            suspension.has_recovered && !is_penalized
+        });
+    }
+}

@@ -1,0 +1,137 @@
+//! The transactions that wait to be sent to one endpoint, and its flow control.
+//!
+//! A node can refuse only what it has read. Past that rate its socket would fill until calls time out, so the
+//! excess waits here, where the client can still refuse it with certainty.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use jonquil_api::limits::MAX_SUBMISSION_COUNT;
+use jonquil_types::MonotonicTime;
+
+use super::streams::Attempt;
+use super::{CallId, EndpointIndex};
+use crate::ClientError;
+
+/// A further submission fails with `QueueFull`.
+const MAX_QUEUED_COUNT: usize = 65_536;
+/// Transactions in unanswered calls. It allows 100,000 tx/s at a round trip of 80 ms.
+const MAX_WINDOW_COUNT: usize = 8192;
+/// While a call is unanswered for longer, the window is one full call.
+const MAX_ANSWER_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    endpoint_name: String,
+    /// Attempts that have waited too long but must not be refused. They precede all of `queue`.
+    retained: VecDeque<Attempt>,
+    queue: VecDeque<(MonotonicTime, Attempt)>,
+    /// The time and the transaction count of each unanswered call.
+    calls: BTreeMap<CallId, (MonotonicTime, usize)>,
+    unanswered_count: usize,
+    next_send_at: MonotonicTime,
+    /// Limits the window to one transaction until the next answer.
+    is_on_trial: bool,
+}
+
+impl Outbox {
+    pub fn new(endpoint_name: &str) -> Self {
+        Self { endpoint_name: endpoint_name.to_owned(), ..Self::default() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.get_length() >= MAX_QUEUED_COUNT
+    }
+
+    fn get_length(&self) -> usize {
+        self.retained.len() + self.queue.len()
+    }
+
+    pub fn build_overflow_error(&self) -> ClientError {
+        ClientError::QueueFull { endpoint: self.endpoint_name.clone() }
+    }
+
+    pub fn start_trial(&mut self) {
+        self.is_on_trial = true;
+    }
+
+    pub fn push_attempt(&mut self, attempt: Attempt, now: MonotonicTime) {
+        self.queue.push_back((now, attempt));
+    }
+
+    pub fn pop_attempt(&mut self) -> Option<Attempt> {
+        self.retained.pop_front().or_else(|| Some(self.queue.pop_front()?.1))
+    }
+
+    /// Returns the earliest time of the next call, or `None` if nothing is queued.
+    pub fn get_send_time(&self) -> Option<MonotonicTime> {
+        (self.get_length() > 0).then_some(self.next_send_at)
+    }
+
+    /// Returns how many transactions the next call may have.
+    pub fn get_call_limit(&self, now: MonotonicTime) -> usize {
+        let is_late =
+            self.calls.values().next().is_some_and(|(sent_at, _)| now - *sent_at > MAX_ANSWER_DELAY);
+        let window_count = match (self.is_on_trial, is_late) {
+            (true, _) => 1,
+            (false, true) => MAX_SUBMISSION_COUNT,
+            (false, false) => MAX_WINDOW_COUNT,
+        };
+        window_count.saturating_sub(self.unanswered_count).min(MAX_SUBMISSION_COUNT)
+    }
+
+    /// Removes the attempts that were queued before `time`, except those for which `must_retain` is true.
+    pub fn shed_attempts(
+        &mut self,
+        time: MonotonicTime,
+        must_retain: impl Fn(Attempt) -> bool,
+    ) -> Vec<Attempt> {
+        let stale_count = self.queue.partition_point(|(queued_at, _)| *queued_at < time);
+        let stale = self.queue.drain(..stale_count).map(|(_, attempt)| attempt);
+        let (retained, shed): (Vec<_>, _) = stale.partition(|attempt| must_retain(*attempt));
+        self.retained.extend(retained);
+        shed
+    }
+
+    /// The next call waits for `coalescing_interval`, unless this one could not take all that is queued.
+    pub fn start_call(
+        &mut self,
+        id: CallId,
+        count: usize,
+        coalescing_interval: Duration,
+        now: MonotonicTime,
+    ) {
+        self.calls.insert(id, (now, count));
+        self.unanswered_count += count;
+        self.next_send_at = if self.get_length() == 0 { now + coalescing_interval } else { now };
+    }
+
+    pub fn end_call(&mut self, id: CallId) {
+        if let Some((_, count)) = self.calls.remove(&id) {
+            (self.unanswered_count, self.is_on_trial) = (self.unanswered_count - count, false);
+        }
+    }
+}
+
+/// The time of the next call to each endpoint that has something to send.
+#[derive(Default)]
+pub(super) struct FlushTimes {
+    times: BTreeMap<EndpointIndex, MonotonicTime>,
+    order: BTreeSet<(MonotonicTime, EndpointIndex)>,
+}
+
+impl FlushTimes {
+    pub fn get_first(&self) -> Option<(MonotonicTime, EndpointIndex)> {
+        self.order.first().copied()
+    }
+
+    pub fn set_time(&mut self, endpoint: EndpointIndex, time: Option<MonotonicTime>) {
+        if let Some(previous) = self.times.remove(&endpoint) {
+            self.order.remove(&(previous, endpoint));
+        }
+        if let Some(time) = time {
+            self.times.insert(endpoint, time);
+            self.order.insert((time, endpoint));
+        }
+    }
+}

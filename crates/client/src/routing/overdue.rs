@@ -1,0 +1,136 @@
+//! Finds out whether overdue transactions are slow or lost, without resending them all.
+//!
+//! A check sends a copy of an endpoint's oldest overdue transaction to another node. If that node holds it
+//! already, or has no capacity, the chain is slow, and the next check waits. Otherwise the next check follows at
+//! once with twice as many, so the copies are proportional to the losses and not to the backlog.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use jonquil_api::limits::MAX_SUBMISSION_BYTES;
+use jonquil_types::limits::MAX_TRANSACTION_BYTES;
+use jonquil_types::{MonotonicTime, Transaction};
+
+use super::routes::Routes;
+use super::streams::{Attempt, Streams};
+use super::{Call, EndpointIndex, Fault, Reply};
+
+/// This many transactions of any size fit in one call.
+const MAX_COPY_COUNT: usize = MAX_SUBMISSION_BYTES / MAX_TRANSACTION_BYTES;
+/// Checks of one endpoint per `resend_timeout` while they find no loss.
+const CHECKS_PER_TIMEOUT: u32 = 4;
+/// A loss outweighs this many confirmations, so a node that drops more than 1% is suspended.
+const LOSS_WEIGHT: usize = 100;
+const SUSPENSION_SCORE: usize = 3 * LOSS_WEIGHT;
+
+#[derive(Clone, Default)]
+struct Record {
+    /// What the endpoint has accepted, by the time at which it is overdue. Resolved attempts leave at the front.
+    accepted: VecDeque<(MonotonicTime, Attempt)>,
+    is_checking: bool,
+    next_check_at: MonotonicTime,
+    /// Of the previous check.
+    loss_count: usize,
+    /// Checks that found no loss since nothing was overdue. It selects the node that gets the copies, because
+    /// one node may cover for another.
+    negative_count: usize,
+    loss_score: usize,
+}
+
+pub(super) struct OverdueChecks {
+    resend_timeout: Duration,
+    records: Vec<Record>,
+}
+
+impl OverdueChecks {
+    pub fn new(endpoint_count: usize, resend_timeout: Duration) -> Self {
+        Self { resend_timeout, records: vec![Record::default(); endpoint_count] }
+    }
+
+    pub fn record_confirmations(&mut self, endpoint: EndpointIndex, count: usize) {
+        let score = &mut self.records[endpoint].loss_score;
+        *score = score.saturating_sub(count);
+    }
+
+    pub fn start_checks<C>(
+        &mut self,
+        streams: &mut Streams<C>,
+        routes: &Routes,
+        now: MonotonicTime,
+    ) -> Vec<(Call, Vec<Transaction>)> {
+        (0..self.records.len()).filter_map(|index| self.start_check(index, streams, routes, now)).collect()
+    }
+
+    fn start_check<C>(
+        &mut self,
+        endpoint: EndpointIndex,
+        streams: &mut Streams<C>,
+        routes: &Routes,
+        now: MonotonicTime,
+    ) -> Option<(Call, Vec<Transaction>)> {
+        let record = &mut self.records[endpoint];
+        let is_due = !record.is_checking && now >= record.next_check_at;
+        let copy_count = if is_due { (record.loss_count * 2).clamp(1, MAX_COPY_COUNT) } else { 0 };
+        let (mut attempts, mut transactions, mut call_route) = (Vec::new(), Vec::new(), None);
+        let mut postponed = Vec::new();
+        while let Some(&(_, attempt)) = record.accepted.front().filter(|(due_at, _)| *due_at <= now) {
+            if let Some((route, check_at)) = streams.get_check_time(attempt) {
+                if attempts.len() == copy_count {
+                    break;
+                }
+                if check_at <= now {
+                    if *call_route.get_or_insert(route) != route {
+                        break;
+                    }
+                    attempts.push(attempt);
+                    transactions.push(streams.copy_transaction(attempt, now));
+                }
+                postponed.push((now + self.resend_timeout, attempt));
+            }
+            record.accepted.pop_front();
+        }
+        record.accepted.extend(postponed);
+        let route = call_route?;
+        if now - record.next_check_at > self.resend_timeout * 2 * CHECKS_PER_TIMEOUT {
+            record.negative_count = 0;
+        }
+        record.is_checking = true;
+        let target = routes.select_alternative(route, endpoint, record.negative_count).unwrap_or(endpoint);
+        Some((Call { endpoint: target, attempts, checked_endpoint: Some(endpoint) }, transactions))
+    }
+
+    pub fn handle_replies<C>(
+        &mut self,
+        call: &Call,
+        replies: &[Reply<C>],
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let Some(endpoint) = call.checked_endpoint else {
+            let accepted =
+                call.attempts.iter().zip(replies).filter(|it| matches!(it.1, Reply::Pending { .. }));
+            let due_at = now + self.resend_timeout;
+            return self.records[call.endpoint]
+                .accepted
+                .extend(accepted.map(|(attempt, _)| (due_at, *attempt)));
+        };
+        let is_lost = |reply: &&Reply<C>| match reply {
+            Reply::Pending { was_pending } => !was_pending,
+            // The confirmation of a height that the endpoint has not passed may be on its way.
+            Reply::Confirmed(height, _) => *height < routes.get_height(endpoint) || call.endpoint == endpoint,
+            Reply::Failed(_) => false,
+        };
+        let record = &mut self.records[endpoint];
+        (record.is_checking, record.loss_count) = (false, replies.iter().filter(is_lost).count());
+        record.next_check_at = now;
+        if record.loss_count == 0 {
+            record.next_check_at = now + self.resend_timeout / CHECKS_PER_TIMEOUT;
+            record.negative_count += 1;
+        }
+        record.loss_score += record.loss_count * LOSS_WEIGHT;
+        if record.loss_score >= SUSPENSION_SCORE {
+            (record.loss_score, record.loss_count) = (0, 0);
+            routes.record_fault(endpoint, Fault::Dropping, now);
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! The unresolved transactions, in one ordered stream per route and signer.
+//!
+//! A stream uses one endpoint at a time. It moves as a whole: the next endpoint gets all of its unresolved
+//! transactions in the order of submission, before any new one.
+
+mod replies;
+mod sending;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use jonquil_exchange::classify_payload;
+use jonquil_types::{Address, Backoff, MonotonicTime, Now, Priority, Transaction, TransactionId};
+
+use super::outbox::{FlushTimes, Outbox};
+use super::routes::Routes;
+use super::{Action, EndpointIndex, Fault, Resolution, RouteId};
+use crate::{ClientConfig, ClientError};
+
+/// A stream that is not on the active endpoint of its route returns there after this time.
+const RETURN_DELAY: Duration = Duration::from_secs(2);
+/// Until a stream resends a transaction that may be pending, after no endpoint has accepted it.
+const RESUME_DELAY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+
+type StreamKey = (RouteId, Address);
+
+/// One turn of a transaction at one endpoint. A move of its stream supersedes it.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    id: TransactionId,
+    number: u64,
+}
+
+struct Entry {
+    transaction: Transaction,
+    route: RouteId,
+    /// The position in the order of submission.
+    sequence: u64,
+    attempt_number: u64,
+    state: State,
+    expires_at: MonotonicTime,
+    /// No copy is sent before the window has started, or soon after the previous copy of this attempt.
+    valid_at: MonotonicTime,
+    next_copy_at: MonotonicTime,
+    copy_count: u32,
+    /// Sends that were not refused.
+    send_count: usize,
+    /// Unanswered calls that carry the transaction, those of superseded attempts included.
+    open_call_count: usize,
+    /// A node has accepted the transaction, or its answer was lost. No refusal is reported from then on.
+    may_be_pending: bool,
+    accepted_at: Option<MonotonicTime>,
+    /// The most informative refusal so far.
+    refusal: Option<Box<ClientError>>,
+    refusal_count: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// The stream was paused when the transaction was submitted.
+    Held,
+    /// In an outbox or in an unanswered call.
+    InFlight,
+    Accepted,
+    Refused {
+        can_fail_over: bool,
+    },
+    /// The transaction may be pending, but a resend would be futile or out of order.
+    Abandoned,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Open,
+    /// A refused transaction may have to be resent, which is decided when none is in flight.
+    Draining,
+    /// No endpoint accepts a transaction that may be pending. The stream is resent at this time.
+    Waiting(MonotonicTime),
+}
+
+struct Stream {
+    endpoint: EndpointIndex,
+    /// By sequence.
+    ids: BTreeMap<u64, TransactionId>,
+    in_flight_count: usize,
+    /// The highest sequence that has been accepted or confirmed since the last move.
+    accepted_sequence: u64,
+    mode: Mode,
+    /// The endpoints that the stream has left since it was on the active one.
+    tried: Vec<EndpointIndex>,
+    moved_at: MonotonicTime,
+    resume_delay: Backoff,
+}
+
+pub(super) struct Streams<C> {
+    config: ClientConfig,
+    entries: HashMap<TransactionId, Entry>,
+    streams: HashMap<StreamKey, Stream>,
+    outboxes: Vec<Outbox>,
+    flush_times: FlushTimes,
+    expiry_times: BTreeMap<(MonotonicTime, u64), TransactionId>,
+    resume_times: BTreeSet<(MonotonicTime, StreamKey)>,
+    /// Streams in `Mode::Draining` that may have nothing in flight.
+    drained: VecDeque<StreamKey>,
+    resolutions: VecDeque<Action<C>>,
+    /// Resends during an overload for which no new submission has been refused yet.
+    resend_debt: usize,
+    /// The source of sequences and attempt numbers.
+    last_number: u64,
+}
+
+impl Entry {
+    fn get_stream_key(&self) -> StreamKey {
+        (self.route, self.transaction.get_signer())
+    }
+
+    /// Whether every node that got the transaction has answered with a refusal.
+    fn is_unaccepted(&self) -> bool {
+        !self.may_be_pending && self.open_call_count == 0
+    }
+
+    fn is_urgent(&self) -> bool {
+        classify_payload(self.transaction.get_payload()) == Priority::High
+    }
+}
+
+impl Stream {
+    fn new(endpoint: EndpointIndex, now: MonotonicTime) -> Self {
+        Self {
+            endpoint,
+            ids: BTreeMap::new(),
+            in_flight_count: 0,
+            accepted_sequence: 0,
+            mode: Mode::Open,
+            tried: Vec::new(),
+            moved_at: now,
+            resume_delay: RESUME_DELAY,
+        }
+    }
+}
+
+impl<C> Streams<C> {
+    pub fn new(endpoint_names: &[String], config: &ClientConfig) -> Self {
+        Self {
+            config: config.clone(),
+            entries: HashMap::default(),
+            streams: HashMap::default(),
+            outboxes: endpoint_names.iter().map(|name| Outbox::new(name)).collect(),
+            flush_times: FlushTimes::default(),
+            expiry_times: BTreeMap::new(),
+            resume_times: BTreeSet::new(),
+            drained: VecDeque::new(),
+            resolutions: VecDeque::new(),
+            resend_debt: 0,
+            last_number: 0,
+        }
+    }
+
+    pub fn poll_resolution(&mut self) -> Option<Action<C>> {
+        self.resolutions.pop_front()
+    }
+
+    fn build_entry(&mut self, route: RouteId, transaction: Transaction, now: Now) -> Entry {
+        let window = transaction.get_window();
+        self.last_number += 1;
+        Entry {
+            transaction,
+            route,
+            sequence: self.last_number,
+            attempt_number: 0,
+            state: State::Held,
+            // A transaction whose window has ended is sent too, because a node answers with its confirmation.
+            expires_at: now.monotonic + (window.expires_at - now.wall).max(self.config.request_timeout),
+            valid_at: now.monotonic + (window.valid_from - now.wall),
+            next_copy_at: now.monotonic,
+            copy_count: 0,
+            send_count: 0,
+            open_call_count: 0,
+            may_be_pending: false,
+            accepted_at: None,
+            refusal: None,
+            refusal_count: 0,
+        }
+    }
+
+    pub fn add_transaction(
+        &mut self,
+        route: RouteId,
+        transaction: Transaction,
+        routes: &mut Routes,
+        now: Now,
+    ) {
+        let (id, active) = (transaction.get_id(), routes.get_active(route));
+        if self.entries.contains_key(&id) {
+            return;
+        }
+        let (entry, now) = (self.build_entry(route, transaction, now), now.monotonic);
+        let key = entry.get_stream_key();
+        let is_displaced =
+            routes.is_overloaded(route, now) && !entry.is_urgent() && self.yield_to_resends(key, routes, now);
+        let stream = self.streams.entry(key).or_insert_with(|| Stream::new(active, now));
+        stream.ids.insert(entry.sequence, id);
+        self.expiry_times.insert((entry.expires_at, entry.sequence), id);
+        routes.start_wait(route, now);
+        let must_resend = match stream.mode {
+            Mode::Open => {
+                stream.endpoint != active
+                    && now - stream.moved_at >= RETURN_DELAY
+                    && !routes.is_overloaded(route, now)
+            }
+            Mode::Draining => false,
+            Mode::Waiting(_) => entry.is_urgent() && routes.is_available(active),
+        };
+        self.entries.insert(id, entry);
+        let outbox = &self.outboxes[stream.endpoint];
+        if is_displaced || outbox.is_full() {
+            self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
+        } else if must_resend {
+            self.return_stream(key, routes, now);
+        } else if stream.mode == Mode::Open {
+            self.queue_entry(id, now);
+        }
+    }
+
+    /// Returns whether to refuse a new submission to the stream `key` of an overloaded route. A transaction that may be
+    /// pending can only be answered by a resend, so such resends replace new submissions one for one.
+    fn yield_to_resends(&mut self, key: StreamKey, routes: &Routes, now: MonotonicTime) -> bool {
+        if self.resend_debt == 0 && self.resume_times.first().is_some_and(|(_, waiting)| waiting.0 == key.0) {
+            self.resend_debt = self.resume_first_stream(routes, now);
+        }
+        let has_debt = self.resend_debt > 0;
+        self.resend_debt -= usize::from(has_debt);
+        has_debt || self.streams.get(&key).is_some_and(|stream| matches!(stream.mode, Mode::Waiting(_)))
+    }
+
+    /// Resends the stream whose wait ends first, and returns its length.
+    fn resume_first_stream(&mut self, routes: &Routes, now: MonotonicTime) -> usize {
+        let Some((time, key)) = self.resume_times.pop_first() else { return 0 };
+        if self.streams.get(&key).is_none_or(|stream| stream.mode != Mode::Waiting(time)) {
+            return 0;
+        }
+        self.return_stream(key, routes, now);
+        self.streams[&key].ids.len()
+    }
+
+    /// Reports and forgets the transaction `id`, if it is unresolved.
+    pub fn resolve_entry(
+        &mut self,
+        id: TransactionId,
+        resolution: Resolution<C>,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let Some(entry) = self.entries.remove(&id) else { return };
+        let key = entry.get_stream_key();
+        let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
+        stream.ids.remove(&entry.sequence);
+        stream.in_flight_count -= usize::from(entry.state == State::InFlight);
+        if matches!(resolution, Resolution::Confirmed(_)) {
+            stream.accepted_sequence = stream.accepted_sequence.max(entry.sequence);
+            stream.resume_delay.reset_delay();
+        }
+        if stream.ids.is_empty() {
+            self.streams.remove(&key);
+        } else if stream.mode == Mode::Draining && stream.in_flight_count == 0 {
+            self.drained.push_back(key);
+        }
+        self.expiry_times.remove(&(entry.expires_at, entry.sequence));
+        routes.end_wait(entry.route, now);
+        self.resolutions.push_back(Action::Resolve { id, resolution, accepted_at: entry.accepted_at });
+    }
+
+    pub fn handle_tick(&mut self, routes: &mut Routes, now: MonotonicTime) {
+        while let Some((_, &id)) = self.expiry_times.first_key_value().filter(|(key, _)| key.0 <= now) {
+            self.resolve_entry(id, Resolution::WindowEnded, routes, now);
+        }
+        while self.resume_times.first().is_some_and(|(time, _)| *time <= now) {
+            self.resume_first_stream(routes, now);
+        }
+    }
+
+    /// Moves the streams on `endpoint` to the active endpoints of their routes, oldest stream first.
+    pub fn evacuate_endpoint(
+        &mut self,
+        endpoint: EndpointIndex,
+        fault: Fault,
+        routes: &Routes,
+        now: MonotonicTime,
+    ) {
+        let affected = self.streams.iter().filter(|(_, stream)| stream.endpoint == endpoint);
+        let mut keys: Vec<_> =
+            affected.map(|(key, stream)| (stream.ids.keys().next().copied(), *key)).collect();
+        keys.sort_unstable();
+        for (_, key) in keys {
+            let target = routes.get_active(key.0);
+            if routes.is_available(target) && fault == Fault::Stalled {
+                // If the whole chain has stalled, one transaction per endpoint shows that.
+                self.outboxes[target].start_trial();
+            }
+            if routes.is_available(target) || fault.loses_submissions() {
+                self.return_stream(key, routes, now);
+            }
+        }
+    }
+
+    /// Resends the stream to the active endpoint of its route.
+    fn return_stream(&mut self, key: StreamKey, routes: &Routes, now: MonotonicTime) {
+        self.move_stream(key, routes.get_active(key.0), now);
+        self.get_stream(key).tried.clear();
+    }
+
+    fn move_stream(&mut self, key: StreamKey, endpoint: EndpointIndex, now: MonotonicTime) {
+        let stream = self.get_stream(key);
+        stream.tried.push(stream.endpoint);
+        stream.accepted_sequence = 0;
+        (stream.endpoint, stream.mode, stream.moved_at) = (endpoint, Mode::Open, now);
+        for id in Vec::from_iter(stream.ids.values().copied()) {
+            if self.can_send(&self.entries[&id]) {
+                self.queue_entry(id, now);
+            }
+        }
+    }
+
+    fn can_send(&self, entry: &Entry) -> bool {
+        entry.state != State::Abandoned && entry.send_count < self.config.max_send_count.max(1)
+    }
+
+    fn get_stream(&mut self, key: StreamKey) -> &mut Stream {
+        self.streams.get_mut(&key).expect("each entry is in a stream")
+    }
+
+    /// Returns the entry of `attempt`, unless it is resolved or the attempt is superseded.
+    fn find_entry(&self, attempt: Attempt) -> Option<&Entry> {
+        self.entries.get(&attempt.id).filter(|entry| entry.attempt_number == attempt.number)
+    }
+}

@@ -1,0 +1,189 @@
+//! What a stream does with a node's replies.
+//!
+//! A refused transaction goes to another node only together with its stream, and only if no later transaction of
+//! the signer has been accepted, since it would then execute out of order.
+
+use jonquil_api::{ErrorKind, RetryHint};
+use jonquil_types::{MonotonicTime, TransactionId};
+
+use super::{Attempt, Entry, Mode, State, StreamKey, Streams};
+use crate::ClientError;
+use crate::routing::routes::Routes;
+use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, Resolution};
+
+impl Entry {
+    fn is_invalid(&self) -> bool {
+        let error = self.refusal.as_deref().and_then(ClientError::get_rpc_error);
+        error.is_some_and(|error| error.kind.get_retry_hint() == RetryHint::Never)
+    }
+}
+
+impl<C> Streams<C> {
+    pub fn handle_replies(
+        &mut self,
+        id: CallId,
+        call: Call,
+        replies: Vec<Reply<C>>,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        self.outboxes[call.endpoint].end_call(id);
+        self.schedule_flush(call.endpoint, now);
+        let is_copy = call.checked_endpoint.is_some();
+        for (attempt @ Attempt { id, number }, reply) in call.attempts.into_iter().zip(replies) {
+            // An older attempt belongs to an earlier submission of the same bytes.
+            let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
+                continue;
+            };
+            entry.open_call_count -= 1;
+            let (key, is_current) = (entry.get_stream_key(), entry.attempt_number == attempt.number);
+            match reply {
+                Reply::Confirmed(_, confirmation) => {
+                    self.resolve_entry(id, Resolution::Confirmed(confirmation), routes, now);
+                }
+                Reply::Pending { was_pending } => {
+                    entry.may_be_pending = true;
+                    entry.accepted_at.get_or_insert(now);
+                    if is_current && !is_copy {
+                        self.end_attempt(id, State::Accepted);
+                    } else if is_current && !was_pending {
+                        self.move_stream(key, call.endpoint, now);
+                    }
+                }
+                Reply::Failed(error) => self.handle_failure(id, is_current && !is_copy, error, routes, now),
+            }
+        }
+    }
+
+    fn handle_failure(
+        &mut self,
+        id: TransactionId,
+        is_current: bool,
+        error: ClientError,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
+        let (kind, is_node_fault) =
+            (error.get_rpc_error().map(|it| it.kind), Fault::from_error(&error).is_some());
+        // A node that fails internally, as a follower does that loses its upstream, may have forwarded it.
+        let is_refusal = matches!(error, ClientError::Unreachable { .. })
+            || kind.is_some_and(|kind| kind != ErrorKind::InternalError);
+        entry.may_be_pending |= !is_refusal;
+        entry.send_count -= usize::from(is_refusal);
+        // Nodes that are down or stalled do not count, however many of them come first.
+        let is_verdict = !is_node_fault && kind != Some(ErrorKind::HistoryPruned);
+        entry.refusal_count += usize::from(is_current && is_verdict);
+        let earlier =
+            entry.refusal.take().map(|it| *it).filter(|it| is_node_fault || Fault::from_error(it).is_none());
+        entry.refusal = Some(Box::new(error.select_informative(earlier)));
+        if is_current {
+            let can_fail_over = self.decide_failover(id, kind, routes, now);
+            self.end_attempt(id, State::Refused { can_fail_over });
+        }
+        let entry = &self.entries[&id];
+        if matches!(entry.state, State::Refused { can_fail_over: false } | State::Abandoned)
+            && entry.is_unaccepted()
+        {
+            self.report_refusal(id, routes, now);
+        }
+    }
+
+    /// Returns whether the transaction `id`, which was just refused with `kind`, should go to another endpoint.
+    /// After a lack of capacity that helps if a few nodes are overloaded or Byzantine, and multiplies the load if all are.
+    fn decide_failover(
+        &self,
+        id: TransactionId,
+        kind: Option<ErrorKind>,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) -> bool {
+        let (entry, max_count) = (&self.entries[&id], self.config.max_refusal_count);
+        let (key, lacks_capacity) =
+            (entry.get_stream_key(), matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull)));
+        if lacks_capacity && routes.is_overloaded(entry.route, now) {
+            return false;
+        }
+        let has_successor = self.select_successor(key, routes).is_some();
+        if lacks_capacity && (!has_successor || self.streams[&key].tried.len() + 1 >= max_count) {
+            routes.record_overload(entry.route, now);
+            return false;
+        }
+        has_successor && entry.refusal_count < max_count && self.can_send(entry)
+    }
+
+    fn select_successor(&self, key: StreamKey, routes: &Routes) -> Option<EndpointIndex> {
+        let stream = &self.streams[&key];
+        routes.select_successor(key.0, |index| index == stream.endpoint || stream.tried.contains(&index))
+    }
+
+    fn end_attempt(&mut self, id: TransactionId, state: State) {
+        let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
+        let key = entry.get_stream_key();
+        let stream = self.streams.get_mut(&key).expect("each entry is in a stream");
+        entry.state = state;
+        stream.in_flight_count -= 1;
+        if state == State::Accepted {
+            stream.accepted_sequence = stream.accepted_sequence.max(entry.sequence);
+        }
+        if matches!(state, State::Refused { can_fail_over } if can_fail_over || !entry.is_unaccepted()) {
+            stream.mode = Mode::Draining;
+        }
+        if stream.mode == Mode::Draining && stream.in_flight_count == 0 {
+            self.drained.push_back(key);
+        }
+    }
+
+    fn report_refusal(&mut self, id: TransactionId, routes: &mut Routes, now: MonotonicTime) {
+        if let Some(error) = self.entries.get_mut(&id).and_then(|entry| entry.refusal.take()) {
+            self.resolve_entry(id, Resolution::Refused(*error), routes, now);
+        }
+    }
+
+    pub fn settle_streams(&mut self, routes: &mut Routes, now: MonotonicTime) {
+        while let Some(key) = self.drained.pop_front() {
+            if self.streams.get(&key).is_some_and(|it| it.mode == Mode::Draining && it.in_flight_count == 0) {
+                self.settle_stream(key, routes, now);
+            }
+        }
+    }
+
+    /// Decides on the refused transactions of a stream that has none in flight.
+    fn settle_stream(&mut self, key: StreamKey, routes: &mut Routes, now: MonotonicTime) {
+        let (stream, successor) = (&self.streams[&key], self.select_successor(key, routes));
+        let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
+            (Vec::new(), Vec::new(), None, false);
+        for id in stream.ids.values() {
+            let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
+            let is_overtaken = entry.sequence < stream.accepted_sequence;
+            match entry.state {
+                State::Refused { can_fail_over: true } if successor.is_some() && !is_overtaken => {
+                    target = successor
+                }
+                State::Refused { .. } if entry.is_unaccepted() => refused_ids.push(*id),
+                State::Refused { .. }
+                    if is_overtaken
+                        || entry.is_invalid()
+                        || entry.send_count >= self.config.max_send_count =>
+                {
+                    entry.state = State::Abandoned
+                }
+                State::Refused { .. } => must_wait = true,
+                State::Held => held_ids.push(*id),
+                State::InFlight | State::Accepted | State::Abandoned => {}
+            }
+        }
+        refused_ids.into_iter().for_each(|id| self.report_refusal(id, routes, now));
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        if let Some(target) = target {
+            self.move_stream(key, target, now);
+        } else if must_wait {
+            let resume_at = now + stream.resume_delay.record_failure();
+            stream.mode = Mode::Waiting(resume_at);
+            self.resume_times.insert((resume_at, key));
+        } else {
+            stream.mode = Mode::Open;
+            held_ids.into_iter().for_each(|id| self.queue_entry(id, now));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Takes the transactions of the streams through the outboxes into calls.
+
+use jonquil_api::limits::MAX_SUBMISSION_BYTES;
+use jonquil_types::{Backoff, MonotonicTime, Transaction, TransactionId};
+
+use super::{Attempt, Entry, State, Streams};
+use crate::routing::routes::Routes;
+use crate::routing::{Call, CallId, EndpointIndex, Resolution, RouteId, TICK_INTERVAL};
+
+/// The interval between the copies of one transaction grows to this many times `resend_timeout`.
+const MAX_COPY_INTERVAL_FACTOR: u32 = 4;
+
+impl Entry {
+    fn record_send(&mut self) -> Transaction {
+        self.send_count += 1;
+        self.open_call_count += 1;
+        self.transaction.clone()
+    }
+}
+
+impl<C> Streams<C> {
+    /// Starts a new attempt of the unresolved transaction `id` at the endpoint of its stream.
+    pub(super) fn queue_entry(&mut self, id: TransactionId, now: MonotonicTime) {
+        let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
+        let stream = self.streams.get_mut(&entry.get_stream_key()).expect("each entry is in a stream");
+        self.last_number += 1;
+        stream.in_flight_count += usize::from(entry.state != State::InFlight);
+        (entry.state, entry.attempt_number, entry.next_copy_at) = (State::InFlight, self.last_number, now);
+        let (endpoint, outbox) = (stream.endpoint, &mut self.outboxes[stream.endpoint]);
+        let was_empty = outbox.get_send_time().is_none();
+        outbox.push_attempt(Attempt { id, number: self.last_number }, now);
+        if was_empty {
+            self.schedule_flush(endpoint, now);
+        }
+    }
+
+    pub(super) fn schedule_flush(&mut self, endpoint: EndpointIndex, earliest: MonotonicTime) {
+        let send_time = self.outboxes[endpoint].get_send_time();
+        self.flush_times.set_time(endpoint, send_time.map(|time| time.max(earliest)));
+    }
+
+    pub fn get_flush_deadline(&self) -> Option<MonotonicTime> {
+        self.flush_times.get_first().map(|(time, _)| time)
+    }
+
+    /// Returns the next call that is due, which the caller must start under `id`.
+    pub fn build_call(
+        &mut self,
+        id: CallId,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) -> Option<(Call, Vec<Transaction>)> {
+        while let Some((_, endpoint)) = self.flush_times.get_first().filter(|(time, _)| *time <= now) {
+            let limit = self.outboxes[endpoint].get_call_limit(now);
+            if limit == 0 {
+                self.shed_queue(endpoint, routes, now);
+                self.schedule_flush(endpoint, now + TICK_INTERVAL);
+                continue;
+            }
+            let (attempts, transactions) = self.collect_batch(endpoint, limit);
+            if !attempts.is_empty() {
+                self.outboxes[endpoint].start_call(id, attempts.len(), self.config.coalescing_interval, now);
+            }
+            self.schedule_flush(endpoint, now);
+            if !attempts.is_empty() {
+                return Some((Call { endpoint, attempts, checked_endpoint: None }, transactions));
+            }
+        }
+        None
+    }
+
+    fn collect_batch(&mut self, endpoint: EndpointIndex, limit: usize) -> (Vec<Attempt>, Vec<Transaction>) {
+        let (mut attempts, mut transactions, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        while attempts.len() < limit
+            && byte_count < MAX_SUBMISSION_BYTES
+            && let Some(attempt) = self.outboxes[endpoint].pop_attempt()
+        {
+            if let Some(entry) =
+                self.entries.get_mut(&attempt.id).filter(|it| it.attempt_number == attempt.number)
+            {
+                byte_count += entry.transaction.get_size();
+                attempts.push(attempt);
+                transactions.push(entry.record_send());
+            }
+        }
+        (attempts, transactions)
+    }
+
+    /// Refuses what has waited for half of `resend_timeout`, except cancels and what another node may have.
+    fn shed_queue(&mut self, endpoint: EndpointIndex, routes: &mut Routes, now: MonotonicTime) {
+        let (outbox, entries) = (&mut self.outboxes[endpoint], &self.entries);
+        let must_retain = |attempt: Attempt| {
+            entries.get(&attempt.id).is_some_and(|it| !it.is_unaccepted() || it.is_urgent())
+        };
+        let error = outbox.build_overflow_error();
+        for attempt in outbox.shed_attempts(now - self.config.resend_timeout / 2, must_retain) {
+            if self.find_entry(attempt).is_some() {
+                self.resolve_entry(attempt.id, Resolution::Refused(error.clone()), routes, now);
+            }
+        }
+    }
+
+    /// Returns the route of `attempt` and the time from which it may be copied, or `None` if it never may.
+    pub fn get_check_time(&self, attempt: Attempt) -> Option<(RouteId, MonotonicTime)> {
+        let entry = self.find_entry(attempt).filter(|entry| self.can_send(entry))?;
+        // A copy must not overtake the oldest transaction of its stream.
+        let oldest = &self.entries[self.streams[&entry.get_stream_key()].ids.values().next()?];
+        let overdue_at = entry.valid_at + self.config.resend_timeout;
+        Some((entry.route, overdue_at.max(entry.next_copy_at).max(oldest.next_copy_at)))
+    }
+
+    /// Returns the transaction for a check, which [`Self::get_check_time`] has allowed.
+    pub fn copy_transaction(&mut self, attempt: Attempt, now: MonotonicTime) -> Transaction {
+        let entry = self.entries.get_mut(&attempt.id).expect("the transaction is unresolved");
+        let timeout = self.config.resend_timeout;
+        entry.copy_count += 1;
+        entry.next_copy_at =
+            now + Backoff::new(timeout, timeout * MAX_COPY_INTERVAL_FACTOR).compute_delay(entry.copy_count);
+        entry.record_send()
+    }
+}

@@ -1,0 +1,155 @@
+//! Failover, resends and overload on virtual time. Times are in milliseconds.
+
+mod network;
+
+use jonquil_client::routing::Resolution;
+
+use crate::network::{Behavior, Network, REGION_SIZE};
+
+#[derive(Debug, PartialEq)]
+struct Summary {
+    refused_count: usize,
+    /// Until a transaction was confirmed or refused.
+    max_latency: u64,
+    sends_per_transaction: f64,
+}
+
+fn start_network(warm_up_duration: u64) -> Network {
+    let mut network = Network::new();
+    network.run_load(warm_up_duration, 1);
+    network
+}
+
+/// Lets all transactions resolve, and checks what must hold after every fault. `max_latency` covers the
+/// submissions from `start_time` on.
+fn finish_run(network: &mut Network, start_time: u64) -> Summary {
+    network.run_load(10_000, 0);
+    let (mut refused_count, mut max_latency) = (0, 0);
+    for record in network.records.values() {
+        let (resolution, latency) = record.resolution.as_ref().expect("every transaction is resolved");
+        match (resolution, record.height) {
+            (Resolution::Confirmed(()), Some(_)) => {}
+            (Resolution::Refused(_), None) => refused_count += 1,
+            other => panic!("the resolution and the height of a transaction are {other:?}"),
+        }
+        max_latency = max_latency.max(if record.submitted_at >= start_time { *latency } else { 0 });
+    }
+    let sends_per_transaction = network.send_count as f64 / network.records.len() as f64;
+    let summary = Summary { refused_count, max_latency, sends_per_transaction };
+    println!("{summary:?}, {} probes, {} activations", network.probe_count, network.activations.len());
+    assert_eq!(network.reordered_count, 0);
+    summary
+}
+
+#[test]
+fn healthy_network_gets_each_transaction_once_and_few_probes() {
+    let mut network = start_network(10_000);
+    let summary = finish_run(&mut network, 0);
+    assert_eq!((summary.refused_count, summary.sends_per_transaction), (0, 1.0));
+    assert!(network.activations.is_empty() && network.probe_count <= 25);
+}
+
+#[test]
+fn frozen_region_costs_one_failover() {
+    for (offset, commit_gap) in (0..20).flat_map(|index| [(index * 107, 0), (index * 107, 800)]) {
+        let mut network = start_network(3000 + offset);
+        network.behaviors[..REGION_SIZE].fill(Behavior::Frozen);
+        (network.next_block_at, network.commit_delay) = (network.next_block_at + commit_gap, 550);
+        network.run_load(4000, 1);
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= 1500);
+        assert!(matches!(network.activations[..], [(time, REGION_SIZE)] if time <= 3500 + offset));
+    }
+}
+
+#[test]
+fn faulty_endpoints_are_left_in_order() {
+    for (behavior, faulty_count, max_latency) in [
+        (Behavior::Partitioned, 7, 2000),
+        (Behavior::Stalled, 7, 1500),
+        (Behavior::Dropping, 1, 2000),
+        (Behavior::Dropping, 2, 3000),
+        (Behavior::Withholding, 1, 1500),
+        (Behavior::Refusing, 2, 1000),
+        (Behavior::Slow(700), 1, 1500),
+    ] {
+        let mut network = start_network(3000);
+        network.behaviors[..faulty_count].fill(behavior);
+        network.run_load(10_000, 1);
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= max_latency, "{behavior:?}");
+    }
+}
+
+#[test]
+fn preferred_endpoint_is_used_again_after_it_recovers() {
+    let mut network = start_network(3000);
+    for behavior in [Behavior::Frozen, Behavior::Healthy] {
+        network.behaviors[0] = behavior;
+        network.run_load(5000, 1);
+    }
+    assert_eq!(finish_run(&mut network, 0).refused_count, 0);
+    assert!(matches!(network.activations[..], [(_, 1), (_, 0)]));
+}
+
+#[test]
+fn slow_chain_causes_no_failover_and_almost_no_resend() {
+    for (commit_gap, commit_delay) in [(0, 6000), (6000, 350)] {
+        let mut network = start_network(3000);
+        (network.next_block_at, network.commit_delay) = (network.next_block_at + commit_gap, commit_delay);
+        network.run_load(15_000, 1);
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.sends_per_transaction < 1.01);
+        assert_eq!(network.activations, []);
+    }
+}
+
+#[test]
+fn stall_refuses_only_what_no_node_has_accepted() {
+    let mut network = start_network(3000);
+    network.next_block_at += 10_000;
+    network.run_load(2000, 1);
+    network.behaviors.fill(Behavior::Stalled);
+    network.run_load(8000, 1);
+    network.behaviors.fill(Behavior::Healthy);
+    network.run_load(7000, 1);
+    let summary = finish_run(&mut network, 16_000);
+    assert!((3000..=8100).contains(&summary.refused_count));
+    assert!(summary.max_latency < 1000 && summary.sends_per_transaction < 2.0);
+}
+
+#[test]
+fn overload_is_answered_promptly_and_not_multiplied() {
+    for (behavior, max_latency) in [(Behavior::Healthy, 1000), (Behavior::Frozen, 10_000)] {
+        let mut network = start_network(3000);
+        network.capacity = 2;
+        network.run_load(5000, 10);
+        network.behaviors[0] = behavior;
+        network.run_load(5000, 10);
+        let summary = finish_run(&mut network, 0);
+        assert!((70_000..=81_500).contains(&summary.refused_count));
+        assert!(summary.max_latency <= max_latency);
+        assert!(summary.sends_per_transaction < if behavior == Behavior::Healthy { 1.05 } else { 1.3 });
+    }
+}
+
+#[test]
+fn node_that_cannot_keep_up_gets_no_more_than_the_window() {
+    let mut network = Network::new();
+    network.behaviors.fill(Behavior::Slow(400));
+    network.run_load(2000, 100);
+    let summary = finish_run(&mut network, 0);
+    assert!(summary.sends_per_transaction < 0.35 && summary.max_latency <= 1500);
+}
+
+#[test]
+fn equal_inputs_give_equal_decisions() {
+    let run_failover = || {
+        let mut network = start_network(1000);
+        (network.behaviors[0], network.capacity) = (Behavior::Frozen, 2);
+        network.run_load(2000, 3);
+        let resolutions = network.records.into_iter().map(|(id, record)| (id, record.resolution));
+        std::collections::BTreeMap::from_iter(resolutions)
+    };
+    assert!(run_failover() == run_failover());
+}

@@ -1,0 +1,257 @@
+//! A model of a chain and its nodes on virtual time, which drives one router.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use jonquil_client::routing::{Action, Event, Reply, Resolution, RouteId, Router};
+use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
+use jonquil_types::{
+    Height, MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction, TransactionId,
+};
+
+pub const REGION_SIZE: usize = 5;
+/// From the client to each region. Like all times here, they are in milliseconds.
+const ROUND_TRIPS: [u64; 3] = [4, 92, 148];
+const BLOCK_INTERVAL: u64 = 135;
+const REQUEST_TIMEOUT: u64 = 1500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Healthy,
+    Frozen,
+    /// Answers from its last height, and gossips nothing.
+    Partitioned,
+    /// As `Partitioned`, and refuses submissions.
+    Stalled,
+    /// Acknowledges submissions and discards them.
+    Dropping,
+    /// Sends no confirmation notification.
+    Withholding,
+    /// Answers every submission with `RateLimited`.
+    Refusing,
+    /// Delays all that it sends by this time.
+    Slow(u64),
+}
+
+pub struct Record {
+    signer: PublicKey,
+    sequence: u64,
+    pub submitted_at: u64,
+    gossiped_at: Option<u64>,
+    subscribers: Vec<usize>,
+    pub height: Option<Height>,
+    /// With the time since the submission.
+    pub resolution: Option<(Resolution<()>, u64)>,
+}
+
+enum Message {
+    Request(Action<()>),
+    Response(Event<()>),
+}
+
+pub struct Network {
+    router: Router<()>,
+    route: RouteId,
+    pub time: u64,
+    pub behaviors: Vec<Behavior>,
+    /// From the gossip of a transaction to the earliest block that includes it.
+    pub commit_delay: u64,
+    pub next_block_at: u64,
+    /// New transactions that the nodes together admit per millisecond.
+    pub capacity: usize,
+    admission_credit: usize,
+    height: Height,
+    node_heights: Vec<Height>,
+    pool: Vec<TransactionId>,
+    messages: BTreeMap<u64, Vec<Message>>,
+    last_sequences: HashMap<PublicKey, u64>,
+    pub records: HashMap<TransactionId, Record>,
+    pub send_count: usize,
+    pub probe_count: usize,
+    /// Commits that followed that of a later transaction of the same signer.
+    pub reordered_count: usize,
+    /// The time and the endpoint of each.
+    pub activations: Vec<(u64, usize)>,
+}
+
+impl Network {
+    /// The route lists the regions one after another.
+    pub fn new() -> Self {
+        let order = Vec::from_iter(0..REGION_SIZE * ROUND_TRIPS.len());
+        let names = Vec::from_iter(order.iter().map(usize::to_string));
+        let mut router = Router::new(&names, &ClientConfig::default(), Duration::from_millis(BLOCK_INTERVAL));
+        Self {
+            route: router.add_route(&order),
+            router,
+            time: 0,
+            behaviors: vec![Behavior::Healthy; order.len()],
+            commit_delay: 350,
+            next_block_at: 0,
+            capacity: 1_000_000,
+            admission_credit: 0,
+            height: Height(0),
+            node_heights: vec![Height(0); order.len()],
+            pool: Vec::new(),
+            messages: BTreeMap::new(),
+            last_sequences: HashMap::new(),
+            records: HashMap::new(),
+            send_count: 0,
+            probe_count: 0,
+            reordered_count: 0,
+            activations: Vec::new(),
+        }
+    }
+
+    /// Submits `rate` transactions per millisecond. Half are of three busy signers, and half of new ones.
+    pub fn run_load(&mut self, duration: u64, rate: usize) {
+        for _ in 0..duration {
+            self.time += 1;
+            self.admission_credit = (self.admission_credit + self.capacity).min(self.capacity * 20);
+            (0..rate).for_each(|_| self.submit_transaction());
+            if self.time >= self.next_block_at {
+                self.commit_block();
+            }
+            for message in self.messages.remove(&self.time).unwrap_or_default() {
+                match message {
+                    Message::Request(action) => self.answer_request(action),
+                    Message::Response(event) => self.router.handle_event(event, self.get_now()),
+                }
+            }
+            let now = self.get_now().monotonic;
+            if self.router.get_deadline().is_some_and(|deadline| deadline <= now) {
+                self.router.handle_timeout(now);
+            }
+            while let Some(action) = self.router.poll_action() {
+                self.perform_action(action);
+            }
+        }
+    }
+
+    fn get_now(&self) -> Now {
+        Now { monotonic: MonotonicTime(self.time * 1000), wall: Timestamp((1 << 50) + self.time * 1000) }
+    }
+
+    fn submit_transaction(&mut self) {
+        let (sequence, now, mut signer) = (self.records.len() as u64, self.get_now(), PublicKey([7; 32]));
+        signer.0[..8]
+            .copy_from_slice(&(if sequence % 2 == 0 { sequence % 3 } else { sequence }).to_le_bytes());
+        let window = build_default_window(now.wall);
+        let transaction =
+            Transaction::sign_externally(signer, sequence, window, &[], |_| Signature([0; 64])).unwrap();
+        let record = Record {
+            signer,
+            sequence,
+            submitted_at: self.time,
+            gossiped_at: None,
+            subscribers: Vec::new(),
+            height: None,
+            resolution: None,
+        };
+        self.records.insert(transaction.get_id(), record);
+        self.router.handle_event(Event::Submitted { route: self.route, transaction }, now);
+    }
+
+    fn commit_block(&mut self) {
+        (self.height, self.next_block_at) = (self.height + 1, self.time + BLOCK_INTERVAL);
+        let is_ready = |id: &_| self.records[id].gossiped_at.unwrap() + self.commit_delay <= self.time;
+        let (count, mut batches) =
+            (self.pool.partition_point(is_ready), vec![Vec::new(); self.behaviors.len()]);
+        for id in self.pool.drain(..count) {
+            let record = self.records.get_mut(&id).unwrap();
+            record.height = Some(self.height);
+            record.subscribers.iter().for_each(|&endpoint| batches[endpoint].push((id, ())));
+            let previous = self.last_sequences.insert(record.signer, record.sequence);
+            self.reordered_count += usize::from(previous > Some(record.sequence));
+        }
+        for (endpoint, confirmations) in batches.into_iter().enumerate() {
+            let behavior = self.behaviors[endpoint];
+            if !matches!(behavior, Behavior::Frozen | Behavior::Partitioned | Behavior::Stalled) {
+                self.node_heights[endpoint] = self.height;
+                if !confirmations.is_empty() && behavior != Behavior::Withholding {
+                    self.send_response(
+                        endpoint,
+                        Event::Certified { endpoint, height: self.height, confirmations },
+                    );
+                }
+            }
+        }
+    }
+
+    fn perform_action(&mut self, action: Action<()>) {
+        match action {
+            Action::Send { endpoint, .. } | Action::Probe(endpoint) | Action::FetchRegion(endpoint) => {
+                let arrival_time = self.time + ROUND_TRIPS[endpoint / REGION_SIZE] / 2;
+                self.messages.entry(arrival_time).or_default().push(Message::Request(action));
+            }
+            Action::Activate { endpoint, .. } => self.activations.push((self.time, endpoint)),
+            Action::Resolve { id, resolution, .. } => {
+                let record = self.records.get_mut(&id).unwrap();
+                assert_eq!(record.resolution.replace((resolution, self.time - record.submitted_at)), None);
+            }
+        }
+    }
+
+    fn send_response(&mut self, endpoint: usize, event: Event<()>) {
+        let delay = match self.behaviors[endpoint] {
+            Behavior::Frozen => REQUEST_TIMEOUT,
+            Behavior::Slow(delay) => delay,
+            _ => ROUND_TRIPS[endpoint / REGION_SIZE] / 2,
+        };
+        self.messages.entry(self.time + delay).or_default().push(Message::Response(event));
+    }
+
+    fn check_responsive(&self, endpoint: usize) -> Result<(), ClientError> {
+        match self.behaviors[endpoint] {
+            Behavior::Frozen => {
+                Err(ClientError::NoResponse { endpoint: String::new(), reason: String::new() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn answer_request(&mut self, action: Action<()>) {
+        match action {
+            Action::Send { endpoint, call, transactions } => {
+                self.send_count += transactions.len();
+                let results = transactions.iter().map(|item| self.admit_transaction(endpoint, item.get_id()));
+                let replies = results.map(|result| result.unwrap_or_else(Reply::Failed)).collect();
+                self.send_response(endpoint, Event::Replied { call, replies });
+            }
+            Action::Probe(endpoint) => {
+                self.probe_count += 1;
+                let result = self.check_responsive(endpoint).map(|()| self.node_heights[endpoint]);
+                self.send_response(endpoint, Event::Probed { endpoint, result });
+            }
+            Action::FetchRegion(endpoint) => {
+                let region =
+                    self.check_responsive(endpoint).ok().map(|()| (endpoint / REGION_SIZE).to_string());
+                self.send_response(endpoint, Event::RegionFetched { endpoint, region });
+            }
+            other => panic!("{other:?} is no request"),
+        }
+    }
+
+    fn admit_transaction(&mut self, endpoint: usize, id: TransactionId) -> Result<Reply<()>, ClientError> {
+        self.check_responsive(endpoint)?;
+        let build_refusal =
+            |kind: ErrorKind| Err(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") });
+        let record = self.records.get_mut(&id).unwrap();
+        let was_pending = record.gossiped_at.is_some();
+        match (self.behaviors[endpoint], record.height) {
+            (Behavior::Stalled, _) => return build_refusal(ErrorKind::ChainStalled),
+            (Behavior::Refusing, _) => return build_refusal(ErrorKind::RateLimited),
+            (Behavior::Partitioned | Behavior::Dropping, _) => {
+                return Ok(Reply::Pending { was_pending: false });
+            }
+            (_, Some(height)) => return Ok(Reply::Confirmed(height, ())),
+            _ if was_pending => {}
+            _ if self.admission_credit == 0 => return build_refusal(ErrorKind::RateLimited),
+            _ => {
+                (record.gossiped_at, self.admission_credit) = (Some(self.time), self.admission_credit - 1);
+                self.pool.push(id);
+            }
+        }
+        record.subscribers.push(endpoint);
+        Ok(Reply::Pending { was_pending })
+    }
+}

@@ -1,0 +1,38 @@
+//! The open orders of an account with several pages of them.
+
+use jonquil_exchange::{Operation, Side};
+
+use crate::mock_chain::*;
+use crate::proxy::start_proxy;
+use crate::streams::sign_order;
+
+#[tokio::test]
+async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement() {
+    const ORDER_COUNT: u64 = 2500;
+    let chain = Chain::new(1);
+    chain.commit_block((1..=ORDER_COUNT).map(|id| sign_order(&chain, 0, id, Side::Sell, 100)).collect());
+    let (node, shared_chain) = (chain.start_node().await, chain.clone());
+    let last_height = parking_lot::Mutex::new(1);
+    let replace_oldest_order = move |_: &mut serde_json::Value| {
+        let mut height = last_height.lock();
+        let (order_id, new_order_id) = (*height, *height + ORDER_COUNT);
+        let operation = Operation::Replace {
+            market: 0,
+            order_id,
+            new_order_id,
+            price: 100,
+            quantity: 1,
+            post_only: true,
+        };
+        *height = shared_chain
+            .commit_block(vec![shared_chain.build_signer(0).sign_operation(operation, &[]).unwrap()])
+            .0;
+    };
+    let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), replace_oldest_order).await]);
+    for (limit, expected_count) in [(u32::MAX, ORDER_COUNT), (1500, 1500)] {
+        let answer = client.get_open_orders(get_address(0), None, limit).await.unwrap();
+        let (height, ids) = (answer.get_height().0, answer.value.orders.iter().map(|order| order.order_id));
+        assert!(height > 1 && ids.eq(height..height + expected_count));
+        assert_eq!(answer.value.has_more, expected_count < ORDER_COUNT);
+    }
+}
