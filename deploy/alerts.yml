@@ -22,6 +22,11 @@ groups:
         for: 1m
         annotations:
           summary: At max_state_entries, new orders, trade keys and accounts fail.
+      - alert: BlockTimeFarFromClock
+        expr: abs(jonquil_block_time_offset_seconds) > 10 and increase(jonquil_synced_blocks_total[1m]) < 100
+        for: 15s
+        annotations:
+          summary: The block time or this node's clock is wrong. Compare both with an independent time source.
       - alert: DiskFullWithinAnHour
         expr: predict_linear(jonquil_disk_free_bytes[10m], 3600) < 0
         for: 5m

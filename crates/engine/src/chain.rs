@@ -173,7 +173,7 @@ impl Chain {
         (arrived_at - tolerance..=latest_time).contains(&header.time)
     }
 
-    fn get_tip_time(&self) -> Timestamp {
+    pub(crate) fn get_tip_time(&self) -> Timestamp {
         self.get_tip().map_or(Timestamp(0), |tip| tip.get_header().time)
     }
 

@@ -6,6 +6,7 @@
 mod backfill;
 mod block_budget;
 mod chain;
+mod clock_filter;
 mod complaints;
 mod config;
 mod consensus;

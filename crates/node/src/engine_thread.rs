@@ -238,7 +238,7 @@ impl<P: Protocol> EngineThread<P> {
         status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
         self.ports.admission.record_status(&status);
         *self.ports.status.write() = status;
-        self.ports.monitor.record_heartbeat();
+        self.ports.monitor.record_heartbeat(phase);
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);
     }
 }

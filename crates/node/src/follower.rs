@@ -169,8 +169,8 @@ fn build_sync_ports(
             feed.publish_timeline(timeline);
         }),
         publish_status: Box::new(move |new_status| {
+            status_monitor.record_heartbeat(new_status.phase);
             *status.write() = new_status;
-            status_monitor.record_heartbeat();
         }),
         block_reader,
         runtime,

@@ -56,6 +56,10 @@ define_time!(
 );
 
 impl Timestamp {
+    pub fn get_distance(self, other: Self) -> Duration {
+        Duration::from_micros(self.0.abs_diff(other.0))
+    }
+
     /// Reads the system clock. Protocol code receives [`Now`] instead.
     pub fn read_system_clock() -> Self {
         Self(convert_to_micros(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()))

@@ -7,6 +7,8 @@
 mod backfill;
 mod checker;
 mod clients;
+#[cfg(test)]
+mod clock_tests;
 mod command;
 mod defects;
 mod driver;

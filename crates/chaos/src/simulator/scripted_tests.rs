@@ -26,7 +26,7 @@ const CONDITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Simulation<'_> {
     #[track_caller]
-    fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Checked {
+    pub(super) fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Checked {
         let (deadline, seed) = (self.scheduler.now + CONDITION_TIMEOUT, self.options.seed);
         while !condition(self) {
             assert!(self.scheduler.now < deadline, "seed {seed}: timeout after {CONDITION_TIMEOUT:?}");
@@ -49,7 +49,10 @@ impl Simulation<'_> {
 }
 
 /// For each seed, runs `script` from `INITIAL_HEIGHT` and then the healing, and compares the violation.
-fn assert_script_result(expected: Option<ViolationKind>, script: impl Fn(&mut Simulation) -> Checked) {
+pub(super) fn assert_script_result(
+    expected: Option<ViolationKind>,
+    script: impl Fn(&mut Simulation) -> Checked,
+) {
     for seed in SEEDS {
         let options =
             RunOptions { faults: Vec::new(), ..RunOptions::new(seed, VALIDATOR_COUNT..=VALIDATOR_COUNT) };

@@ -19,6 +19,7 @@ use jonquil_types::{
 };
 
 pub use self::status::{MAX_ACTIVE_LAG, compute_stall_timeout};
+use crate::clock_filter::ClockFilter;
 use crate::consensus::{Consensus, Parts};
 use crate::context::Context;
 use crate::ingress::Ingress;
@@ -38,6 +39,7 @@ pub struct Engine {
     pipeline: BlockPipeline,
     consensus: Consensus,
     sync: Sync,
+    clock_filter: ClockFilter,
     next_tick_at: MonotonicTime,
     /// The messages that arrived before the height that has now begun.
     due_messages: VecDeque<(ValidatorIndex, Message)>,
@@ -69,6 +71,7 @@ impl Engine {
             sync: Sync::new(&context),
             pipeline,
             context,
+            clock_filter: ClockFilter::new(now),
             next_tick_at: now.monotonic,
             due_messages: VecDeque::new(),
             past_counters: Counters::new(),
@@ -92,7 +95,7 @@ impl Engine {
         if self.context.is_halted() {
             return;
         }
-        self.context.now = now;
+        self.context.now = self.clock_filter.filter_reading(now, self.pipeline.get_chain().get_tip_time());
         self.route_event(event);
         self.ingress.start_due_audit(&mut self.context);
         while !self.context.is_halted() && self.advance_parts() {}

@@ -15,6 +15,8 @@ pub(super) struct Health {
     /// Absent until the chain is recovered from the disk.
     pub(super) status: Option<NodeStatus>,
     pub(super) heartbeat_age: Duration,
+    /// Describes a block time that is far from the system clock.
+    pub(super) clock_fault: Option<String>,
     pub(super) is_stopping: bool,
     pub(super) halt_height: Option<Height>,
     pub(super) role: NodeRole,
@@ -42,6 +44,9 @@ impl Health {
     /// Succeeds if, in addition, the chain can rely on this node while another one loses its disk.
     pub(super) fn check_readiness(&self) -> Result<(), String> {
         let EngineStatus { height, last_vote_height, counters, .. } = self.get_active_status()?;
+        if let Some(description) = &self.clock_fault {
+            return Err(format!("clock: {description}"));
+        }
         // A vote proves that the validator is past its vote bounds, and that its logs are durable and writable.
         let is_voting = *last_vote_height > Height(0) && *last_vote_height + MAX_ACTIVE_LAG >= *height;
         if self.role == NodeRole::Validator && !is_voting {
@@ -112,10 +117,18 @@ mod tests {
                 ..EngineStatus::default()
             };
             let status = Some(NodeStatus { engine, ..NodeStatus::default() });
-            let health =
-                Health { status, heartbeat_age: Duration::ZERO, is_stopping: false, halt_height: None, role };
+            let health = Health {
+                status,
+                heartbeat_age: Duration::ZERO,
+                clock_fault: None,
+                is_stopping: false,
+                halt_height: None,
+                role,
+            };
             let verdict = health.check_readiness().err().unwrap_or("ok".into());
             assert!(verdict.starts_with(expected), "expected {expected}, found {verdict}");
+            let health = Health { clock_fault: Some("description".into()), ..health };
+            assert_eq!(health.check_readiness(), Err("clock: description".into()));
             assert_eq!(health.check_serving(), Ok(()));
         }
     }
@@ -125,6 +138,7 @@ mod tests {
         let build_health = |seconds| Health {
             status: None,
             heartbeat_age: Duration::from_secs(seconds),
+            clock_fault: None,
             is_stopping: false,
             halt_height: None,
             role: NodeRole::Validator,

@@ -27,6 +27,7 @@ pub(crate) struct Metrics {
     missed_blocks: Counter,
     certificate_signers: Gauge,
     block_time_seconds: Gauge<f64, AtomicU64>,
+    pub(super) block_time_offset_seconds: Gauge<f64, AtomicU64>,
     /// 0 before the first commit.
     last_commit_micros: AtomicU64,
     halt_height: Option<Height>,
@@ -46,6 +47,7 @@ impl Metrics {
             missed_blocks: Counter::default(),
             certificate_signers: Gauge::default(),
             block_time_seconds: Gauge::default(),
+            block_time_offset_seconds: Gauge::default(),
             last_commit_micros: AtomicU64::new(0),
             halt_height: config.engine.halt_height,
             is_validator: config.follower.is_none(),
@@ -67,6 +69,7 @@ impl Metrics {
             missed_blocks: "Blocks that committed without a prevote of this validator",
             certificate_signers: "Signers of the certificate in the newest block, late precommits included",
             block_time_seconds: "Unix time of the newest committed block",
+            block_time_offset_seconds: "Time of the newest block, less the system clock at its commit",
         }
     }
 
@@ -79,6 +82,7 @@ impl Metrics {
         }
         self.block_transactions.observe(header.transaction_count.into());
         self.committed_bytes.inc_by(header.body_bytes.into());
+        self.block_time_offset_seconds.set((header.time.0 as f64 - now.0 as f64) / 1e6);
         self.block_time_seconds.set(header.time.0 as f64 / 1e6);
         if let Some(certificate) = &block.get_metadata().certificate {
             self.certificate_signers.set(certificate.signatures.len() as i64);

@@ -1,6 +1,7 @@
 //! `/metrics`, `/livez`, `/healthz` and `/readyz`. They have their own port and thread, so they answer during
 //! the replay at start-up and while RPC is saturated, and stay private when RPC is public.
 
+mod clock_offset;
 mod health;
 mod metrics;
 mod status_collector;
@@ -24,13 +25,14 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use jonquil_rpc::Feed;
 use jonquil_storage::Disk;
-use jonquil_types::Height;
+use jonquil_types::{Height, NodePhase};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
+use self::clock_offset::ClockOffsetCheck;
 use self::health::{Health, NodeRole};
 pub(crate) use self::metrics::Metrics;
 use self::status_collector::StatusCollector;
@@ -55,6 +57,7 @@ pub(crate) struct Monitor {
     /// Absent until the chain is recovered from the disk.
     feed: OnceLock<Feed>,
     heartbeat_at: Mutex<Option<Instant>>,
+    clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
     halt_height: Option<Height>,
     role: NodeRole,
@@ -74,7 +77,8 @@ impl Monitor {
     }
 
     /// The thread that determines the phase calls this at least once a second.
-    pub(crate) fn record_heartbeat(&self) {
+    pub(crate) fn record_heartbeat(&self, phase: NodePhase) {
+        self.clock_check.lock().record_offset(self.metrics.block_time_offset_seconds.get(), phase);
         *self.heartbeat_at.lock() = Some(Instant::now());
     }
 
@@ -87,6 +91,7 @@ impl Monitor {
         Health {
             status: self.feed.get().and_then(Feed::get_status),
             heartbeat_age: self.heartbeat_at.lock().map(|time| time.elapsed()).unwrap_or_default(),
+            clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             halt_height: self.halt_height,
             role: self.role,
@@ -102,6 +107,7 @@ impl MonitoringServer {
             started_at: Instant::now(),
             feed: OnceLock::new(),
             heartbeat_at: Mutex::default(),
+            clock_check: Mutex::new(ClockOffsetCheck::new(home.genesis.block_interval)),
             is_stopping: AtomicBool::new(false),
             halt_height: home.config.engine.halt_height,
             role: match &home.config.follower {
