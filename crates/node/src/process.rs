@@ -21,7 +21,7 @@ const PANIC_EXIT_CODE: i32 = 101;
 /// `deploy/jonquil.service` does not restart a node after this code.
 const STATE_MISMATCH_EXIT_CODE: i32 = 3;
 /// The storage engine of the transaction index logs each of its steps at `info`.
-const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
+const DEFAULT_LOG_FILTER: &str = "info,lsm_tree=error";
 
 /// Runs the validator or follower in `directory` until SIGTERM or SIGINT (`Ok`) or a fatal error. A panic in
 /// any thread exits the process. Call it outside a Tokio runtime.
@@ -105,6 +105,8 @@ fn exit_on_panic() {
     std::panic::set_hook(Box::new(|information| {
         let (thread, backtrace) = (std::thread::current(), std::backtrace::Backtrace::capture());
         tracing::error!(thread = thread.name(), %backtrace, "{information}");
-        std::process::exit(PANIC_EXIT_CODE);
+        if !jonquil_rpc::index::is_panic_caught() {
+            std::process::exit(PANIC_EXIT_CODE);
+        }
     }));
 }

@@ -97,7 +97,7 @@ fn measure_index(transaction_count: u64) {
         let ids: Vec<_> =
             ((height - 1) * BLOCK_TRANSACTIONS..height * BLOCK_TRANSACTIONS).map(build_id).collect();
         let start = Instant::now();
-        index.insert_block(Height(height), &ids, Vec::new());
+        index.insert_block(Height(height), Default::default(), &ids, Vec::new());
         insert_times.push(start.elapsed());
         assert_eq!(index.get_indexed_height(), Height(height), "the writer fell behind");
         std::thread::sleep(Duration::from_millis(8));
@@ -111,7 +111,7 @@ fn measure_index(transaction_count: u64) {
     print_percentiles("insert a block", insert_times);
     let time_lookup = |number| {
         let start = Instant::now();
-        assert_eq!(index.find_location(&build_id(number)).unwrap().is_some(), number < transaction_count);
+        assert_eq!(index.find_location(&build_id(number), Height(0)).0.is_some(), number < transaction_count);
         start.elapsed()
     };
     print_percentiles(

@@ -52,7 +52,7 @@ impl ActivitySearch {
         let Self { address, list, .. } = *self;
         if service.index.has_accounts()
             && let Some(found) =
-                service.read_replay(move |service| service.search_index(address, height)).await?
+                service.read_replay(move |service| Ok(service.search_index(address, height))).await?
         {
             let was_candidate_idle = self.candidate_height == Some(height - 1);
             height = *self.candidate_height.insert(found.min(head.height));
@@ -77,18 +77,10 @@ impl ActivitySearch {
 
 impl Service {
     /// Returns `None` if the index does not cover `height`. Blocks the thread.
-    fn search_index(&self, address: Address, height: Height) -> Result<Option<Height>, RpcError> {
-        if self.index.check_complete(height).is_err() {
-            return Ok(None);
-        }
-        let get_first_height = || self.index.get_first_height().max(self.backend.get_earliest_height());
-        let last_height = self.index.get_indexed_height();
-        let first_height = get_first_height();
-        let found =
-            self.index.find_account_height(address, height..=last_height).map_err(report_disk_error)?;
-        // During the search, retention may have removed entries and a backfill may have added some.
-        let is_covered = height >= first_height.max(get_first_height());
-        Ok(is_covered.then(|| found.unwrap_or(last_height + 1)))
+    fn search_index(&self, address: Address, height: Height) -> Option<Height> {
+        self.index
+            .find_account_height(address, height)
+            .filter(|_| height >= self.backend.get_earliest_height())
     }
 
     /// Returns the newest entry below `height`, at which the list has an entry. Blocks the thread.

@@ -22,8 +22,8 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// Queues `transactions`, whose signatures are not yet verified, for verification and admission.
-    /// Successive calls are admitted in order. Dropping `reply` refuses them all with `RateLimited`,
-    /// which is the overflow policy of a full queue.
+    /// Successive calls are admitted in order. A full queue answers [`Admission::refuse_all`]. A dropped
+    /// `reply` means that the transactions may still execute, and closes the connection of the submitter.
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 
     /// Whether another node decides on submissions. It may lag, lie or not answer, so an acceptance does
@@ -93,6 +93,13 @@ pub enum Refusal {
     Overloaded,
     #[error(transparent)]
     Engine(#[from] SubmissionError),
+}
+
+impl Admission {
+    /// Answers `transaction_count` transactions that have not reached the engine or an upstream.
+    pub fn refuse_all(transaction_count: usize, refusal: Refusal) -> Self {
+        Self { height: Height(0), results: vec![Err(refusal); transaction_count] }
+    }
 }
 
 impl From<AdmissionError> for Refusal {

@@ -150,6 +150,12 @@ impl Connection {
         }
     }
 
+    /// Closes the connection without an answer to its open calls. That drops this future, so it never returns.
+    pub async fn abort_calls(&self) {
+        self.memory.close_signal.cancel();
+        std::future::pending().await
+    }
+
     /// Waits until the call before `sequence` has been queued for admission.
     pub async fn wait_for_sequence(&self, sequence: u64) {
         let mut receiver = self.next_sequence.subscribe();

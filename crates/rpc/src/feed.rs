@@ -67,8 +67,7 @@ fn dispatch_blocks(service: &Weak<Service>, receiver: &mpsc::Receiver<CommittedB
         let block = committed.block.clone();
         dispatch_block(&service, Arc::new(BlockReceipts::new(committed)));
         let time = block.get_header().time;
-        // After a gap in the feed, a pending transaction may be in a block that is not yet indexed.
-        if time >= next_sweep_time && service.index.get_indexed_height() >= block.get_height() {
+        if time >= next_sweep_time {
             service.tracker.expire_transactions(time);
             next_sweep_time = time + EXPIRY_SWEEP_INTERVAL;
         }
@@ -88,7 +87,7 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
     } else {
         Vec::new()
     };
-    service.index.insert_block(block.summary.height, &block.ids, accounts);
+    service.index.insert_block(block.summary.height, block.summary.time, &block.ids, accounts);
     send_confirmations(&service.tracker, &block);
     service.dispatched_height.send_replace(block.summary.height);
 }

@@ -240,11 +240,8 @@ impl Service {
         height: Height,
         load_count: &mut usize,
     ) -> Result<Option<Inclusion>, RpcError> {
-        // Read first: the index may advance during the lookup.
-        let completeness = self.index.check_complete(height);
-        let Some(location) = self.index.find_location(id).map_err(report_disk_error)? else {
-            return completeness.map(|()| None);
-        };
+        let (location, completeness) = self.index.find_location(id, height);
+        let Some(location) = location else { return completeness.map(|()| None) };
         let block = match self.get_cached_block(location.height) {
             Some(block) => block,
             None if *load_count >= MAX_BLOCK_LOADS_PER_CALL => {
@@ -256,6 +253,6 @@ impl Service {
                 self.load_block(location.height)?
             }
         };
-        Ok(match_location(block, location, id))
+        match_location(block, location, id).map_or(completeness.map(|()| None), |found| Ok(Some(found)))
     }
 }

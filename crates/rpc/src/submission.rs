@@ -1,7 +1,7 @@
 //! `sendTransaction` and `sendTransactions`.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use jonquil_api::limits::MAX_SUBMISSION_COUNT;
 use jonquil_api::{
@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::connection::Connection;
 use crate::fee_hold::FeeHold;
+use crate::index::WindowSearch;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::service::{Inclusion, Service};
 use crate::tracker::Registration;
@@ -29,6 +30,8 @@ struct Candidate<'a> {
     index: usize,
     transaction: Transaction,
     registration: Registration<'a>,
+    /// The highest height at which an acceptance shows that no block has the transaction.
+    max_pending_height: Height,
 }
 
 /// A refused transaction that may already be committed.
@@ -139,19 +142,55 @@ impl Service {
                 &encoded[..admitted_count]
             }
         };
-        let mut candidates = Vec::new();
+        let (mut candidates, mut resends) = (Vec::new(), Vec::new());
         for (index, transaction) in self.screen_transactions(encoded, &mut results) {
-            match self.tracker.register_transaction(&transaction, subscriber.as_ref()) {
-                Some(registration) => candidates.push(Candidate { index, transaction, registration }),
-                None => results[index] = Some(Err(Refusal::from(AdmissionError::MempoolFull).to_error())),
+            let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
+            match self.create_candidate(index, transaction, subscriber.as_ref()) {
+                Ok(candidate) => candidates.push(candidate),
+                Err(refusal) => {
+                    results[index] = Some(Err(refusal.to_error()));
+                    resends.extend(refusal.may_hide_commit().then_some(PossibleResend {
+                        index,
+                        id,
+                        valid_from,
+                        refusal,
+                    }));
+                }
             }
         }
         self.decide_candidates(candidates, sequence, connection, &mut results).await;
-        let build_overflow_error = || Err(ErrorKind::RateLimited.with_message("the admission queue is full"));
-        results.into_iter().map(|result| result.unwrap_or_else(build_overflow_error)).collect()
+        if !resends.is_empty() {
+            let height = *self.dispatched_height.borrow();
+            self.resolve_resends(height, resends, &mut results, connection.get_options().has_outcomes).await;
+        }
+        results
+            .into_iter()
+            .map(|result| result.expect("an admission has one result for each transaction"))
+            .collect()
     }
 
-    /// Sets the result of each of `candidates`, unless the backend drops it.
+    /// A follower searches its own blocks first, because its upstream may accept a committed transaction.
+    /// After the forwarding it could neither refuse that transaction nor call it pending.
+    fn create_candidate(
+        &self,
+        index: usize,
+        transaction: Transaction,
+        subscriber: Option<&Weak<Connection>>,
+    ) -> Result<Candidate<'_>, Refusal> {
+        let registration =
+            self.tracker.register_transaction(&transaction, subscriber).ok_or(AdmissionError::MempoolFull)?;
+        let search_window =
+            || self.index.search_window(&transaction.get_id(), transaction.get_window().valid_from);
+        let max_pending_height = match self.backend.is_forwarding().then(search_window) {
+            None => Height(u64::MAX),
+            Some(WindowSearch::Absent(height)) => height,
+            Some(WindowSearch::Found) => return Err(AdmissionError::NonceUsed.into()),
+            Some(WindowSearch::Incomplete) => return Err(SubmissionError::NodeBehind.into()),
+        };
+        Ok(Candidate { index, transaction, registration, max_pending_height })
+    }
+
+    /// Sets the result of each of `candidates`.
     async fn decide_candidates(
         self: &Arc<Self>,
         mut candidates: Vec<Candidate<'_>>,
@@ -164,7 +203,8 @@ impl Service {
             let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
             let Some(mut admission) = self.request_admission(transactions, sequence.take(), connection).await
             else {
-                return;
+                // The transactions may execute, and a client takes any error for a refusal.
+                return connection.abort_calls().await;
             };
             let held_decision = (!hold.is_complete()).then_some(Err(AdmissionError::InsufficientFee.into()));
             let mut verdicts = admission.results.iter().map(|decision| Some(*decision) == held_decision);
@@ -212,7 +252,7 @@ impl Service {
         indexes.into_iter().zip(transactions).filter(|(index, _)| results[*index].is_none()).collect()
     }
 
-    /// Returns `None` if the backend dropped the request.
+    /// Returns `None` if the reply of the backend is lost.
     async fn request_admission(
         &self,
         transactions: Vec<Transaction>,
@@ -249,22 +289,15 @@ impl Service {
         has_outcomes: bool,
     ) {
         let mut possible_resends = Vec::new();
-        let is_forwarding = self.backend.is_forwarding();
-        // Read before the lookups, which then rule out a commit up to this height.
-        let pending_height = if is_forwarding { height.min(self.index.get_indexed_height()) } else { height };
-        for (candidate, mut decision) in candidates.into_iter().zip(decisions) {
-            let Candidate { index, transaction, registration } = candidate;
+        for (candidate, decision) in candidates.into_iter().zip(decisions) {
+            let Candidate { index, transaction, registration, max_pending_height } = candidate;
             let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
-            // The lookup runs on this thread, because the filters of the index answer it for a new ID.
-            if is_forwarding && decision.is_ok() && matches!(self.index.find_location(&id), Ok(Some(_))) {
-                decision = Err(AdmissionError::NonceUsed.into());
-            }
             registration.record_decision(decision.is_ok());
             let was_pending = decision == Ok(Inserted::AlreadyPending);
             let pending = TransactionResult {
                 id,
                 status: TransactionStatus::Pending,
-                height: pending_height,
+                height: height.min(max_pending_height),
                 confirmation: None,
                 was_pending,
             };
@@ -324,6 +357,13 @@ impl Service {
                 }
                 // A final refusal is given only when the lookup has ruled out a commit.
                 Err(error) if refusal.matches_resend() => Err(error),
+                // Waiting for this node does not help.
+                Err(error)
+                    if error.kind == ErrorKind::InternalError
+                        && refusal == SubmissionError::NodeBehind.into() =>
+                {
+                    Err(error)
+                }
                 _ => continue,
             });
         }

@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::support::{Workspace, wait_until};
 use crate::{
     EXPECTED_FILE_NAME, ExpectedContent, GENESIS_FILE_NAMES, create_homes, get_fixture_directory,
-    list_index_tables, replace_directory, run_query, wait_for_height,
+    read_index_tables, replace_directory, run_query, wait_for_height,
 };
 
 const STATE_QUERIES: [&str; 7] = [
@@ -79,7 +79,7 @@ fn regenerate_fixture() {
     localnet.start_node(0).unwrap();
     wait_for_height(&workspace, Height(1000));
     wait_for_height(&workspace, Height(2100));
-    wait_until("the index is on the disk", || !list_index_tables(&data).is_empty());
+    wait_until("the index is on the disk", || !read_index_tables(&data).is_empty());
     tokio::runtime::Runtime::new().unwrap().block_on(localnet.stop_all()).unwrap();
     replace_directory(&data.join("index"), &fixture.join("data/index"));
     for name in GENESIS_FILE_NAMES {

@@ -63,12 +63,13 @@ fn replace_directory(source: &Path, destination: &Path) {
     }
 }
 
-/// Returns the files of the index that hold entries.
-fn list_index_tables(data_directory: &Path) -> Vec<PathBuf> {
+/// Returns the content of each file of the index that holds entries.
+fn read_index_tables(data_directory: &Path) -> Vec<Vec<u8>> {
     let files = list_files(data_directory).into_iter();
     // Keyspace 0 is the database's own metadata.
     files
         .filter(|file| file.parent().unwrap().ends_with("tables") && !file.starts_with("index/keyspaces/0"))
+        .map(|file| std::fs::read(data_directory.join(file)).unwrap())
         .collect()
 }
 
@@ -152,8 +153,8 @@ fn committed_data_directory_opens_whole_and_its_chain_continues() {
         assert_eq!(&run_query(&workspace, arguments), answer, "{arguments}");
     }
     // An index that the node cannot read is deleted and rebuilt, with the same answers.
-    let tables = list_index_tables(&fixture.join("data"));
-    assert!(!tables.is_empty() && tables.iter().all(|table| home.join("data").join(table).exists()));
+    let tables = read_index_tables(&fixture.join("data"));
+    assert!(!tables.is_empty() && tables == read_index_tables(&home.join("data")));
     let sale =
         workspace.run_json("tx place --account 6 --market 0 --order-id 9 --side buy --price 10 --quantity 9");
     assert_eq!(sale["receipt"]["fills"][0]["quantity"], "3", "the fixture's order has 3 of 5 left");

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
-use jonquil_types::{Counters, Height, NodePhase, TokenBucket, Transaction, encode_value};
+use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
@@ -244,7 +244,7 @@ fn submit_batch(backend: &dyn Backend, mut transactions: Vec<Transaction>) -> Re
         NodePhase::Stalled => SubmissionError::ChainStalled,
         NodePhase::Recovering | NodePhase::Syncing => SubmissionError::NodeBehind,
     };
-    let _ = reply.send(Admission { height: Height(0), results: vec![Err(error.into()); count] });
+    let _ = reply.send(Admission::refuse_all(count, error.into()));
     Ok(PendingAdmission { screening: vec![true; count], receiver })
 }
 
@@ -253,9 +253,8 @@ async fn answer_submissions(
     frames: mpsc::Sender<Bytes>,
 ) -> Result<()> {
     while let Some(PendingAdmission { screening, receiver }) = admissions.recv().await {
-        // The backend drops the sender when its queue is full.
-        let Admission { height, results } =
-            receiver.await.unwrap_or(Admission { height: Height(0), results: Vec::new() });
+        // A closed connection tells the follower that the transactions may still execute.
+        let Admission { height, results } = receiver.await.context("the reply to a submission is lost")?;
         let mut results = results.into_iter();
         let get_result = |is_admitted: bool| is_admitted.then(|| results.next()).flatten();
         let results =

@@ -73,13 +73,15 @@ fn get_charged_size(transaction: &Transaction) -> usize {
 }
 
 impl SubmissionQueue {
-    /// Drops `reply` if the queue is full.
+    /// Refuses all of `transactions` if the queue is full.
     pub fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
         let byte_count =
             TRANSACTION_OVERHEAD_BYTES + transactions.iter().map(get_charged_size).sum::<usize>();
         let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         if let Ok(permit) = self.byte_permits.clone().try_acquire_many_owned(byte_count) {
             let _ = self.sender.send(Submission { transactions, reply, permit });
+        } else {
+            let _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
         }
     }
 

@@ -64,7 +64,7 @@ impl AdmissionVerifier {
         self.state.lock().admission.screen_transactions(transactions, &*self.verifier, Instant::now())
     }
 
-    /// Drops `reply` if the queue is full or closed.
+    /// Drops `reply` if the queue is closed.
     pub(crate) fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
         let mut state = self.state.lock();
         if !state.is_closed {

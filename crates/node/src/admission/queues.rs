@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::quality::SeedableRandomState;
 use jonquil_exchange::classify_payload;
-use jonquil_rpc::Admission;
+use jonquil_rpc::{Admission, Refusal};
 use jonquil_types::{Priority, Transaction, ValidatorIndex};
 use tokio::sync::oneshot;
 
@@ -142,7 +142,10 @@ impl Queues {
     /// Returns false if the queue of `job` is full, and drops it.
     pub fn push_job(&mut self, job: Job) -> bool {
         match job.source {
-            Source::Client(_) if self.submissions.byte_count >= MAX_SUBMISSION_BYTES => return false,
+            Source::Client(reply) if self.submissions.byte_count >= MAX_SUBMISSION_BYTES => {
+                let _ = reply.send(Admission::refuse_all(job.transactions.len(), Refusal::Overloaded));
+                return false;
+            }
             Source::Client(_) => self.submissions.push_job(job, false),
             Source::Gossip(origin) => {
                 let share_bytes = MAX_GOSSIP_BYTES / self.gossip.len();

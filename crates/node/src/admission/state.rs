@@ -117,7 +117,7 @@ impl AdmissionState {
         transactions.iter().zip(cached).map(|(item, is_cached)| is_cached || self.take_token(item)).collect()
     }
 
-    /// Drops `reply` if the queue is full.
+    /// Refuses all of `transactions` if the queue is full.
     pub fn queue_submission(
         &mut self,
         transactions: Vec<Transaction>,

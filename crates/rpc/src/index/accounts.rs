@@ -6,7 +6,6 @@ use jonquil_exchange::iter_named_accounts;
 use jonquil_types::{Address, Block, ExecutionOutput, Height};
 
 use super::{Run, TransactionIndex};
-use crate::BackendError;
 use crate::events::iter_traders;
 
 /// The first 64 bits of an address. A collision only makes a reader load a block in vain.
@@ -61,24 +60,25 @@ impl Run {
 }
 
 impl TransactionIndex {
-    /// Returns the first of `heights` that may name `address`. May block.
-    pub fn find_account_height(
-        &self,
-        address: Address,
-        heights: RangeInclusive<Height>,
-    ) -> Result<Option<Height>, BackendError> {
-        if heights.is_empty() {
-            return Ok(None);
+    /// Returns the first height from `height` on that may name `address` or is not indexed yet. Returns `None`
+    /// if the index does not cover `height`. May block.
+    pub fn find_account_height(&self, address: Address, height: Height) -> Option<Height> {
+        let (store, memory, key) = (self.store.read(), self.memory.read(), get_account_key(address));
+        if memory.check_complete(height).is_err() || height <= memory.gaps.output_height {
+            return None;
         }
-        let key = get_account_key(address);
+        let (heights, next_height) = (height..=memory.indexed_height, memory.indexed_height + 1);
         // Memory is searched first, because a run leaves it only once it is on the disk.
-        let in_memory = {
-            let memory = self.memory.read();
-            let runs = std::iter::once(&memory.active).chain(memory.frozen.as_deref());
-            runs.flat_map(|run| run.iter_account_heights(key, &heights)).min()
-        };
-        let store = self.store.read().clone();
-        let on_disk = store.map(|store| store.read_account_height(key, heights)).transpose()?;
-        Ok(in_memory.into_iter().chain(on_disk.flatten()).min())
+        let runs = std::iter::once(&memory.active).chain(memory.frozen.as_deref());
+        let in_memory = runs.flat_map(|run| run.iter_account_heights(key, &heights)).min();
+        drop(memory);
+        let on_disk = store
+            .as_ref()?
+            .read_account_height(key, heights)
+            .map_err(|error| self.report_error(&error))
+            .ok()?;
+        // Retention may have removed entries during the search.
+        let is_covered = height > self.memory.read().gaps.output_height;
+        is_covered.then(|| in_memory.into_iter().chain(on_disk).fold(next_height, Ord::min))
     }
 }

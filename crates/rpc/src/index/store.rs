@@ -1,26 +1,26 @@
 //! The disk part of the index: an LSM tree that is written only by bulk ingestion.
 //!
-//! Ingestion skips the journal and the memtable, and is atomic, so the progress record always
-//! matches the entries. Compaction drops the entries of pruned blocks, at no cost in writes.
+//! Ingestion is atomic, so the progress record always matches the entries.
+//! Compaction drops the entries of pruned blocks, at no cost in writes.
 
+use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fjall::compaction::Leveled;
-use fjall::compaction::filter::{
-    CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
-};
-use fjall::config::{BlockSizePolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use jonquil_types::Height;
+use lsm_tree::compaction::Leveled;
+use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
+use lsm_tree::config::{BlockSizePolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
+use lsm_tree::{AbstractTree, AnyTree, Cache, DescriptorTable, Guard, SeqNo};
 
 use super::accounts::AccountKey;
 use super::gaps::Gaps;
+use super::tree::{StoreResult, catch_panic, open_tree, remove_path};
 use super::{Key, Location, Run};
 
-/// Part of the keyspace name. An index of another version is deleted and rebuilt.
+/// Part of the name of the tree's directory. An index of another version is deleted and rebuilt.
 const FORMAT_VERSION: u32 = 3;
 /// The first byte of a key. Followed by 0 for the last indexed height, and by 1 to 3 for the fields of [`Gaps`].
 const PROGRESS_TAG: u8 = 1;
@@ -37,10 +37,8 @@ const TABLE_BYTES: u64 = 16 << 20;
 const INDEX_BITS: u32 = jonquil_types::limits::MAX_BLOCK_TRANSACTIONS.ilog2();
 
 pub struct Store {
-    keyspace: Keyspace,
+    tree: AnyTree,
     filter: RetentionFilter,
-    /// Owns the compaction thread.
-    _database: Database,
 }
 
 /// Drops the entries below the height that it holds.
@@ -52,7 +50,7 @@ fn decode_integer(bytes: &[u8]) -> u64 {
 }
 
 /// Little-endian, without the trailing zero bytes.
-fn encode_integer(value: u64) -> fjall::UserValue {
+fn encode_integer(value: u64) -> lsm_tree::UserValue {
     value.to_le_bytes()[..8 - value.leading_zeros() as usize / 8].into()
 }
 
@@ -86,7 +84,7 @@ impl Factory for RetentionFilter {
 }
 
 impl CompactionFilter for RetentionFilter {
-    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         let height = match item.key().first() {
             Some(&TRANSACTION_TAG) => decode_location(&item.value()?).height,
             Some(&ACCOUNT_TAG) => decode_account_height(item.key()),
@@ -97,42 +95,68 @@ impl CompactionFilter for RetentionFilter {
     }
 }
 
+/// Moves the tree `name` out of a `fjall` database, which is the layout that release 0.1.0 wrote.
+fn migrate_keyspace(directory: &Path, name: &str) -> StoreResult<()> {
+    let get_path = |id: u64| directory.join(format!("keyspaces/{id}"));
+    if !get_path(0).exists() || directory.join(name).exists() {
+        return Ok(());
+    }
+    // Keyspace 0 maps `n` and a big-endian ID to the name of a keyspace.
+    for entry in open_tree(&get_path(0), |config| config)?.prefix(b"n", SeqNo::MAX, None) {
+        let (key, value) = entry.into_inner()?;
+        if let Some(id) = key.last_chunk().filter(|_| *value == *name.as_bytes()) {
+            fs::rename(get_path(u64::from_be_bytes(*id)), directory.join(name))?;
+        }
+    }
+    Ok(())
+}
+
 impl Store {
-    /// Opens or creates the index named `name`, and deletes any other in `directory`.
-    pub fn open_directory(directory: &Path, name: &str) -> fjall::Result<Self> {
+    /// Opens or creates the index named `name`, and deletes everything else in `directory`.
+    pub fn open_directory(directory: &Path, name: &str) -> StoreResult<Self> {
+        let name = format!("v{FORMAT_VERSION}-{name}");
+        fs::create_dir_all(directory)?;
+        catch_panic(|| migrate_keyspace(directory, &name))?;
+        Self::clear_directory(directory, Some(&name))?;
         let filter = RetentionFilter::default();
-        let factory: Arc<dyn Factory> = Arc::new(filter.clone());
-        let database = Database::builder(directory)
-            .cache_size(CACHE_BYTES)
-            .worker_threads(1)
-            .max_cached_files(Some(MAX_OPEN_FILES))
-            .with_compaction_filter_factories(Arc::new(move |_| Some(factory.clone())))
-            .open()?;
         // Lookups are rare beside inserts, so filters would cost more than they save. Nothing that
         // grows with the history stays in memory.
-        let build_options = || {
-            let strategy = Leveled::default()
-                .with_l0_threshold(COMPACTION_RUN_COUNT)
-                .with_table_target_size(TABLE_BYTES);
-            KeyspaceCreateOptions::default()
-                .compaction_strategy(Arc::new(strategy))
+        let tree = open_tree(&directory.join(name), |config| {
+            config
+                .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+                .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
+                .with_compaction_filter_factory(Some(Arc::new(filter.clone())))
                 .filter_policy(FilterPolicy::disabled())
                 .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
                 .index_block_pinning_policy(PinningPolicy::disabled())
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
-        };
-        let name = format!("v{FORMAT_VERSION}-{name}");
-        for other in database.list_keyspace_names().iter().filter(|other| ***other != *name) {
-            database.delete_keyspace(database.keyspace(other, build_options)?)?;
+        })?;
+        Ok(Self { tree, filter })
+    }
+
+    /// Deletes all entries of `directory` but `kept_name`. The directory stays, because it may be a mount point.
+    pub fn clear_directory(directory: &Path, kept_name: Option<&str>) -> StoreResult<()> {
+        if !directory.is_dir() {
+            return Ok(remove_path(directory)?);
         }
-        Ok(Self { keyspace: database.keyspace(&name, build_options)?, filter, _database: database })
+        for entry in fs::read_dir(directory)? {
+            let name = entry?.file_name();
+            if name != "lost+found" && kept_name.is_none_or(|kept_name| name != kept_name) {
+                remove_path(&directory.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_value(&self, key: &[u8]) -> StoreResult<Option<lsm_tree::UserValue>> {
+        catch_panic(|| Ok(self.tree.get(key, SeqNo::MAX)?))
     }
 
     /// Returns the height up to which every block is stored, and the exceptions.
-    pub fn read_progress(&self) -> fjall::Result<(Height, Gaps)> {
+    pub fn read_progress(&self) -> StoreResult<(Height, Gaps)> {
         let read_height = |field: u8| {
-            let value = self.keyspace.get([PROGRESS_TAG, field])?;
-            fjall::Result::Ok(Height(value.map_or(0, |value| decode_integer(&value))))
+            let value = self.read_value(&[PROGRESS_TAG, field])?;
+            StoreResult::Ok(Height(value.map_or(0, |value| decode_integer(&value))))
         };
         let gaps = Gaps {
             complete_height: read_height(1)?,
@@ -142,18 +166,21 @@ impl Store {
         Ok((read_height(0)?, gaps))
     }
 
-    pub fn read_location(&self, key: Key) -> fjall::Result<Option<Location>> {
-        Ok(self.keyspace.get(encode_key(TRANSACTION_TAG, key))?.map(|value| decode_location(&value)))
+    pub fn read_location(&self, key: Key) -> StoreResult<Option<Location>> {
+        Ok(self.read_value(&encode_key(TRANSACTION_TAG, key))?.map(|value| decode_location(&value)))
     }
 
     pub fn read_account_height(
         &self,
         key: AccountKey,
         heights: RangeInclusive<Height>,
-    ) -> fjall::Result<Option<Height>> {
+    ) -> StoreResult<Option<Height>> {
         let encode_bound = |height: &Height| encode_key(ACCOUNT_TAG, combine_account_key(key, *height));
-        let mut entries = self.keyspace.range(encode_bound(heights.start())..=encode_bound(heights.end()));
-        entries.next().map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
+        catch_panic(|| {
+            let keys = encode_bound(heights.start())..=encode_bound(heights.end());
+            let entry = self.tree.range(keys, SeqNo::MAX, None).next();
+            entry.map(|entry| Ok(decode_account_height(&entry.key()?))).transpose()
+        })
     }
 
     /// Stores `run` together with the progress. Later compactions drop the entries below `retained_height`,
@@ -164,10 +191,23 @@ impl Store {
         last_height: Height,
         gaps: Gaps,
         retained_height: Height,
-    ) -> fjall::Result<()> {
+    ) -> StoreResult<()> {
         // A backfill lowers the height. It rises only once the gap that this causes is durable.
         self.filter.0.fetch_min(retained_height.0, Ordering::Relaxed);
-        let mut ingestion = self.keyspace.start_ingestion()?;
+        catch_panic(|| self.ingest_run(run, last_height, gaps))?;
+        self.filter.0.store(retained_height.0, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Runs the compaction that is due, if any. A lookup keeps the tables that it reads.
+    pub fn compact_tables(&self) -> StoreResult<()> {
+        let strategy =
+            Leveled::default().with_l0_threshold(COMPACTION_RUN_COUNT).with_table_target_size(TABLE_BYTES);
+        catch_panic(|| Ok(self.tree.compact(Arc::new(strategy), SeqNo::MAX)?))
+    }
+
+    fn ingest_run(&self, run: &Run, last_height: Height, gaps: Gaps) -> StoreResult<()> {
+        let mut ingestion = self.tree.ingestion()?;
         let heights = [last_height, gaps.complete_height, gaps.block_height, gaps.output_height];
         for (height, field) in heights.into_iter().zip(0..) {
             ingestion.write([PROGRESS_TAG, field], encode_integer(height.0))?;
@@ -188,8 +228,6 @@ impl Store {
         for key in account_keys {
             ingestion.write(encode_key(ACCOUNT_TAG, key), [])?;
         }
-        ingestion.finish()?;
-        self.filter.0.store(retained_height.0, Ordering::Relaxed);
-        Ok(())
+        Ok(ingestion.finish()?)
     }
 }

@@ -150,15 +150,16 @@ async fn the_index_drops_the_entries_of_pruned_blocks() {
     let account_key = u64::from_be_bytes(address.0[..8].try_into().unwrap());
     // Each step adds blocks until enough runs are written for a compaction.
     wait_until(async || {
-        heights
-            .by_ref()
-            .take(200)
-            .for_each(|height| index.insert_block(Height(height), &[build_id(height)], vec![account_key]));
-        index.find_location(&build_id(9)).unwrap().is_none()
+        heights.by_ref().take(200).for_each(|height| {
+            index.insert_block(Height(height), Default::default(), &[build_id(height)], vec![account_key])
+        });
+        index.find_location(&build_id(9), Height(0)).0.is_none()
     })
     .await;
-    assert_eq!(index.find_location(&build_id(10)).unwrap().unwrap().height, Height(10));
-    let first_height = index.find_account_height(address, Height(1)..=Height(20));
-    assert_eq!(first_height.unwrap(), Some(Height(10)));
+    assert_eq!(index.find_location(&build_id(10), Height(0)).0.unwrap().height, Height(10));
+    assert_eq!(
+        [9, 10].map(|height| index.find_account_height(address, Height(height))),
+        [None, Some(Height(10))]
+    );
     writer.stop_thread();
 }

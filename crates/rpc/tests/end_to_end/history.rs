@@ -9,6 +9,7 @@ use jonquil_types::{Height, Transaction};
 use serde_json::json;
 
 use crate::mock_chain::*;
+use crate::outdated_nodes::fetch_verdict;
 use crate::proxy::RawConnection;
 
 /// Returns the first answer that is not an error; `NodeBehind` is the only error allowed before it.
@@ -61,7 +62,8 @@ async fn the_index_survives_a_restart_a_rollback_damage_and_loss() {
     assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::NodeBehind);
     let directory = node.stop_server().await;
 
-    std::fs::write(directory.path().join("index/version"), b"damaged").unwrap();
+    let tree_directory = std::fs::read_dir(directory.path().join("index")).unwrap().next().unwrap().unwrap();
+    std::fs::write(tree_directory.path().join("current"), b"damaged").unwrap();
     check_node(chain.restart_node(directory, 0, tip).await).await;
 }
 
@@ -112,8 +114,8 @@ async fn a_damaged_block_hides_no_later_transaction_and_is_not_forgotten_by_a_re
     for next_damaged_height in [Some(Height(2)), None] {
         let client = chain.build_client(&[node.get_endpoint()]);
         assert_eq!(look_up_height(&client, last).await, Some(tip));
-        let error = client.get_transaction(transactions[1].get_id()).await.unwrap_err();
-        assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::InternalError);
+        let parameters = json!({"id": transactions[1].get_id()});
+        assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "InternalError");
         let directory = node.stop_server().await;
         chain.set_damaged_height(next_damaged_height);
         node = chain.restart_node(directory, 0, tip).await;

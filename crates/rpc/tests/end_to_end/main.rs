@@ -7,6 +7,8 @@ mod envelopes;
 mod failover;
 mod history;
 mod huge_blocks;
+mod index_rebuild;
+mod lost_replies;
 mod lying_nodes;
 mod markets;
 mod memory_limits;

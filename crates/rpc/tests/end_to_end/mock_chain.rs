@@ -70,6 +70,8 @@ pub struct Behavior {
     pub drops_submissions: bool,
     /// Answers every submission with this, whatever it does with the transaction.
     pub refusal: Option<Refusal>,
+    /// Handles submissions, and drops the reply.
+    pub loses_replies: bool,
     /// Reports even a withheld transaction as new.
     pub is_origin: bool,
     pub skips_signatures: bool,
@@ -391,7 +393,9 @@ impl Backend for MockBackend {
                 .map_or(Ok(if is_pending { Inserted::AlreadyPending } else { Inserted::New }), Err)
         };
         let results = transactions.into_iter().map(admit_transaction).collect();
-        let _ = reply.send(Admission { height: Height(ledger.blocks.len() as u64), results });
+        if !behavior.loses_replies {
+            let _ = reply.send(Admission { height: Height(ledger.blocks.len() as u64), results });
+        }
     }
 
     fn is_forwarding(&self) -> bool {

@@ -81,7 +81,7 @@ async fn a_follower_with_an_incomplete_index_does_not_report_a_committed_transac
     let node = chain.start_node().await;
     node.backend.behavior.lock().has_stale_upstream = true;
     let parameters = json!({"transaction": Base64::from_bytes(committed.as_bytes())});
-    fetch_verdict(&node, "sendTransaction", parameters).await;
+    assert_eq!(fetch_verdict(&node, "sendTransaction", parameters).await, "InternalError");
     let parameters = json!({"id": committed.get_id()});
     assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "InternalError");
 }
