@@ -273,9 +273,12 @@ def run_recovery(run: Run) -> None:
         run.wait_for_progress("4 vote logs rebuilt", block_count=30)
     cluster.kill_nodes([2])
     cluster.corrupt_first_receipts(2)
-    host, port = cluster.endpoints[0]
-    cluster.run_command("recover", "blocks", f"--home={cluster.get_home(2)}", f"--endpoints={host}:{port}")
+    block_directory = cluster.get_data_directory(2) / "blocks"
+    earlier_indexes = set(block_directory.glob("9*.index"))
     cluster.start_nodes([2])
+    run.wait_until(
+        "node 2 seals a backfilled segment", lambda: set(block_directory.glob("9*.index")) > earlier_indexes
+    )
     run.wait_for_progress("a damaged block fetched again")
 
 

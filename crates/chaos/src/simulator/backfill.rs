@@ -22,14 +22,37 @@ impl Simulation<'_> {
         if matches!(job, BackfillJob::StorePage(_)) {
             self.count_effect("backfilled_pages");
         }
+        let is_scrub = matches!(job, BackfillJob::Scrub);
         match self.get_process_mut(node).workers.backfill.handle_job(job) {
             Ok(report) => {
                 let event = Event::BackfillJobFinished(report);
                 self.schedule_input(node, self.scheduler.now + JOB_DURATION, Input::Event(Box::new(event)));
-                Ok(())
+                if report.missing_count == 0 && !is_scrub {
+                    self.check_complete_history(node)
+                } else {
+                    Ok(())
+                }
             }
             Err(error) => self.handle_worker_error(node, error.into()),
         }
+    }
+
+    /// A node that reports no missing height is ready. It may have damage that no read has found, but no gap.
+    fn check_complete_history(&mut self, node: NodeIndex) -> Checked {
+        let reader = self.get_process_mut(node).workers.block_reader.clone();
+        let gap = self
+            .list_retained_heights(&reader)
+            .into_iter()
+            .find(|height| matches!(reader.read_certified_header(*height), Ok(None)));
+        require!(gap.is_none(), LostTransaction, "node {node} reports a complete history without {gap:?}");
+        Ok(())
+    }
+
+    /// Returns the heights that the node of `reader` should keep, newest first.
+    fn list_retained_heights(&self, reader: &BlockReader) -> Vec<Height> {
+        let last_height = reader.get_last_height().unwrap_or_default();
+        let pruned_height = self.plan.storage.retained_blocks.map_or(Height(0), |count| last_height - count);
+        (pruned_height.0 + 1..=last_height.0).rev().map(Height).collect()
     }
 
     /// Returns the block logs of the running honest validators.
@@ -48,10 +71,7 @@ impl Simulation<'_> {
     pub fn find_unfinished_backfill(&self) -> Option<(NodeIndex, Height)> {
         let logs = self.list_honest_logs();
         logs.iter().find_map(|(node, reader)| {
-            let last_height = reader.get_last_height()?;
-            let pruned_height =
-                self.plan.storage.retained_blocks.map_or(Height(0), |count| last_height - count);
-            let mut heights = (pruned_height.0 + 1..=last_height.0).rev().map(Height);
+            let mut heights = self.list_retained_heights(reader).into_iter();
             let is_recoverable = |height| logs.iter().any(|(_, other)| has_commit(other, height));
             Some((*node, heights.find(|height| !has_commit(reader, *height) && is_recoverable(*height))?))
         })
