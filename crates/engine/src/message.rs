@@ -109,6 +109,8 @@ pub struct PagePart {
     pub offset: u32,
     /// The size of the whole page.
     pub page_bytes: u32,
+    /// The commits in the whole page. It only selects the page to prefetch.
+    pub block_count: u32,
     pub bytes: Vec<u8>,
 }
 

@@ -74,7 +74,13 @@ impl Harness {
         };
         let mut bytes = vec![0; (page_bytes - offset as usize).min(PAGE_PART_BYTES)];
         bytes[0] = first_byte;
-        Some(SyncResponse::Page(PagePart { height, offset, page_bytes: page_bytes as u32, bytes }))
+        Some(SyncResponse::Page(PagePart {
+            height,
+            offset,
+            page_bytes: page_bytes as u32,
+            block_count: 1,
+            bytes,
+        }))
     }
 
     fn find_missing_height(&self, limit: Height) -> Height {
@@ -89,7 +95,6 @@ impl Harness {
                 (self.target_height, Some(PageVerdict::Invalid))
             }
             BackfillJob::StorePage(parts) => {
-                self.now = self.now + STORE_DURATION;
                 self.missing_heights.remove(&self.target_height);
                 let is_full = parts.iter().map(Vec::len).sum::<usize>() == self.page_bytes;
                 (self.target_height, Some(if is_full { PageVerdict::Full } else { PageVerdict::Short }))
@@ -117,21 +122,32 @@ impl Harness {
         }
     }
 
+    /// Returns false if the backfill has no action.
+    fn perform_action(&mut self) -> bool {
+        match self.backfill.poll_action(&self.build_context()) {
+            Some(BackfillAction::RunJob(job)) => {
+                let finished_at = self.now + STORE_DURATION;
+                while self.perform_action() {}
+                self.now = self.now.max(finished_at);
+                let report = self.run_job(job);
+                self.backfill.finish_job(report);
+            }
+            Some(BackfillAction::SendRequest(peer, request)) => {
+                let SyncRequest::Page { height, offset } = request else { panic!("{request:?}") };
+                if let Some(response) = self.answer_request(self.peers[peer.to_usize()], height, offset) {
+                    self.backfill.handle_response(peer, response, self.now);
+                }
+            }
+            None => return false,
+        }
+        true
+    }
+
     fn run_for(&mut self, seconds: u64) {
         let deadline = self.now + Duration::from_secs(seconds);
         while self.now < deadline {
-            match self.backfill.poll_action(&self.build_context()) {
-                Some(BackfillAction::RunJob(job)) => {
-                    let report = self.run_job(job);
-                    self.backfill.finish_job(report);
-                }
-                Some(BackfillAction::SendRequest(peer, request)) => {
-                    let SyncRequest::Page { height, offset } = request else { panic!("{request:?}") };
-                    if let Some(response) = self.answer_request(self.peers[peer.to_usize()], height, offset) {
-                        self.backfill.handle_response(peer, response, self.now);
-                    }
-                }
-                None => self.now = self.now + TICK_INTERVAL,
+            if !self.perform_action() {
+                self.now = self.now + TICK_INTERVAL;
             }
         }
     }
@@ -169,11 +185,13 @@ fn faulty_peer_costs_one_request() {
 }
 
 #[test]
-fn default_rate_is_bound_only_by_the_peer_and_the_worker() {
+fn default_rate_is_bound_only_by_the_slower_of_the_peer_and_the_worker() {
     let mut harness = Harness::new([Peer::Honest; 3], FULL_PAGE_BYTES, 1000);
+    harness.run_for(1);
+    let initial_count = harness.get_progress().0;
     harness.run_for(10);
-    let expected_count = 10_000 / (ROUND_TRIP_TIME + STORE_DURATION).as_millis() as u64;
-    assert_eq!(harness.get_progress(), (1000 - expected_count, true));
+    let expected_count = 10_000 / ROUND_TRIP_TIME.max(STORE_DURATION).as_millis() as u64;
+    assert!((initial_count - harness.get_progress().0).abs_diff(expected_count) <= 1, "{:?}", harness.get_progress());
 }
 
 #[test]

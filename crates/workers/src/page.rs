@@ -42,21 +42,21 @@ impl PageServer {
             return Ok(SyncResponse::PageUnavailable { height, next_height: self.find_next_height(height)? });
         }
         let bytes = self.blocks.read_extents(&extents, offset as usize..end)?;
+        let block_count = extents.get_commit_count() as u32;
         if end < page_bytes {
             self.open_pages.truncate(MAX_OPEN_PAGES - 1);
             self.open_pages.push_front((height, extents));
         }
-        Ok(SyncResponse::Page(PagePart { height, offset, page_bytes: page_bytes as u32, bytes }))
+        Ok(SyncResponse::Page(PagePart { height, offset, page_bytes: page_bytes as u32, block_count, bytes }))
     }
 
     /// The page ends before a commit that is missing, damaged or without receipts.
     fn locate_page(&mut self, height: Height) -> StorageResult<CommitExtents> {
-        let (mut page, mut block_count) = (CommitExtents::default(), 0);
-        while !is_full_page(block_count, page.get_size())
-            && let Some(commit) = self.locate_commit(height - block_count)?
+        let mut page = CommitExtents::default();
+        while !is_full_page(page.get_commit_count(), page.get_size())
+            && let Some(commit) = self.locate_commit(height - page.get_commit_count())?
         {
             page.append_commits(commit);
-            block_count += 1;
         }
         Ok(page)
     }

@@ -1,7 +1,7 @@
 //! Backfill: fetches the blocks and receipts that a snapshot skipped or that are damaged on the disk.
 //!
-//! A *pass* visits the missing heights from the newest, and skips those that no peer supplies. There is one
-//! request or one job at a time, and each starts when the previous one ends, so the slowest of the peer, the
+//! A *pass* visits the missing heights from the newest, and skips those that no peer supplies. The next page is
+//! requested while the worker stores the previous one, and no earlier, so the slowest of the peer, the
 //! link, the worker's thread and the disk sets the rate. A page is opaque here: the worker finds the missing
 //! heights, and decodes, verifies and stores the pages.
 
@@ -66,12 +66,13 @@ pub enum BackfillAction {
 #[derive(Default)]
 pub struct Backfill {
     bytes_per_second: Option<NonZeroU64>,
-    stage: Stage,
+    /// There is never more than one.
+    job: Option<RunningJob>,
     /// False from a start or a restore until the worker is told to scan the block log.
     has_requested_scan: bool,
     /// `None` until that scan ends.
     report: Option<BackfillReport>,
-    /// The epoch in which `sources` and `page` have their indexes.
+    /// The epoch in which `job`, `sources` and `page` have their indexes.
     epoch: Epoch,
     sources: Sources,
     page: Option<Page>,
@@ -81,21 +82,23 @@ pub struct Backfill {
     invalid_page_count: u64,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Stage {
-    #[default]
-    Idle,
-    Requested {
-        sent_at: MonotonicTime,
-    },
-    /// The worker has a job. There is never more than one.
-    Working,
+/// A job that the worker has not finished.
+#[derive(Default)]
+struct RunningJob {
+    /// The sender of the page that it stores.
+    source: Option<ValidatorIndex>,
+    /// The height below that page, as claimed by `source`. `None` once it has been requested.
+    prefetch_height: Option<Height>,
 }
 
-/// The page that is being received or stored.
+/// The page that is being received.
 #[derive(Default)]
 struct Page {
+    height: Height,
     source: ValidatorIndex,
+    /// Set while a request is open.
+    requested_at: Option<MonotonicTime>,
+    block_count: u32,
     /// As announced with the first part.
     byte_count: Option<usize>,
     parts: Vec<Vec<u8>>,
@@ -165,25 +168,26 @@ impl Backfill {
         counters.extend(entries.map(|(name, value)| (name.into(), value)));
     }
 
-    /// Call it on each tick, and after each `handle_response` and `finish_job`.
+    /// Call it until it returns `None`: on each tick, and after each `handle_response` and `finish_job`.
     pub fn poll_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         if std::mem::replace(&mut self.epoch, context.epoch) != context.epoch {
-            self.drop_page();
-            self.sources = Sources::default();
+            (self.page, self.sources) = (None, Sources::default());
+            self.job.iter_mut().for_each(|job| job.source = None);
         }
-        if let (Stage::Requested { sent_at }, Some(page)) = (self.stage, &self.page)
-            && (context.now - sent_at >= REQUEST_TIMEOUT || !context.connected_peers.contains(&page.source))
-        {
+        if let Some(Page { source, requested_at: Some(requested_at), .. }) = self.page {
+            if context.now - requested_at < REQUEST_TIMEOUT && context.connected_peers.contains(&source) {
+                return None;
+            }
             self.record_failure();
         }
-        if self.stage != Stage::Idle {
-            return None;
+        if let Some(job) = &mut self.job {
+            let height = job.prefetch_height.take()?;
+            return if self.is_paced(context.now) { None } else { self.request_part(height, context) };
         }
         let action = self.select_action(context)?;
-        self.stage = match action {
-            BackfillAction::SendRequest(..) => Stage::Requested { sent_at: context.now },
-            BackfillAction::RunJob(_) => Stage::Working,
-        };
+        if matches!(action, BackfillAction::RunJob(_)) {
+            self.job.get_or_insert_default();
+        }
         Some(action)
     }
 
@@ -211,52 +215,66 @@ impl Backfill {
     }
 
     fn continue_pass(&mut self, height: Height, context: &BackfillContext) -> Option<BackfillAction> {
-        if let Some(page) =
-            self.page.as_mut().filter(|page| page.byte_count == Some(page.get_received_bytes()))
-        {
-            return Some(BackfillAction::RunJob(BackfillJob::StorePage(std::mem::take(&mut page.parts))));
+        if let Some(page) = self.page.take_if(|page| page.byte_count == Some(page.get_received_bytes())) {
+            // After any other job, `page` may be as faulty as its predecessor, and a prefetch wasted.
+            let is_streaming = self.report.is_some_and(|report| report.verdict == Some(PageVerdict::Full));
+            let prefetch_height =
+                Some(height - u64::from(page.block_count)).filter(|next| *next > Height(0) && is_streaming);
+            self.job = Some(RunningJob { source: Some(page.source), prefetch_height });
+            return Some(BackfillAction::RunJob(BackfillJob::StorePage(page.parts)));
         }
-        if self.pacing.get_debt(context.now) > PACING_BURST {
+        if self.is_paced(context.now) {
             return None;
         }
+        self.request_part(height, context).or_else(|| Some(self.skip_height(height, context)))
+    }
+
+    fn is_paced(&self, now: MonotonicTime) -> bool {
+        self.pacing.get_debt(now) > PACING_BURST
+    }
+
+    /// Returns `None` if no connected peer may have `height`.
+    fn request_part(&mut self, height: Height, context: &BackfillContext) -> Option<BackfillAction> {
         let page = self.page.take();
-        let Some(source) = self.sources.select_peer(height, page.as_ref().map(|page| page.source), context)
-        else {
-            if let Some(holder_count) = &mut self.search.possible_holder_count {
-                *holder_count = self.sources.count_possible_holders(height, context).max(*holder_count);
-            }
-            return Some(BackfillAction::RunJob(BackfillJob::Seek(self.sources.find_next_height(height))));
-        };
-        let page = page.filter(|page| page.source == source).unwrap_or(Page { source, ..Page::default() });
-        let offset = self.page.insert(page).get_received_bytes() as u32;
+        let source = self.sources.select_peer(height, page.as_ref().map(|page| page.source), context)?;
+        let page = page.filter(|page| page.source == source).unwrap_or_default();
+        let offset = page.get_received_bytes() as u32;
+        self.page = Some(Page { height, source, requested_at: Some(context.now), ..page });
         Some(BackfillAction::SendRequest(source, SyncRequest::Page { height, offset }))
+    }
+
+    fn skip_height(&mut self, height: Height, context: &BackfillContext) -> BackfillAction {
+        if let Some(holder_count) = &mut self.search.possible_holder_count {
+            *holder_count = self.sources.count_possible_holders(height, context).max(*holder_count);
+        }
+        BackfillAction::RunJob(BackfillJob::Seek(self.sources.find_next_height(height)))
     }
 
     /// Ignores a response that does not answer the open request.
     pub fn handle_response(&mut self, from: ValidatorIndex, response: SyncResponse, now: MonotonicTime) {
-        let page = self.page.as_ref().filter(|page| page.source == from);
-        let (Stage::Requested { sent_at }, Some(page), Some(report)) = (self.stage, page, self.report) else {
-            return;
-        };
+        let Some(page) = self.page.as_mut().filter(|page| page.source == from) else { return };
+        let Some(requested_at) = page.requested_at else { return };
         let mut transfer_micros = 0;
         match response {
             SyncResponse::Page(part)
-                if (part.height, part.offset as usize)
-                    == (report.target_height, page.get_received_bytes()) =>
+                if (part.height, part.offset as usize) == (page.height, page.get_received_bytes()) =>
             {
                 transfer_micros =
                     self.bytes_per_second.map_or(0, |rate| part.bytes.len() as u64 * 1_000_000 / rate);
-                self.sources.record_latency(from, now - sent_at);
+                (page.requested_at, page.block_count) = (None, part.block_count);
+                self.sources.record_latency(from, now - requested_at);
                 self.insert_part(part);
             }
-            SyncResponse::PageUnavailable { height, next_height } if height == report.target_height => {
-                self.sources.record_denial(from, height, next_height);
+            SyncResponse::PageUnavailable { height, next_height } if height == page.height => {
+                // The job may end above a prefetched height, and the denial says nothing about the heights between.
+                if self.job.is_none() {
+                    self.sources.record_denial(from, height, next_height);
+                }
                 self.page = None;
             }
             _ => return,
         }
-        self.pacing.add_cost(Duration::from_micros(transfer_micros).max(MIN_REQUEST_INTERVAL), sent_at);
-        self.stage = Stage::Idle;
+        self.pacing.add_cost(Duration::from_micros(transfer_micros).max(MIN_REQUEST_INTERVAL), requested_at);
     }
 
     fn insert_part(&mut self, part: PagePart) {
@@ -284,33 +302,22 @@ impl Backfill {
         if has_changed {
             self.search = Search::default();
         }
-        match (report.verdict, &self.page) {
-            (Some(PageVerdict::Invalid), _) => {
-                self.invalid_page_count += 1;
-                self.record_failure();
-            }
+        let is_invalid = report.verdict == Some(PageVerdict::Invalid);
+        self.invalid_page_count += u64::from(is_invalid);
+        match (report.verdict, self.job.take().and_then(|job| job.source)) {
+            (Some(PageVerdict::Invalid), Some(source)) => self.sources.record_failure(source),
             // A peer must not appear fast by sending little.
-            (Some(PageVerdict::Short), Some(page)) => {
-                self.sources.record_latency(page.source, REQUEST_TIMEOUT)
-            }
+            (Some(PageVerdict::Short), Some(source)) => self.sources.record_latency(source, REQUEST_TIMEOUT),
             _ => {}
         }
-        (self.stage, self.page) = (Stage::Idle, None);
+        self.page.take_if(|page| is_invalid || page.height != report.target_height);
         self.sources.clear_announcements();
     }
 
-    /// Also drops the open request. Returns the source of the page.
-    fn drop_page(&mut self) -> Option<ValidatorIndex> {
-        if self.stage != Stage::Working {
-            self.stage = Stage::Idle;
-        }
-        self.page.take().map(|page| page.source)
-    }
-
-    /// Excludes the source of the open request or page from this pass.
+    /// Drops the page that is being received, and excludes its source from this pass.
     pub fn record_failure(&mut self) {
-        if let Some(source) = self.drop_page() {
-            self.sources.record_failure(source);
+        if let Some(page) = self.page.take() {
+            self.sources.record_failure(page.source);
         }
     }
 }

@@ -114,7 +114,7 @@ impl Sync {
             && !pipeline.is_state_stale()
             && !self.snapshot.is_restore_unsynced();
         let committee = context.get_committee();
-        let action = self.backfill.poll_action(&BackfillContext {
+        let backfill_context = BackfillContext {
             now: context.now.monotonic,
             is_caught_up,
             epoch: committee.epoch,
@@ -122,8 +122,10 @@ impl Sync {
             fault_tolerance: committee.validators.get_fault_tolerance(),
             own_index: Some(context.get_own_index()),
             connected_peers: context.peers.list_all_connected(),
-        });
-        context.actions.extend(action.map(Action::from));
+        };
+        while let Some(action) = self.backfill.poll_action(&backfill_context) {
+            context.push_action(action.into());
+        }
     }
 
     /// Whether the peers have been sent `Message::CatchingUp`.

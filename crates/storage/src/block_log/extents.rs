@@ -14,7 +14,7 @@ const KIND_BYTES: u64 = 1;
 
 /// Locates the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for a list of commits.
 #[derive(Default)]
-pub struct CommitExtents(Vec<Extent>);
+pub struct CommitExtents(Vec<[Extent; 4]>);
 
 enum Extent {
     Memory(Vec<u8>),
@@ -42,7 +42,11 @@ impl Extent {
 
 impl CommitExtents {
     pub fn get_size(&self) -> usize {
-        self.0.iter().map(Extent::get_size).sum()
+        self.0.iter().flatten().map(Extent::get_size).sum()
+    }
+
+    pub fn get_commit_count(&self) -> u64 {
+        self.0.len() as u64
     }
 
     pub fn append_commits(&mut self, other: Self) {
@@ -57,19 +61,19 @@ impl BlockReader {
             let Some((result, offset)) = commit.result.zip(commit.receipts_offset) else { return Ok(None) };
             Ok(Some([Extent::Memory(encode_value(&result)), Extent::from_record(log, offset)?]))
         })?;
-        let Some(output) = output else { return Ok(None) };
+        let Some([result, receipts]) = output else { return Ok(None) };
         let block = self.read_newest_copy(height, |log, commit| {
             let body = Extent::from_record(log, commit.body_offset)?;
             Ok(Some([body, Extent::Memory(encode_value(&commit.certificate))]))
         })?;
-        Ok(block.map(|block| CommitExtents(block.into_iter().chain(output).collect())))
+        Ok(block.map(|[body, certificate]| CommitExtents(vec![[body, certificate, result, receipts]])))
     }
 
     /// Reads the part of `range` that lies inside `extents`.
     pub fn read_extents(&self, extents: &CommitExtents, range: Range<usize>) -> StorageResult<Vec<u8>> {
         let mut bytes = Vec::with_capacity(range.end.min(extents.get_size()).saturating_sub(range.start));
         let mut position = 0;
-        for extent in &extents.0 {
+        for extent in extents.0.iter().flatten() {
             let [start, end] =
                 [range.start, range.end].map(|bound| bound.saturating_sub(position).min(extent.get_size()));
             position += extent.get_size();
