@@ -1,7 +1,9 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
-use jonquil_state::{Application, OverlayBuilder};
-use jonquil_types::{Address, Block, Priority, Receipts, RulesVersion, Timestamp, Transaction};
+use jonquil_state::{Application, OverlayBuilder, State};
+use jonquil_types::{
+    Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
+};
 
 use crate::book::{NewOrder, get_counterpart};
 use crate::budget::WorkBudget;
@@ -24,6 +26,18 @@ impl Application for Exchange {
 
     fn compute_cost(payload: &[u8]) -> u32 {
         crate::compute_cost(payload)
+    }
+
+    fn get_fee(state: &State) -> u64 {
+        crate::funding::get_fee(state)
+    }
+
+    fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
+        crate::funding::read_funding(state, transactions)
+    }
+
+    fn find_unpaid(state: &State, ancestors: &[&Block], block: &Block) -> Vec<bool> {
+        crate::funding::find_unpaid(state, ancestors, block)
     }
 
     /// # Panics

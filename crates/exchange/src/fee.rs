@@ -50,7 +50,6 @@ impl Ledger<'_, '_> {
 
     /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
     /// removal. It writes nothing, and the orders that it skips count toward the budget.
-    #[allow(dead_code, reason = "the fee check at admission calls it")]
     pub fn find_removed_key(&mut self, owner: Address, operation: &Operation) -> Option<InlineBytes> {
         self.budget.begin_transaction(owner, 0);
         let items = operation.is_removal().then(|| operation.get_items())?;

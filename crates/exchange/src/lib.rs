@@ -12,6 +12,7 @@ mod cost;
 mod events;
 mod execution;
 mod fee;
+mod funding;
 mod genesis;
 mod history;
 mod ledger;

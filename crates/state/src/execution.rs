@@ -42,7 +42,7 @@ pub trait Application {
     }
 
     /// Returns for each transaction of the block whether it would fail to pay its fee, if the ancestors and then
-    /// the block were executed on the state.
+    /// the block were executed on the state. Their heights must continue that of the state.
     fn find_unpaid(_state: &State, _ancestors: &[&Block], _block: &Block) -> Vec<bool> {
         Vec::new()
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jonquil_engine::Verifier;
-use jonquil_exchange::{Exchange, compute_asset_totals};
+use jonquil_exchange::{Exchange, FailureReason, Receipt, compute_asset_totals};
 use jonquil_state::{State, execute_block};
 use jonquil_types::{
     Ballot, Block, BlockId, CertifiedBlock, ChainId, ChangeError, ExecutionOutput, Genesis, Hash, Height,
@@ -168,11 +168,29 @@ impl Checker {
                 "{totals:?} at height {height}"
             );
         }
+        self.check_fees(block, &output)?;
         self.chain.push(ReferenceBlock {
             block: block.clone(),
             result_hash: output.result.compute_hash(),
             output,
         });
+        Ok(())
+    }
+
+    fn check_fees(&self, block: &Block, output: &ExecutionOutput) -> Checked {
+        // Only in the first epoch is the index of the proposer also its mesh index.
+        let is_first_epoch = self.validator_history.get_committees().len() == 1;
+        let is_honest =
+            self.faulty.is_empty() || (is_first_epoch && !self.faulty.contains(&block.get_header().proposer));
+        let mut receipts = output.receipts.iter_receipts().flat_map(Receipt::from_bytes);
+        let index =
+            receipts.position(|receipt| receipt.get_failure_reason() == Some(FailureReason::InsufficientFee));
+        require!(
+            !is_honest || index.is_none(),
+            UnpaidTransaction,
+            "index {index:?} at height {}",
+            block.get_height()
+        );
         Ok(())
     }
 

@@ -29,13 +29,16 @@ use super::{Defect, Fault, ViolationKind};
 const ACCOUNT_COUNT: usize = 6;
 /// Enough for a snapshot of several chunks.
 const IDLE_ACCOUNT_COUNT: usize = 8_500;
+/// The fee of every second run. It is high enough that accounts run out of funds.
+pub(super) const FEE: u64 = 20;
 const ASSET_COUNT: u16 = 2;
 /// Orders reuse few IDs and prices, so that they cross, collide and get cancelled.
 const ORDER_ID_COUNT: u64 = 4;
 /// Transactions that are submitted after the healing and must all commit.
 const RECOVERY_TRANSACTION_COUNT: usize = 3;
 
-static ACCOUNT_KEYS: LazyLock<[SigningKey; ACCOUNT_COUNT]> =
+/// The last keys sign only the transactions after the healing, for which they have ample funds.
+static ACCOUNT_KEYS: LazyLock<[SigningKey; ACCOUNT_COUNT + RECOVERY_TRANSACTION_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| derive_account_key(0, index as u64)));
 
 pub(super) struct Clients {
@@ -51,16 +54,20 @@ pub(super) struct Clients {
     recovery_transactions: Vec<Transaction>,
 }
 
-pub(super) fn build_genesis_state(is_large: bool, rng: &mut ChaCha8Rng) -> State {
+pub(super) fn build_genesis_state(is_large: bool, fee: u64, rng: &mut ChaCha8Rng) -> State {
     let fee_account = ACCOUNT_KEYS[0].get_public_key();
-    let parameters =
-        Parameters { asset_count: ASSET_COUNT, market_count: 1, fee: rng.random_range(0..2), fee_account };
+    let parameters = Parameters { asset_count: ASSET_COUNT, market_count: 1, fee, fee_account };
     let idle_addresses = (0..if is_large { IDLE_ACCOUNT_COUNT } else { 0 }).map(|_| PublicKey(rng.random()));
     let addresses = ACCOUNT_KEYS.iter().map(SigningKey::get_public_key).chain(idle_addresses);
-    let allocate_assets =
-        |address| (0..ASSET_COUNT).map(move |asset| Allocation { address, asset, amount: 1000 });
-    jonquil_exchange::build_genesis_state(parameters, addresses.flat_map(allocate_assets).collect())
-        .expect("the allocations are distinct")
+    let allocate_assets = |(index, address)| {
+        let amount = if (ACCOUNT_COUNT..ACCOUNT_KEYS.len()).contains(&index) { 1_000_000 } else { 1000 };
+        (0..ASSET_COUNT).map(move |asset| Allocation { address, asset, amount })
+    };
+    jonquil_exchange::build_genesis_state(
+        parameters,
+        addresses.enumerate().flat_map(allocate_assets).collect(),
+    )
+    .expect("the allocations are distinct")
 }
 
 fn draw_operation(rng: &mut ChaCha8Rng) -> Operation {
@@ -149,7 +156,8 @@ impl Simulation<'_> {
             (2..4, Some(earlier)) => self.submit_transactions(node, vec![earlier]),
             (4, Some(_)) => {
                 // The same account and nonce as the last transaction, through another node.
-                let rival = self.sign_transaction(self.clients.submitted.len() - 1, Duration::from_secs(60));
+                let nonce = self.clients.submitted.len() - 1;
+                let rival = self.sign_transaction(nonce % ACCOUNT_COUNT, nonce, Duration::from_secs(60));
                 self.submit_transactions(node, vec![rival]);
             }
             _ => {
@@ -180,26 +188,32 @@ impl Simulation<'_> {
             |checker: &Checker, it: &Transaction| checker.get_inclusion_height(it.get_id()).is_none();
         let block_time = self.checker.get_block_time();
         transactions.retain(|it| !is_pending(&self.checker, it) || block_time < it.get_window().expires_at);
-        transactions
-            .resize_with(RECOVERY_TRANSACTION_COUNT, || self.create_transaction(Duration::from_secs(100)));
+        transactions.resize_with(RECOVERY_TRANSACTION_COUNT, || {
+            let account = ACCOUNT_COUNT + self.clients.submitted.len() % RECOVERY_TRANSACTION_COUNT;
+            self.create_account_transaction(account, Duration::from_secs(100))
+        });
         self.clients.recovery_transactions = transactions.clone();
         transactions.retain(|transaction| is_pending(&self.checker, transaction));
         self.submit_transactions(node, transactions);
     }
 
     pub fn create_transaction(&mut self, lifetime: Duration) -> Transaction {
-        let transaction = self.sign_transaction(self.clients.submitted.len(), lifetime);
+        self.create_account_transaction(self.clients.submitted.len() % ACCOUNT_COUNT, lifetime)
+    }
+
+    fn create_account_transaction(&mut self, account: usize, lifetime: Duration) -> Transaction {
+        let transaction = self.sign_transaction(account, self.clients.submitted.len(), lifetime);
         self.clients.submitted.push(transaction.clone());
         transaction
     }
 
-    /// `nonce` also selects the account. The window follows the block time if that is ahead of the clock.
-    fn sign_transaction(&mut self, nonce: usize, lifetime: Duration) -> Transaction {
+    /// The window follows the block time if that is ahead of the clock.
+    fn sign_transaction(&mut self, account: usize, nonce: usize, lifetime: Duration) -> Transaction {
         let time = self.get_true_time().max(self.checker.get_block_time());
         let window =
             ValidityWindow { valid_from: time - Duration::from_secs(2), expires_at: time + lifetime };
         let payload = Payload::from(draw_operation(&mut self.scheduler.rng)).to_bytes();
-        let (key, chain_id) = (&ACCOUNT_KEYS[nonce % ACCOUNT_COUNT], self.clients.verifier.get_chain_id());
+        let (key, chain_id) = (&ACCOUNT_KEYS[account], self.clients.verifier.get_chain_id());
         Transaction::sign_payload(key, chain_id, nonce as u64, window, &payload)
             .expect("the window is within the limit")
     }

@@ -12,12 +12,12 @@ use jonquil_types::testing::build_genesis;
 use jonquil_types::{
     Counters, Epoch, Genesis, Height, MonotonicTime, Timestamp, ValidatorIndex, ValidatorSet,
 };
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use super::checker::Checker;
-use super::clients::{Clients, build_genesis_state};
+use super::clients::{Clients, FEE, build_genesis_state};
 use super::healing::Healing;
 use super::measurement::{LatencyReport, MeasureArguments, Measurement};
 use super::network::Network;
@@ -107,7 +107,9 @@ impl<'a> Simulation<'a> {
             Some(arguments) => arguments.build_plan(&mut rng),
             None => Plan::new(options, &mut rng),
         };
-        let genesis_state = build_genesis_state(plan.has_fault(Fault::LargeState), &mut rng);
+        // The accounts of a measurement have no balance.
+        let fee = rng.random_range(0..2_u64) * if arguments.is_none() { FEE } else { 0 };
+        let genesis_state = build_genesis_state(plan.has_fault(Fault::LargeState), fee, &mut rng);
         let genesis = build_genesis(
             options.seed,
             plan.get_genesis_validator_count(),

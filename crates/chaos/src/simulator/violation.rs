@@ -17,6 +17,8 @@ pub enum ViolationKind {
     DuplicateTransaction,
     LostTransaction,
     AssetTotalChanged,
+    /// The block of an honest proposer has a transaction that could not pay its fee.
+    UnpaidTransaction,
     /// An honest key signed conflicting votes or proposals.
     Equivocation,
     /// A locked validator prevoted another block without a newer prevote quorum that releases its lock.

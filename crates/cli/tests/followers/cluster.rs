@@ -19,11 +19,16 @@ pub struct Cluster {
 impl Cluster {
     /// Starts no process.
     pub fn new(validator_count: u16, follower_count: u16) -> Self {
+        Self::with_options(validator_count, follower_count, "")
+    }
+
+    /// `options` are further arguments of `localnet`.
+    pub fn with_options(validator_count: u16, follower_count: u16, options: &str) -> Self {
         let workspace = Workspace::new();
         let localnet = workspace.create_localnet(
             validator_count,
             follower_count,
-            "--accounts 1000 --block-interval 50ms",
+            &format!("--accounts 1000 --block-interval 50ms {options}"),
         );
         let endpoints = [localnet.get_endpoints(), localnet.get_follower_endpoints()].concat();
         let cluster = Self { localnet, workspace, endpoints };

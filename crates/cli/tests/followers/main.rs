@@ -2,6 +2,7 @@
 
 mod cluster;
 mod epochs;
+mod fees;
 mod proxy;
 #[path = "../support/mod.rs"]
 mod support;

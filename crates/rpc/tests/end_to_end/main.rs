@@ -5,6 +5,7 @@ mod account_streams;
 mod backfill;
 mod envelopes;
 mod failover;
+mod fee_hold;
 mod history;
 mod huge_blocks;
 mod index_rebuild;

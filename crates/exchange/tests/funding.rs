@@ -1,0 +1,98 @@
+//! What origins and proposers learn about fees from the committed state.
+
+mod support;
+
+use jonquil_exchange::*;
+use jonquil_state::Application;
+use jonquil_types::testing::{derive_account_key, sign_transaction};
+use jonquil_types::{ChainId, Timestamp, verify_transactions};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use support::*;
+
+const FEE: u64 = 10;
+
+#[test]
+fn funding_names_the_payer_and_an_existing_removal() {
+    let (owner, key) = (get_address(1), derive_account_key(0, 0).get_public_key());
+    let mut chain = Chain::new(FEE, [(1, 0, 100)]);
+    chain.commit_operations([(1, Operation::GrantKey { key }), (1, build_order(7, Side::Buy, 5, 15))]);
+    let read_funding = |grant_id: Option<u64>, operation| {
+        let delegation = grant_id.map(|grant_id| Delegation { account: owner, grant_id });
+        let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
+        let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
+        let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
+        Exchange::read_funding(&chain.state, &[verified])[0]
+    };
+    let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
+    for (grant_id, operation, expected) in [
+        (Some(1), build_cancel(7), (owner, 5, 0, true)),
+        (Some(1), build_cancel(8), (owner, 5, 0, false)),
+        (Some(2), build_cancel(7), (key, 0, 0, false)),
+        (None, Operation::Transfer { to: owner, asset: 0, amount: 3 }, (key, 0, 3, false)),
+    ] {
+        let funding = read_funding(grant_id, operation);
+        assert_eq!(
+            (funding.payer, funding.balance, funding.transfer_amount, funding.removal.is_some()),
+            expected
+        );
+    }
+    let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
+    assert_eq!(read_funding(Some(1), cancel_all).removal, read_funding(Some(1), build_cancel(7)).removal);
+    assert_eq!(Exchange::get_fee(&chain.state), FEE);
+}
+
+fn draw_request(rng: &mut ChaCha8Rng) -> (u64, Payload) {
+    let (signer, other) = (rng.random_range(1..4), get_address(rng.random_range(1..4)));
+    let (order_id, price, quantity) =
+        (rng.random_range(0..2), rng.random_range(4..7), rng.random_range(1..20));
+    let kind = rng.random_range(0..8);
+    let operation = match kind {
+        0 => Operation::Transfer { to: other, asset: 0, amount: rng.random_range(1..120) },
+        1 => Operation::GrantKey { key: other },
+        2 => Operation::RevokeKey { key: other },
+        3 => Operation::Cancel { market: 0, order_id },
+        4 => Operation::Replace {
+            market: 0,
+            order_id,
+            new_order_id: order_id,
+            price,
+            quantity,
+            post_only: false,
+        },
+        5 => build_order(order_id, Side::Sell, price, quantity),
+        _ => build_order(order_id, Side::Buy, price, quantity),
+    };
+    let delegation =
+        (kind > 2 && rng.random_ratio(1, 3)).then_some(Delegation { account: other, grant_id: 1 });
+    (signer, Payload { delegation, operation, memo: Vec::new() })
+}
+
+#[test]
+fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
+    let read_fees =
+        |chain: &Chain| chain.run_query(AccountQuery { address: get_address(0) }).get_balance(0).free;
+    let (mut dropped_count, mut prepaid_count) = (0, 0);
+    for seed in 0..2000 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = Chain::new(FEE, (1..4).flat_map(|account| [(account, 0, 120), (account, 1, 100)]));
+        let mut draw_requests = || Vec::from_iter((0..rng.random_range(0..10)).map(|_| draw_request(rng)));
+        chain.commit_operations(draw_requests());
+        let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
+        chain.commit_block(&parent);
+        let draft = chain.build_block(draw_requests());
+        let verdicts = Exchange::find_unpaid(&state, &[&parent], &draft);
+        for (transaction, is_dropped) in draft.get_transactions().iter().zip(verdicts) {
+            let previous_fees = read_fees(&chain);
+            let reason =
+                chain.commit_block(&chain.build_raw_block(vec![transaction.clone()]))[0].get_failure_reason();
+            let is_paid = read_fees(&chain) > previous_fees;
+            // An unauthorized key achieves nothing, so it may be dropped even if it could pay.
+            let is_optional = is_paid && reason == Some(FailureReason::UnauthorizedKey);
+            assert!(is_optional || is_dropped == (!is_paid && reason.is_some()), "seed {seed}: {reason:?}");
+            dropped_count += usize::from(is_dropped);
+            prepaid_count += usize::from(!is_paid && !is_dropped);
+        }
+    }
+    assert!(dropped_count > 100 && prepaid_count > 10, "{dropped_count} dropped, {prepaid_count} prepaid");
+}

@@ -1,0 +1,47 @@
+//! The hold of a submission that the backend refuses for its fee.
+
+use jonquil_api::Base64;
+use jonquil_mempool::AdmissionError;
+use jonquil_types::{NodePhase, Timestamp};
+use serde_json::json;
+
+use crate::mock_chain::*;
+use crate::proxy::RawConnection;
+
+#[tokio::test]
+async fn a_refusal_for_the_fee_is_final_only_after_a_block_that_is_newer_than_the_call() {
+    for expected in ["pending", "InvalidTransaction", "NodeBehind"] {
+        let chain = Chain::new(4);
+        let node = chain.start_node().await;
+        chain.set_block_time(Some(Timestamp(1)));
+        chain.commit_block(Vec::new());
+        node.backend.behavior.lock().drops_submissions = true;
+        node.backend.behavior.lock().refusal = Some(AdmissionError::InsufficientFee.into());
+        let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+        let parameters = json!({"transaction": Base64::from_bytes(chain.sign_transfer(1).as_bytes())});
+        let call = tokio::spawn(async move { client.call_method("sendTransaction", parameters).await });
+        wait_until(async || !node.backend.submitted_ids.lock().is_empty()).await;
+
+        // This block is older than the call, so a later one may still have the payment.
+        chain.commit_block(Vec::new());
+        wait_until(async || node.backend.submitted_ids.lock().len() >= 2).await;
+        assert!(!call.is_finished());
+        node.backend.behavior.lock().refusal.take_if(|_| expected == "pending");
+        if expected == "NodeBehind" {
+            node.backend.behavior.lock().phase = NodePhase::Syncing;
+        } else {
+            chain.set_block_time(None);
+            chain.commit_block(Vec::new());
+        }
+        let response = call.await.unwrap();
+        if expected == "pending" {
+            assert_eq!(response["result"]["status"], expected, "{response}");
+        } else {
+            assert_eq!(response["error"]["data"]["name"], expected, "{response}");
+            assert!(
+                response["error"]["message"].as_str().unwrap().contains("is below the fee"),
+                "{response}"
+            );
+        }
+    }
+}
