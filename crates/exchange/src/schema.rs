@@ -215,7 +215,7 @@ impl LevelId {
 
 impl QueueEntry {
     pub fn encode_value(self, origin: OrderOrigin) -> InlineBytes {
-        concatenate_parts(&[&encode_inline(&self), &encode_trimmed(&origin)])
+        concatenate_parts(&[&self.owner.0, &self.order_id.to_le_bytes(), &encode_trimmed(&origin)])
     }
 
     /// Decodes a value of the node's own state.

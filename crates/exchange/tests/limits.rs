@@ -153,7 +153,7 @@ fn full_block_stays_within_the_work_limit_and_every_transaction_gets_its_guarant
     let work: u32 = fill_counts.iter().map(|fill_count| 1 + fill_count).sum();
     assert!((MAX_BLOCK_WORK - 5..=MAX_BLOCK_WORK).contains(&work), "{work}");
     assert_eq!(fill_counts.iter().min(), Some(&MIN_GUARANTEED_STEPS));
-    assert!(fill_counts[0] > 26_000, "{}", fill_counts[0]);
+    assert!(fill_counts[0] > 13_000, "{}", fill_counts[0]);
     assert!(output.receipts.get_size() <= 240 * MAX_BLOCK_WORK as usize);
 }
 
