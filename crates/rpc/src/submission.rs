@@ -44,7 +44,7 @@ struct PossibleResend {
 }
 
 impl Refusal {
-    fn to_error(self) -> RpcError {
+    pub fn to_error(self) -> RpcError {
         use AdmissionError::*;
         let kind = match self {
             Self::InvalidSignature => ErrorKind::InvalidTransaction,

@@ -61,14 +61,6 @@ pub(super) struct Recorder {
     history: Option<HistoryWriter>,
 }
 
-/// Returns a name from a bounded set, so that a node's messages cannot grow the report.
-fn format_cause(error: &ClientError) -> String {
-    match error.get_rpc_error() {
-        Some(rpc_error) => format!("{:?}", rpc_error.kind),
-        None => format!("{error:?}").chars().take_while(char::is_ascii_alphanumeric).collect(),
-    }
-}
-
 impl Recorder {
     pub fn new(region_names: Vec<String>, history: Option<HistoryWriter>) -> Self {
         Self { tallies: OutcomeTallies::new(region_names), history, ..Self::default() }
@@ -208,7 +200,7 @@ impl Recorder {
         {
             self.violations.add_violation(ViolationKind::Fork, format_args!("{error}"));
         }
-        self.tallies.count_cause(format!("{category}: {}", format_cause(error)));
+        self.tallies.count_error(category, error);
     }
 
     fn write_event(&mut self, event: HistoryEvent) -> Result<()> {

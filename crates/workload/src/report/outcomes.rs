@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use jonquil_client::ClientError;
 use jonquil_types::Counters;
 
 use super::{Counts, Measurements, Tally, get_second_mut};
@@ -30,6 +31,14 @@ pub struct OutcomeTallies {
     confirmation_counts: Vec<u64>,
     total: Counts,
     causes: Counters,
+}
+
+/// Returns a name from a bounded set, so that a node's messages cannot grow the report.
+fn format_cause(error: &ClientError) -> String {
+    match error.get_rpc_error() {
+        Some(rpc_error) => format!("{:?}", rpc_error.kind),
+        None => format!("{error:?}").chars().take_while(char::is_ascii_alphanumeric).collect(),
+    }
 }
 
 impl RequestKey {
@@ -107,6 +116,10 @@ impl OutcomeTallies {
     pub fn record_read(&mut self, key: RequestKey, time_us: u64) {
         let tally = self.add_counts(key, Counts { verified_reads: 1, ..Counts::default() });
         tally.read_latency.record_duration(key.compute_latency(time_us));
+    }
+
+    pub fn count_error(&mut self, category: &str, error: &ClientError) {
+        self.count_cause(format!("{category}: {}", format_cause(error)));
     }
 
     pub fn count_cause(&mut self, cause: String) {

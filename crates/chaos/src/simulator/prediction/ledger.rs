@@ -13,6 +13,7 @@ use super::environment::Environment;
 use super::packet::TransactionIndex;
 
 pub(super) struct ExecutedBlock {
+    pub height: Height,
     pub output: Arc<ExecutionOutput>,
     /// Microseconds of one core.
     pub cost: f64,
@@ -57,6 +58,7 @@ impl Ledger {
         let step_count: usize = receipts.map(|receipt| count_steps(&receipt)).sum();
         let transactions = block.get_transactions();
         let executed = Arc::new(ExecutedBlock {
+            height: block.get_height(),
             output,
             cost: transactions.len() as f64 * costs.executed_transaction
                 + step_count as f64 * costs.execution_step,

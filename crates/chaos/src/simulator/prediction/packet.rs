@@ -5,10 +5,11 @@ use std::sync::Arc;
 use jonquil_engine::Event;
 use jonquil_mempool::Inserted;
 use jonquil_rpc::Refusal;
-use jonquil_types::{Channel, MonotonicTime};
-use jonquil_workload::report::RequestKey;
+use jonquil_types::{Channel, Height, MonotonicTime};
 
 pub(super) type TransactionIndex = usize;
+/// The JSON-RPC ID of a call, which is unique for its client.
+pub(super) type RequestId = u64;
 
 /// One message, verified once for all of its recipients.
 pub(super) struct Frame {
@@ -18,24 +19,24 @@ pub(super) struct Frame {
 
 /// One socket write of a client.
 #[derive(Default)]
-pub(super) struct Call {
-    pub transactions: Vec<TransactionIndex>,
-    pub reads: Vec<RequestKey>,
-    pub has_status_probe: bool,
+pub(super) struct Calls {
+    pub submissions: Vec<(RequestId, Vec<TransactionIndex>)>,
+    /// Reads and probes, whose answers matter only for their height.
+    pub queries: Vec<RequestId>,
 }
 
 pub(super) enum Response {
-    Admission(Vec<(TransactionIndex, Result<Inserted, Refusal>)>),
-    Confirmations(Vec<TransactionIndex>),
-    Reads(Vec<RequestKey>),
-    Status { is_active: bool },
+    /// One result for each transaction of the call.
+    Admission(RequestId, Vec<Result<Inserted, Refusal>>),
+    Confirmations(Height, Vec<TransactionIndex>),
+    Answers(Height, Vec<RequestId>),
 }
 
 pub(super) enum Payload {
     Frames(Channel, Vec<Arc<Frame>>),
     /// Ends the session between two validators.
     Reset,
-    Call(Call),
+    Calls(Calls),
     Response(Response),
 }
 

@@ -191,7 +191,7 @@ impl Validator {
                         .extend(frames);
                 }
                 Payload::Reset => validator.close_session(from),
-                Payload::Call(call) => validator.rpc.calls.push_back((from, call)),
+                Payload::Calls(calls) => validator.rpc.calls.push_back((from, calls)),
                 Payload::Frames(..) | Payload::Response(_) => {}
             },
         ))

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use jonquil_engine::SubmissionError;
 use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_rpc::{Admission, Refusal};
-use jonquil_types::NodePhase;
 use jonquil_types::testing::REGION_NAMES;
+use jonquil_types::{Height, NodePhase, Transaction};
 use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
 
 use super::{Step, Validator};
 use crate::simulator::prediction::environment::Environment;
 use crate::simulator::prediction::ledger::ExecutedBlock;
-use crate::simulator::prediction::packet::{Call, Packet, Payload, Response, TransactionIndex};
+use crate::simulator::prediction::packet::{Calls, Packet, Payload, RequestId, Response, TransactionIndex};
 
 /// Typical sizes in JSON, with the proofs.
 const RESULT_BYTES: usize = 100;
@@ -26,28 +26,30 @@ const COMMITTED_FLAG: u8 = 1 << REGION_NAMES.len();
 /// The admitted transactions of a call, which wait for the engine's verdicts.
 struct PendingCall {
     client: usize,
-    /// `Ok` stands for the next verdict of the engine.
-    results: Vec<(TransactionIndex, Result<Inserted, Refusal>)>,
+    id: RequestId,
+    /// `None` stands for the next verdict of the engine.
+    results: Vec<Option<Result<Inserted, Refusal>>>,
     reply: oneshot::Receiver<Admission>,
 }
 
 #[derive(Default)]
 pub(super) struct RpcServer {
-    pub calls: VecDeque<(usize, Call)>,
+    pub calls: VecDeque<(usize, Calls)>,
     pub committed_blocks: VecDeque<Arc<ExecutedBlock>>,
     pending_calls: VecDeque<PendingCall>,
     /// For each transaction of the load, one bit per client that has sent it here.
     subscriptions: Vec<u8>,
+    /// The last height whose notifications are sent.
+    height: Height,
     unindexed_count: usize,
 }
 
 impl Validator {
     fn send_response(&mut self, client: usize, response: Response) {
         let byte_count = match &response {
-            Response::Admission(results) => results.len() * RESULT_BYTES,
-            Response::Confirmations(transactions) => transactions.len() * CONFIRMATION_BYTES,
-            Response::Reads(reads) => reads.len() * READ_BYTES,
-            Response::Status { .. } => READ_BYTES,
+            Response::Admission(_, results) => results.len() * RESULT_BYTES,
+            Response::Confirmations(_, transactions) => transactions.len() * CONFIRMATION_BYTES,
+            Response::Answers(_, ids) => ids.len() * READ_BYTES,
         };
         if byte_count > 0 {
             self.network.send_packet(Packet {
@@ -66,55 +68,73 @@ impl Validator {
                 validator.send_response(client, response)
             }));
         }
-        let (client, call) = self.rpc.calls.pop_front()?;
+        let (client, Calls { submissions, queries }) = self.rpc.calls.pop_front()?;
+        let transaction_count: usize = submissions.iter().map(|(_, indexes)| indexes.len()).sum();
+        self.usage.submitted_txs += transaction_count as u64;
         let cost = costs.rpc_message
-            + call.transactions.len() as f64 * costs.rpc_transaction
-            + call.reads.len() as f64 * costs.rpc_read;
+            + transaction_count as f64 * costs.rpc_transaction
+            + queries.len() as f64 * costs.rpc_read;
         Some(Step::new(cost, move |validator, environment| {
-            validator.submit_transactions(client, call.transactions, environment);
-            validator.send_response(client, Response::Reads(call.reads));
-            if call.has_status_probe {
-                let is_active = validator.engine.get_phase() == NodePhase::Active;
-                validator.send_response(client, Response::Status { is_active });
+            for (id, indexes) in submissions {
+                validator.submit_transactions(client, id, &indexes, environment);
             }
+            validator.send_response(client, Response::Answers(validator.rpc.height, queries));
         }))
+    }
+
+    /// Returns the refusal of each transaction that does not reach the verification queue.
+    fn screen_transactions(
+        &mut self,
+        transactions: &[Transaction],
+        environment: &Environment,
+    ) -> Vec<Option<Refusal>> {
+        let error = match self.engine.get_phase() {
+            NodePhase::Active => {
+                let verdicts = self.verification.screen_transactions(transactions, self.now, environment);
+                return verdicts
+                    .into_iter()
+                    .map(|is_admitted| (!is_admitted).then_some(Refusal::Overloaded))
+                    .collect();
+            }
+            NodePhase::Syncing => SubmissionError::NodeBehind,
+            _ => SubmissionError::ChainStalled,
+        };
+        vec![Some(error.into()); transactions.len()]
     }
 
     fn submit_transactions(
         &mut self,
         client: usize,
-        mut indexes: Vec<TransactionIndex>,
+        id: RequestId,
+        indexes: &[TransactionIndex],
         environment: &Environment,
     ) {
-        self.usage.submitted_txs += indexes.len() as u64;
-        let subscriptions = &mut self.rpc.subscriptions;
-        subscriptions.resize(environment.transactions.len(), 0);
-        let committed = indexes.extract_if(.., |index| subscriptions[*index] & COMMITTED_FLAG != 0).collect();
-        self.send_response(client, Response::Confirmations(committed));
-        let get_transaction = |index: &usize| environment.transactions[*index].clone().into_inner();
-        let (verdicts, refusal) = match self.engine.get_phase() {
-            NodePhase::Active => {
-                let transactions: Vec<_> = indexes.iter().map(get_transaction).collect();
-                (
-                    self.verification.screen_transactions(&transactions, self.now, environment),
-                    Refusal::Overloaded,
-                )
+        let transactions: Vec<_> =
+            indexes.iter().map(|index| environment.transactions[*index].clone().into_inner()).collect();
+        let refusals = self.screen_transactions(&transactions, environment);
+        self.rpc.subscriptions.resize(environment.transactions.len(), 0);
+        let (mut results, mut committed, mut admitted) = (Vec::new(), Vec::new(), Vec::new());
+        for ((&index, transaction), refusal) in indexes.iter().zip(transactions).zip(refusals) {
+            let subscription = &mut self.rpc.subscriptions[index];
+            if *subscription == COMMITTED_FLAG {
+                committed.push(index);
+                results.push(Some(Ok(Inserted::AlreadyPending)));
+                continue;
             }
-            NodePhase::Syncing => (vec![false; indexes.len()], SubmissionError::NodeBehind.into()),
-            _ => (vec![false; indexes.len()], SubmissionError::ChainStalled.into()),
-        };
-        let verdicts =
-            verdicts.into_iter().map(|is_admitted| is_admitted.then_some(Inserted::New).ok_or(refusal));
-        let results: Vec<_> = indexes.into_iter().zip(verdicts).collect();
-        let admitted = results.iter().filter(|(_, result)| result.is_ok()).map(|(index, _)| index);
-        admitted.clone().for_each(|index| self.rpc.subscriptions[*index] |= 1 << client);
-        let transactions: Vec<_> = admitted.map(get_transaction).collect();
-        if transactions.is_empty() {
-            return self.send_response(client, Response::Admission(results));
+            results.push(refusal.map(Err));
+            if refusal.is_none() {
+                *subscription |= 1 << client;
+                admitted.push(transaction);
+            }
+        }
+        self.send_response(client, Response::Confirmations(self.rpc.height, committed));
+        if admitted.is_empty() {
+            return self
+                .send_response(client, Response::Admission(id, results.into_iter().flatten().collect()));
         }
         let (sender, reply) = oneshot::channel();
-        self.verification.admission.queue_submission(transactions, sender, environment.to_instant(self.now));
-        self.rpc.pending_calls.push_back(PendingCall { client, results, reply });
+        self.verification.admission.queue_submission(admitted, sender, environment.to_instant(self.now));
+        self.rpc.pending_calls.push_back(PendingCall { client, id, results, reply });
     }
 
     /// Returns the answer to the oldest pending call, once the engine has decided.
@@ -124,20 +144,20 @@ impl Validator {
             Err(TryRecvError::Closed) => Vec::new().into_iter(),
             Err(TryRecvError::Empty) => return None,
         };
-        let PendingCall { client, mut results, .. } = self.rpc.pending_calls.pop_front()?;
-        for (_, result) in results.iter_mut().filter(|(_, result)| result.is_ok()) {
-            *result = match verdicts.next().unwrap_or(Err(Refusal::Overloaded)) {
-                // The transaction committed after its subscription, so a notification confirms it.
-                Err(refusal) if refusal == AdmissionError::NonceUsed.into() => Ok(Inserted::AlreadyPending),
-                verdict => verdict,
-            };
-        }
-        Some((client, Response::Admission(results)))
+        let PendingCall { client, id, results, .. } = self.rpc.pending_calls.pop_front()?;
+        let mut take_verdict = || match verdicts.next().unwrap_or(Err(Refusal::Overloaded)) {
+            // The transaction committed after its subscription, so a notification confirms it.
+            Err(refusal) if refusal == AdmissionError::NonceUsed.into() => Ok(Inserted::AlreadyPending),
+            verdict => verdict,
+        };
+        let results = results.into_iter().map(|result| result.unwrap_or_else(&mut take_verdict));
+        Some((client, Response::Admission(id, results.collect())))
     }
 
     pub(super) fn notify_clients(&mut self, environment: &Environment) -> Option<Step> {
         let (block, costs) = (self.rpc.committed_blocks.pop_front()?, &environment.costs);
         self.rpc.subscriptions.resize(environment.transactions.len(), 0);
+        self.rpc.height = block.height;
         let mut notifications = REGION_NAMES.map(|_| Vec::new());
         for &index in &block.transactions {
             let clients = std::mem::replace(&mut self.rpc.subscriptions[index], COMMITTED_FLAG);
@@ -151,7 +171,7 @@ impl Validator {
             move |validator, _| {
                 validator.rpc.unindexed_count += block.transactions.len();
                 for (client, transactions) in notifications.into_iter().enumerate() {
-                    validator.send_response(client, Response::Confirmations(transactions));
+                    validator.send_response(client, Response::Confirmations(block.height, transactions));
                 }
             },
         ))
