@@ -25,10 +25,10 @@ together, in ms. The machine had a load of 45-100 on 32 cores, and version 1 too
 | 13,500, measured before version 1 stopped prefetching the new keys | 121, 120, 123 | 146, 148, 152 |
 | 4,000, and 270 requotes | 321, 341, 343 | 382, 266, 249 |
 | 4,000, and a sweep of 50,000 makers; 1 helper | 503, 468, 494 | 585, 501, 589 |
-| A full block: 4,000, 590 requotes and that sweep; 1 helper | 1,287, 1,299 | 1,095, 934 |
+| A full block: 4,000, 590 requotes and that sweep; 1 helper | 1,287, 1,299, 1,066 | 1,095, 934, 627 |
 
 Version 2 costs about 20% more, which scales to 0.7 µs for each transaction on the idle machine. A profile showed no single cause. The full block
-scales to 350-405 ms, of which 310-370 precede the precommit.
+scales to 230-405 ms, of which 210-370 precede the precommit.
 
 The total was first 98,304, from a guess of 3 µs for each unit. With it the full block took as long as under version 1 (1,432, 1,615 and 1,373 ms against 1,527,
 1,564 and 1,299, without a helper): a replacement in a large batch takes nearer 5 µs. 81,920 is about the least that admits a sweep of
