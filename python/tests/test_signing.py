@@ -125,3 +125,11 @@ def test_package_reproduces_the_signing_vectors() -> None:
             lifetime=(case["expiresAt"] - case["validFrom"]) / 10**6,
         )
         assert actual.id == case["id"]
+
+
+def test_valid_from_increases_across_signers_of_one_key() -> None:
+    key = jonquil.SigningKey.generate_random()
+    signers = [jonquil.Signer(key, "ab" * 32) for _ in range(2)]
+    operation = jonquil.Transfer(to=key.address, amount=1)
+    times = [signer.sign_operation(operation).valid_from_us for signer in signers * 100]
+    assert times == sorted(set(times))

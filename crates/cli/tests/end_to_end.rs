@@ -90,6 +90,25 @@ fn trade_key_sends_batches_until_it_is_revoked() {
 }
 
 #[test]
+fn valid_from_increases_across_commands_after_the_clock_steps_back() {
+    let Cluster { workspace, localnet } = &start_cluster();
+    let directory = tempfile::tempdir().unwrap();
+    let last_valid_from = Timestamp::read_system_clock().0 + 100_000_000;
+    let path = directory.path().join(format!("{}.valid_from", localnet.get_genesis().compute_chain_id()));
+    std::fs::write(path, last_valid_from.to_string()).unwrap();
+    for expected in [last_valid_from + 1, last_valid_from + 2] {
+        let arguments =
+            format!("tx cancel-all --account 0 --sign-only --state-dir {}", directory.path().display());
+        let bytes =
+            BASE64_STANDARD.decode(workspace.run_json(&arguments)["transaction"].as_str().unwrap()).unwrap();
+        assert_eq!(
+            jonquil_types::Transaction::from_bytes(&bytes).unwrap().get_window().valid_from.0,
+            expected
+        );
+    }
+}
+
+#[test]
 fn bad_input_is_refused_and_changes_nothing() {
     let Cluster { workspace, localnet } = &start_cluster();
     let transfer = "tx transfer --account 500 --to 501 --amount 7";

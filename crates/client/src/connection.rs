@@ -83,10 +83,13 @@ impl Connection {
             .max_response_size(MAX_RESPONSE_BYTES)
             .build_with_stream(url, stream)
             .await?;
-        let bulk_timeout = (purpose == Purpose::Bulk).then(|| config.request_timeout * BULK_TIMEOUT_FACTOR);
+        let bulk_timeout =
+            (purpose == Purpose::Bulk).then(|| config.request_timeout.saturating_mul(BULK_TIMEOUT_FACTOR));
         let max_transfer_time = TRANSFER_INTERVAL * (MAX_RESPONSE_BYTES / MIN_TRANSFER_BYTES as u32);
         let client = json_rpc::Client::builder()
-            .request_timeout(bulk_timeout.map_or(config.request_timeout, |time| time + max_transfer_time))
+            .request_timeout(
+                bulk_timeout.map_or(config.request_timeout, |time| time.saturating_add(max_transfer_time)),
+            )
             .max_concurrent_requests(MAX_QUEUED_CALLS)
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
             .build_with_tokio(sender, receiver);

@@ -50,7 +50,7 @@ pub enum Reply<C = Confirmation> {
 /// `C` is a verified confirmation, which the router only passes on.
 #[derive(Debug)]
 pub enum Event<C = Confirmation> {
-    /// The router ignores a transaction that it is already submitting.
+    /// An unresolved transaction stays in its stream. Another route sends it once.
     Submitted {
         route: RouteId,
         transaction: Transaction,
@@ -185,7 +185,15 @@ impl<C> Router<C> {
         self.next_tick_at.get_or_insert(time + TICK_INTERVAL);
         match event {
             Event::Submitted { route, transaction } => {
-                self.streams.add_transaction(route, transaction, &mut self.routes, now);
+                if let Some(attempt) = self.streams.add_parallel_attempt(route, transaction.get_id()) {
+                    let endpoint = self.routes.get_active(route);
+                    self.start_call(
+                        Call { endpoint, attempts: vec![attempt], checked_endpoint: None },
+                        vec![transaction],
+                    );
+                } else {
+                    self.streams.add_transaction(route, transaction, &mut self.routes, now);
+                }
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
             Event::Certified { endpoint, height, confirmations } => {

@@ -22,6 +22,8 @@ const CHECKS_PER_TIMEOUT: u32 = 4;
 /// A loss outweighs this many confirmations, so a node that drops more than 1% is suspended.
 const LOSS_WEIGHT: usize = 100;
 const SUSPENSION_SCORE: usize = 3 * LOSS_WEIGHT;
+/// The heights by which a confirmation may trail the best endpoint.
+const MAX_CONFIRMATION_LAG: u64 = 16;
 
 #[derive(Clone, Default)]
 struct Record {
@@ -116,8 +118,12 @@ impl OverdueChecks {
         };
         let is_lost = |reply: &&Reply<C>| match reply {
             Reply::Pending { was_pending } => !was_pending,
-            // The confirmation of a height that the endpoint has not passed may be on its way.
-            Reply::Confirmed(height, _) => *height < routes.get_height(endpoint) || call.endpoint == endpoint,
+            // The confirmation of a recent height that the endpoint has not passed may be on its way.
+            Reply::Confirmed(height, _) => {
+                let passed_height =
+                    routes.get_height(endpoint).max(routes.get_best_height() - MAX_CONFIRMATION_LAG);
+                *height < passed_height || call.endpoint == endpoint
+            }
             Reply::Failed(_) => false,
         };
         let record = &mut self.records[endpoint];

@@ -103,6 +103,10 @@ impl Routes {
         self.endpoints[endpoint].height
     }
 
+    pub fn get_best_height(&self) -> Height {
+        self.best_height
+    }
+
     pub fn is_available(&self, endpoint: EndpointIndex) -> bool {
         self.endpoints[endpoint].suspension.is_none()
     }

@@ -169,3 +169,20 @@ async fn a_node_whose_transactions_spread_but_commit_late_is_not_avoided() {
     });
     tokio::time::timeout(Duration::from_secs(10), reuse).await.unwrap();
 }
+
+#[tokio::test]
+async fn each_view_sends_a_transaction_that_is_submitted_through_several() {
+    let chain = Chain::new(4);
+    let (dropping, healthy) = (chain.start_node().await, chain.start_node().await);
+    dropping.backend.behavior.lock().drops_submissions = true;
+    chain.start_producing(Duration::from_millis(20));
+    let client = chain.build_client(&[dropping.get_endpoint(), healthy.get_endpoint()]);
+    for indexes in [[0, 1], [1, 0]] {
+        let transaction = chain.sign_transfer(1);
+        for outcome in
+            indexes.map(|index| client.with_endpoint_order(&[index]).submit_transaction(transaction.clone()))
+        {
+            expect_confirmed(outcome.await);
+        }
+    }
+}

@@ -34,6 +34,13 @@ impl<C> Streams<C> {
         }
     }
 
+    /// Returns an attempt beside the current one, if the transaction `id` is unresolved on another route than `route`.
+    pub fn add_parallel_attempt(&mut self, route: RouteId, id: TransactionId) -> Option<Attempt> {
+        self.entries.get_mut(&id).filter(|entry| entry.route != route)?.record_send();
+        self.last_number += 1;
+        Some(Attempt { id, number: self.last_number })
+    }
+
     pub(super) fn schedule_flush(&mut self, endpoint: EndpointIndex, earliest: MonotonicTime) {
         let send_time = self.outboxes[endpoint].get_send_time();
         self.flush_times.set_time(endpoint, send_time.map(|time| time.max(earliest)));
