@@ -28,6 +28,8 @@ use crate::{ClientConfig, ClientError};
 const MAX_QUEUED_CALLS: usize = 4096;
 /// A longer backlog ends the subscription. That of confirmations ends the connection, and a stream resumes.
 pub(crate) const MAX_QUEUED_NOTIFICATIONS: usize = 256;
+/// The transport needs one timeout for all calls. Each kind of call has a shorter one of its own.
+const TRANSPORT_TIMEOUT: Duration = Duration::from_secs(86_400);
 /// A node may take this many times `request_timeout` to build the answer to a bulk read.
 const BULK_TIMEOUT_FACTOR: u32 = 8;
 /// A large message is arriving while the connection receives `MIN_TRANSFER_BYTES` in each such interval.
@@ -46,8 +48,8 @@ pub(crate) type ConnectError = Box<dyn std::error::Error + Send + Sync>;
 pub(crate) struct Connection {
     client: json_rpc::Client,
     endpoint_name: String,
-    /// Replaces the timeout of `client` on a bulk connection.
-    bulk_timeout: Option<Duration>,
+    purpose: Purpose,
+    request_timeout: Duration,
     /// The `sequence` of the next `sendTransactions` call.
     pub next_sequence: AtomicU64,
     received_bytes: Arc<AtomicU64>,
@@ -83,13 +85,9 @@ impl Connection {
             .max_response_size(MAX_RESPONSE_BYTES)
             .build_with_stream(url, stream)
             .await?;
-        let bulk_timeout =
-            (purpose == Purpose::Bulk).then(|| config.request_timeout.saturating_mul(BULK_TIMEOUT_FACTOR));
-        let max_transfer_time = TRANSFER_INTERVAL * (MAX_RESPONSE_BYTES / MIN_TRANSFER_BYTES as u32);
+        let request_timeout = config.request_timeout;
         let client = json_rpc::Client::builder()
-            .request_timeout(
-                bulk_timeout.map_or(config.request_timeout, |time| time.saturating_add(max_transfer_time)),
-            )
+            .request_timeout(TRANSPORT_TIMEOUT)
             .max_concurrent_requests(MAX_QUEUED_CALLS)
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
             .build_with_tokio(sender, receiver);
@@ -97,7 +95,8 @@ impl Connection {
         let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await?;
         let connection = Self {
             client,
-            bulk_timeout,
+            purpose,
+            request_timeout,
             endpoint_name: endpoint_name.to_owned(),
             next_sequence: 0.into(),
             received_bytes,
@@ -114,15 +113,28 @@ impl Connection {
         method: &str,
         parameters: impl Serialize + Send,
     ) -> Result<R, ClientError> {
-        let mut request = pin!(self.client.request(method, NamedParameters(parameters)));
-        let result = match self.bulk_timeout {
-            None => Some(request.await),
-            Some(bulk_timeout) => match timeout(bulk_timeout, &mut request).await.ok() {
-                None => self.wait_for_transfer(request).await,
-                result => result,
-            },
+        let mut answer = pin!(self.call_without_timeout(method, parameters));
+        let factor = if self.purpose == Purpose::Bulk { BULK_TIMEOUT_FACTOR } else { 1 };
+        let result = match timeout(self.request_timeout.saturating_mul(factor), &mut answer).await.ok() {
+            None if self.purpose == Purpose::Bulk => self.wait_for_transfer(answer).await,
+            result => result,
         };
-        result.unwrap_or(Err(json_rpc::Error::RequestTimeout)).map_err(|error| self.convert_error(error))
+        result.unwrap_or_else(|| Err(self.build_timeout_error()))
+    }
+
+    pub async fn call_without_timeout<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        parameters: impl Serialize + Send,
+    ) -> Result<R, ClientError> {
+        self.client
+            .request(method, NamedParameters(parameters))
+            .await
+            .map_err(|error| self.convert_error(error))
+    }
+
+    pub fn build_timeout_error(&self) -> ClientError {
+        self.convert_error(json_rpc::Error::RequestTimeout)
     }
 
     /// Awaits `message` for as long as the connection receives at the rate of a large transfer.
@@ -142,7 +154,8 @@ impl Connection {
         SubscriptionMethods { subscribe, unsubscribe, .. }: SubscriptionMethods,
         parameters: impl Serialize + Send,
     ) -> Result<Subscription<Notification>, ClientError> {
-        let result = self.client.subscribe(subscribe, NamedParameters(parameters), unsubscribe).await;
+        let answer = self.client.subscribe(subscribe, NamedParameters(parameters), unsubscribe);
+        let result = timeout(self.request_timeout, answer).await.map_err(|_| self.build_timeout_error())?;
         result.map_err(|error| self.convert_error(error))
     }
 

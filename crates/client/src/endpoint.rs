@@ -1,7 +1,9 @@
 //! One node as the client sees it: two lazy connections, and the calls that the router asks for.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 
+use futures_util::FutureExt;
 use jonquil_api::{
     Base64, BlockDetail, GetBlockParameters, NodeStatus, SendTransactionsParameters, SubmissionResult,
     methods,
@@ -10,7 +12,7 @@ use jonquil_types::{Height, Transaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Context;
 use crate::connection::{Connection, Purpose, receive_confirmations};
@@ -21,6 +23,9 @@ use crate::{ClientError, Confirmation, TransactionLookup, VerificationError, Ver
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
 const MAX_CONCURRENT_READS: usize = 1024;
+/// Replies and confirmations are still taken for this many times `request_timeout` after a timeout. Without them, an
+/// overload would leave transactions in doubt until their windows end.
+const LINGER_FACTOR: u32 = 4;
 
 pub(crate) struct EndpointState {
     connector: Connector,
@@ -114,15 +119,29 @@ impl Endpoint {
     ) -> Result<R, ClientError> {
         let (sent_at, byte_count) = (Instant::now(), connection.get_received_bytes());
         let result = connection.call_method(method, parameters).await;
-        if let Err(ClientError::NoResponse { .. }) = result {
-            // A node that still sends is overloaded, and a new connection would cost it more than the call.
-            let is_timeout = sent_at.elapsed() >= self.context.config.request_timeout;
-            if !is_timeout || connection.get_received_bytes() == byte_count {
-                self.close_connection(&Arc::downgrade(connection));
-            }
+        result.inspect_err(|error| self.handle_call_error(error, connection, sent_at, byte_count))
+    }
+
+    /// `byte_count` is what `connection` had received at `sent_at`.
+    fn handle_call_error(
+        &self,
+        error: &ClientError,
+        connection: &Arc<Connection>,
+        sent_at: Instant,
+        byte_count: u64,
+    ) {
+        let ClientError::NoResponse { .. } = error else { return };
+        let request_timeout = self.context.config.request_timeout;
+        // A node that still sends is overloaded, and a new connection would cost it more than the call.
+        let is_overloaded =
+            sent_at.elapsed() >= request_timeout && connection.get_received_bytes() > byte_count;
+        if !is_overloaded && self.get_state().connector.is_open(connection) {
+            self.close_connection(&Arc::downgrade(connection));
+            let connection = connection.clone();
+            tokio::spawn(sleep(request_timeout.saturating_mul(LINGER_FACTOR)).map(|()| drop(connection)));
+        } else if is_overloaded {
             self.report_fault(Fault::Unresponsive);
         }
-        result
     }
 
     /// Returns the verified header of the latest block of the node, at whatever height.
@@ -152,8 +171,18 @@ impl Endpoint {
     ) -> Result<Vec<Reply>, ClientError> {
         let encoded = transactions.iter().map(|item| Base64::from_bytes(item.as_bytes())).collect();
         let parameters = SendTransactionsParameters { transactions: encoded, sequence: Some(sequence) };
-        let results: Vec<SubmissionResult> =
-            self.call_on_connection(connection, methods::SEND_TRANSACTIONS, parameters).await?;
+        let (sent_at, byte_count) = (Instant::now(), connection.get_received_bytes());
+        let handle_error = |error: &_| self.handle_call_error(error, connection, sent_at, byte_count);
+        let mut answer = pin!(connection.call_without_timeout(methods::SEND_TRANSACTIONS, parameters));
+        let request_timeout = self.context.config.request_timeout;
+        let results: Vec<SubmissionResult> = match timeout(request_timeout, &mut answer).await {
+            Ok(result) => result.inspect_err(handle_error)?,
+            Err(_) => {
+                let error = connection.build_timeout_error();
+                handle_error(&error);
+                timeout(request_timeout.saturating_mul(LINGER_FACTOR), answer).await.unwrap_or(Err(error))?
+            }
+        };
         if results.len() != transactions.len() {
             return Err(self.reject_answer(VerificationError::WrongSubject("another number of results")));
         }

@@ -191,7 +191,11 @@ fn default_rate_is_bound_only_by_the_slower_of_the_peer_and_the_worker() {
     let initial_count = harness.get_progress().0;
     harness.run_for(10);
     let expected_count = 10_000 / ROUND_TRIP_TIME.max(STORE_DURATION).as_millis() as u64;
-    assert!((initial_count - harness.get_progress().0).abs_diff(expected_count) <= 1, "{:?}", harness.get_progress());
+    assert!(
+        (initial_count - harness.get_progress().0).abs_diff(expected_count) <= 1,
+        "{:?}",
+        harness.get_progress()
+    );
 }
 
 #[test]

@@ -186,3 +186,20 @@ async fn each_view_sends_a_transaction_that_is_submitted_through_several() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_that_arrives_after_the_timeout_still_answers_the_submission() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().phase = NodePhase::Stalled;
+    let config = ClientConfig::default();
+    let delay = parking_lot::Mutex::new(config.request_timeout * 3 / 2);
+    let delay_first_reply = move |result: &mut Value| {
+        let delay = if result.is_array() { std::mem::take(&mut *delay.lock()) } else { Duration::ZERO };
+        tokio::task::block_in_place(|| std::thread::sleep(delay));
+    };
+    let endpoint = start_proxy(node.get_endpoint(), |_| (), delay_first_reply).await;
+    let client = Client::new(&chain.genesis, &[endpoint], config).unwrap();
+    let outcome = client.submit_transaction(chain.sign_transfer(1)).await;
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+}
