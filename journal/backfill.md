@@ -37,7 +37,7 @@ The cost of this simplicity is that the blocks which came with the snapshot are 
 - The roots do not cover bytes after the last receipt, nor an empty topic 0. A client ignores them, but a validator would have stored
   and served them. Both now use one check that rejects them.
 
-## Cost
+## Cost of the first design
 
 Four validators on one shared 32-core machine with emulated latency, 100,000 accounts and 20,000 tx/s. After 150 s one validator lost
 its data and restored a snapshot at height 1,024. Six runs of 15 s followed, alternately with `backfill_bytes_per_second = 1` and the
@@ -63,7 +63,64 @@ The first test on real processes restored no snapshot: block sync continues whil
 chain first. A fixed payment height of 480 passed on a busy machine and failed on an idle one. The test now repeats a payment
 and the loss of a disk until a backfilled segment has that payment, and at the end every validator must prove every payment.
 
+## Second design: readiness, speed and repair
+
+Replacing four disks in turn, each after `/readyz`, erased 45,000 of 60,001 confirmed transactions: `/readyz` knew nothing of the
+backfill or of the vote bounds. Gating it was not enough. The wait was two days per TB, a height that no peer had blocked all lower
+ones, a commit above 128 MiB ended the backfill, and damage needed an operator.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Readiness when no connected peer has a height | Ready | Loses the block if its only holder is rebooting and is wiped next |
+| | Ready once a quorum has denied it | The same: the holder can be outside the quorum |
+| | Ready once every validator has denied it | One dead or Byzantine validator keeps all others unready for ever |
+| | **That, or all but `f` after 10 minutes** | The two cases differ only in their duration, so a timeout is unavoidable |
+| Load balancers | Keep using `/readyz` | A backfilling node serves current requests well, and one lost height would remove every node at once |
+| | **`/healthz` keeps the earlier verdict** | A follower without `archive` is nobody's last copy, so its `/readyz` is unchanged too |
+| Passing an unavailable range | One request per height | A pruned range has millions |
+| | **A denial names the peer's next height** | A peer that then denies that height has failed, or it could force one request per height |
+| Finding damage | Only in reads | Nobody reads old blocks until a peer needs the last copy |
+| | Before a node is ready | Every restart would read the whole log |
+| | **A set of available heights that any failed read updates, and a scrub at 8 MB/s** | It replaces `recover blocks`. A replaced disk needs no scrub, since all of it was just verified |
+| Serving a large page | Cache its bytes | 134 MiB for each requester |
+| | **Cache its file offsets** | Checksums are verified once, in chunks, and nothing is decoded |
+| A false page size | Only a fixed limit | Any Byzantine peer could make the node buffer that much |
+| | **Also ask every peer when it is above 32 MiB, and take the smallest** | Costs one part per peer for such a commit. The fixed limit matters only where no honest peer has the height |
+| Serving rate | Unlimited at low priority | The uplink and the disk have no priorities, and a Byzantine requester would fill both |
+| | **48 MB/s per serving node, with the requester using its fast peers in turn** | |
+
+The fixed limit follows from the first rules version. A 16 MiB body buys at most one free step per 8.8 bytes, so under 2 million
+steps with the block's own. A step yields at most 240 bytes: a fill, a trade, a level change and a trader. With the body that is
+about 490 MiB, and the limit is 640.
+
+### Rate
+
+Four validators with 100,000 accounts and 20,000 tx/s offered. One lost its disk three times in a row. The time runs from the
+restore to the end of a backfill of 130 to 460 MB, so it includes catching up. Other work kept the 32 cores oversubscribed, which
+is the worst case for threads at nice 10; the figures are noisy, and the variants did not run alternately.
+
+| Round trip to the peers | Variant | MB/s | Load average |
+|---|---|---|---|
+| Loopback | A request after each stored page | 38, 33, 46 | 27 to 32 |
+| | **Prefetch during the store** | 53, 16, 25 | 49 to 70 |
+| 64 to 148 ms, emulated | A request after each stored page | 8, 12, 15; 22, 15, 13 | 50 to 53; 25 to 46 |
+| | **Prefetch during the store** | 12, 25, 19; 12, 20, 24; 23, 25, 33 | 47 to 51; 59 to 73; 41 to 53 |
+
+From the first request on, the last three runs had 29, 41 and 36 MB/s. The worker takes 8 ms of CPU time per MB, so one idle core
+bounds the rate at 120 MB/s. An idle machine and the effect on confirm latency were not measured.
+
+A commit of 662,500 fills (129 MiB), written by the released binary, was backfilled by a restored validator, and again after its
+segment file was deleted under the running node.
+
+### What failed
+
+The first test of a repair restarted the node afterwards, and the node came up at a lower height. The damage was in the active
+segment, which a start scans only up to its first bad record. The writer now seals that segment as soon as a read of it fails.
+
 ## Open
 
-A height that no peer has stops the backfill, although peers may have lower ones. Only validators are sources, so an archive
-follower cannot refill the validators. Damage inside a segment still needs `recover blocks`.
+- Validators fetch only from validators, so an archive follower cannot refill them.
+- The index grows downward only as far as the first height that no peer has. Lower blocks can be read by height, but a lookup by
+  transaction ID answers `HistoryPruned`.
+- A block whose receipts no peer has is not copied.
+- A damaged segment stays on the disk beside its replacement until retention removes it.
