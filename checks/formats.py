@@ -21,6 +21,7 @@ Json = Any
 BECH32M_CONSTANT = 0x2BC830A3
 MICROSECONDS_BY_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
 FRAGMENT_LENGTH = 64
+RULES_VERSION_INDEX = 0xFFFF
 HEADER_LAYOUT = "<QIH32sQII32s32s"
 HEADER_BYTES = struct.calcsize(HEADER_LAYOUT)
 
@@ -169,6 +170,22 @@ def verify_certified_header(committee: Committee, encoded: str) -> Commit:
     height, _, _, parent_id, time, count, _, fragments_hash, _ = struct.unpack(HEADER_LAYOUT, header)
     block_id = hash_value("header", header)
     return Commit(height, block_id, parent_id, time, count, fragments_hash, *struct.unpack("32s" * 3, result))
+
+
+def verify_rules_version(commit: Commit, contents: str) -> int | None:
+    """Returns the version of a block's execution rules, or None if the block changes the validators."""
+    reader = Reader(b64decode(contents))
+    header = reader.read(HEADER_BYTES)
+    require_valid(hash_value("header", header) == commit.block_id, "the contents are of another block")
+    if reader.read_integer("B"):
+        read_vote(reader)
+        reader.read(struct.calcsize("<H64s") * reader.read_integer())
+    entries = [reader.read_fields("<HHBQB") for _ in range(reader.read_integer())]
+    metadata_hash = hash_value("metadata", reader.getvalue()[HEADER_BYTES : reader.tell()])
+    if reader.read_integer("B"):
+        return None
+    require_valid(header[-32:] == metadata_hash, "the metadata does not match the header")
+    return int(entries[-1][1]) if entries and entries[-1][0] == RULES_VERSION_INDEX else 1
 
 
 def verify_evidence(committee: Committee, encoded: str) -> int:

@@ -1,0 +1,323 @@
+"""Upgrades a chain from one binary to another, by the procedure of docs/operations.md.
+
+The old binary sets the chain up, writes it with fees, orders and a validator set change, and stays the client
+throughout. Every node listens on loopback only.
+"""
+
+import argparse
+import json
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from http.client import HTTPConnection
+from pathlib import Path
+
+from formats import Json, build_committee, verify_certified_header, verify_rules_version
+from validator_sets import verify_change_proof
+
+HOST = "127.0.0.1"
+TIMEOUT_SECONDS = 120
+ACCOUNTS = ("alice", "bob", "fees")
+FEE = 3
+HALT_DISTANCE = 600
+"""The blocks in which every node restarts once to set `halt_height`."""
+
+
+def require_equal(description: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise SystemExit(f"FAILED: {description}: expected {expected!r:.2000}, found {actual!r:.2000}")
+    print(f"ok: {description}", flush=True)
+
+
+def allocate_ports(port_count: int) -> list[int]:
+    with ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server((HOST, 0))) for _ in range(port_count)]
+        return [listener.getsockname()[1] for listener in listeners]
+
+
+@dataclass
+class Node:
+    home: Path
+    peer_port: int
+    feed_port: int
+    rpc_port: int
+    monitoring_port: int
+    process: subprocess.Popen[bytes] | None = None
+
+    def start_process(self, binary: Path) -> None:
+        with (self.home / "node.log").open("ab") as log:
+            self.process = subprocess.Popen([binary, "node", "--home", self.home], stdout=log, stderr=log)
+
+    def stop_process(self) -> None:
+        if self.process:
+            self.process.terminate()
+            self.process.wait(TIMEOUT_SECONDS)
+
+    def edit_config(self, edit: Callable[[str], str]) -> None:
+        path = self.home / "config.toml"
+        path.write_text(edit(path.read_text()))
+
+    def call_method(self, method: str, **parameters: Json) -> Json:
+        request = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})
+        with closing(HTTPConnection(HOST, self.rpc_port, TIMEOUT_SECONDS)) as connection:
+            connection.request("POST", "/", request, {"Content-Type": "application/json"})
+            response = json.load(connection.getresponse())
+        if "error" in response:
+            raise SystemExit(f"FAILED: {method} {parameters} on {self.home.name}: {response['error']}")
+        return response["result"]
+
+    def fetch_readiness(self) -> str:
+        with closing(HTTPConnection(HOST, self.monitoring_port, TIMEOUT_SECONDS)) as connection:
+            try:
+                connection.request("GET", "/readyz")
+                return connection.getresponse().read().decode()
+            except ConnectionError as error:
+                return str(error)
+
+    def wait_for_readiness(self, expected: str) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not (readiness := self.fetch_readiness()).startswith(expected):
+            if time.monotonic() > deadline or (self.process and self.process.poll() is not None):
+                log = (self.home / "node.log").read_text()[-2000:]
+                raise SystemExit(f"FAILED: {self.home.name} is {readiness!r}, expected {expected}\n{log}")
+            time.sleep(0.05)
+
+
+class Chain:
+    def __init__(self, old_binary: Path, directory: Path) -> None:
+        self.old_binary, self.directory = old_binary, directory
+        names = [*(f"validator-{index}" for index in range(5)), "follower", "archive"]
+        ports = allocate_ports(4 * len(names))
+        self.nodes = [
+            Node(directory / name, ports.pop(), ports.pop(), ports.pop(), ports.pop()) for name in names
+        ]
+        *self.validators, self.follower, self.archive = self.nodes
+        # The set change replaces validator 0 with validator 4.
+        self.upgraded_nodes = [*self.validators[1:], self.follower]
+        self.addresses: dict[str, str] = {}
+        self.transaction_ids: list[str] = []
+
+    def run_command(self, arguments: str, allows_failure: bool = False) -> subprocess.CompletedProcess[str]:
+        command = [str(self.old_binary), *arguments.split()]
+        result = subprocess.run(
+            command, cwd=self.directory, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+        )
+        if result.returncode and not allows_failure:
+            raise SystemExit(f"FAILED: jonquil {arguments}\n{result.stdout}{result.stderr}")
+        return result
+
+    def run_client(self, arguments: str, node: Node, allows_failure: bool = False) -> Json:
+        """Each call starts from the genesis, and so verifies the change proofs too."""
+        with tempfile.TemporaryDirectory() as state_directory:
+            options = f"--genesis genesis/genesis.json --state-dir {state_directory} --json"
+            command = f"{arguments} {options} --endpoints {HOST}:{node.rpc_port}"
+            return json.loads(self.run_command(command, allows_failure).stdout)
+
+    def send_transaction(self, arguments: str, allows_failure: bool = False) -> Json:
+        result = self.run_client(f"tx {arguments}", self.follower, allows_failure)
+        self.transaction_ids.append(result["id"])
+        return result["receipt"]
+
+    def create_homes(self) -> None:
+        upstreams = ",".join(f"{HOST}:{node.feed_port}" for node in self.validators[1:3])
+        for node in self.nodes:
+            name, peer_address = node.home.name, f"{HOST}:{node.peer_port}"
+            role = f"--name {name} --region europe --peer-address {peer_address} --peer-listen {peer_address}"
+            role = role if node in self.validators else f"--follower --upstreams {upstreams}"
+            self.run_command(
+                f"init --home {name} {role} --feed-listen {HOST}:{node.feed_port} "
+                f"--rpc-listen {HOST}:{node.rpc_port} --monitoring-listen {HOST}:{node.monitoring_port}"
+            )
+        self.addresses = {
+            name: self.run_command(f"keys generate {name}.key").stdout.strip() for name in ACCOUNTS
+        }
+        (self.directory / "chain.toml").write_text(
+            'chain_name = "upgrade"\nblock_interval = "50ms"\nasset_count = 2\nmarket_count = 1\n'
+            f'fee = {FEE}\nfee_account = "{self.addresses["fees"]}"\n'
+        )
+        rows = [f"{self.addresses[name]},{asset},100000" for name in ACCOUNTS[:2] for asset in (0, 1)]
+        (self.directory / "balances.csv").write_text("\n".join(["address,asset,amount", *rows]))
+        records = " ".join(f"{node.home.name}/validator.json" for node in self.validators[:4])
+        self.run_command(
+            f"genesis assemble --parameters chain.toml --allocations balances.csv --records {records}"
+        )
+        for node in self.nodes:
+            self.run_command(f"genesis install --home {node.home.name} --from genesis")
+        # These nodes start from a checkpoint of the old binary, and the others replay from the genesis.
+        for node in self.validators[2:4]:
+            node.edit_config(lambda text: text + "\n[storage]\ncheckpoint_interval = 64\n")
+        self.archive.edit_config(lambda text: text.replace("[follower]", "[follower]\narchive = true"))
+
+    def change_validators(self, arguments: str, signers: list[Node]) -> None:
+        self.run_client(f"validators propose {arguments} --output change.json", signers[0])
+        names = [node.home.name for node in signers]
+        for name in names:
+            self.run_command(
+                f"validators sign change.json --key {name}/validator.key --output {name}.approval"
+            )
+        approvals = " ".join(f"{name}.approval" for name in names)
+        self.run_client(f"validators submit change.json {approvals}", signers[0])
+
+    def send_operations(self, order_id: int) -> None:
+        """Uses the order IDs from `order_id` on, and leaves order `order_id + 1` of Alice partly filled."""
+        alice, bob = "--key alice.key --market 0", "--key bob.key --market 0"
+        self.send_transaction(
+            f"transfer --key alice.key --to {self.addresses['bob']} --amount 70 --memo rent"
+        )
+        self.send_transaction(f"place {alice} --order-id {order_id} --side sell --price 12 --quantity 5")
+        self.send_transaction(
+            f"replace {alice} --order-id {order_id} --new-order-id {order_id + 1} --price 10 --quantity 5"
+        )
+        self.send_transaction(f"place {bob} --order-id {order_id} --side buy --price 10 --quantity 2")
+        self.send_transaction(f"place {bob} --order-id {order_id + 1} --side buy --price 5 --quantity 2")
+        self.send_transaction(f"cancel-all {bob}")
+        overdraft = f"transfer --key bob.key --to {self.addresses['alice']} --amount 999999999"
+        self.send_transaction(overdraft, allows_failure=True)
+
+    def rests_after_early_cancel(self, order_id: int) -> bool:
+        """Commits a cancel before the order that was signed earlier. The rules versions differ here."""
+        order = f"--key bob.key --market 0 --order-id {order_id}"
+        signed = self.run_client(
+            f"tx place {order} --side buy --price 1 --quantity 1 --sign-only", self.follower
+        )
+        self.send_transaction(f"cancel {order}", allows_failure=True)
+        self.send_transaction(f"submit {signed['transaction']}", allows_failure=True)
+        orders = self.run_client(f"query orders {self.addresses['bob']}", self.follower)["orders"]
+        return any(int(item["orderId"]) == order_id for item in orders)
+
+    def query_state(self, node: Node) -> dict[str, Json]:
+        """Returns the verified balances, orders, histories and receipts, without the heights of the answers."""
+        queries = [
+            f"{kind} {address}"
+            for kind in ("account", "orders", "history")
+            for address in self.addresses.values()
+        ]
+        queries += ["book 0", *(f"transaction {transaction_id}" for transaction_id in self.transaction_ids)]
+        answers = {query: self.run_client(f"query {query}", node) for query in queries}
+        ignored_members = dict.fromkeys(["height", "time", "outdated"])
+        return {query: answer | ignored_members for query, answer in answers.items()}
+
+    def verify_rules_versions(self, blocks: list[Json]) -> list[int | None]:
+        committee = build_committee(json.loads((self.directory / "genesis/genesis.json").read_text()))
+        proofs, versions = iter(self.archive.call_method("getValidatorChanges", fromEpoch=0)["proofs"]), []
+        for block in blocks:
+            commit = verify_certified_header(committee, block["certifiedHeader"])
+            versions.append(verify_rules_version(commit, block["contents"]))
+            if versions[-1] is None:
+                committee = verify_change_proof(committee, next(proofs)).next_committee
+        return versions
+
+
+def fetch_blocks(node: Node, last_height: int) -> list[Json]:
+    return [
+        node.call_method("getBlock", height=height, detail="full") for height in range(1, last_height + 1)
+    ]
+
+
+def fetch_contents(node: Node, last_height: int) -> list[str]:
+    """Returns the encoding of each block with its receipts and events."""
+    return [block["contents"] for block in fetch_blocks(node, last_height)]
+
+
+def start_nodes(nodes: list[Node], binary: Path, expected_readiness: str) -> None:
+    for node in nodes:
+        node.stop_process()
+        node.start_process(binary)
+    for node in nodes:
+        node.wait_for_readiness(expected_readiness)
+
+
+def write_old_chain(chain: Chain) -> None:
+    chain.create_homes()
+    start_nodes([*chain.validators[:4], chain.follower], chain.old_binary, "ok")
+    chain.send_operations(order_id=10)
+    chain.change_validators("--remove validator-0 --add validator-4/validator.json", chain.validators[1:4])
+    start_nodes(chain.validators[4:], chain.old_binary, "ok")
+    chain.validators[0].stop_process()
+    chain.send_operations(order_id=20)
+    require_equal(
+        "under rules 1, an order rests after an early cancel", chain.rests_after_early_cancel(30), True
+    )
+
+
+def halt_chain(chain: Chain) -> int:
+    halt_height = int(chain.follower.call_method("getStatus")["height"]) + HALT_DISTANCE
+    for node in chain.upgraded_nodes:
+        node.edit_config(lambda text: text + f"\n[engine]\nhalt_height = {halt_height}\n")
+        start_nodes([node], chain.old_binary, "ok")
+    for node in chain.upgraded_nodes:
+        node.wait_for_readiness("halted")
+    return halt_height
+
+
+def continue_chain(chain: Chain) -> None:
+    receipt = chain.send_transaction(
+        "place --key bob.key --market 0 --order-id 40 --side buy --price 10 --quantity 3"
+    )
+    require_equal(
+        "an order fills the old orders", [fill["quantity"] for fill in receipt["fills"]], ["1", "2"]
+    )
+    chain.send_transaction("cancel --key alice.key --market 0 --order-id 21")
+    chain.send_operations(order_id=50)
+    require_equal("under rules 2, an early cancel voids its order", chain.rests_after_early_cancel(60), False)
+    chain.change_validators("--remove validator-3", chain.validators[1:4])
+    balances = chain.run_client(f"query account {chain.addresses['fees']}", chain.follower)["balances"]
+    require_equal("each transaction paid its fee", int(balances[0]["free"]), FEE * len(chain.transaction_ids))
+
+
+def replay_chain(chain: Chain, new_binary: Path, halt_height: int) -> None:
+    last_height = chain.follower.call_method("getStatus")["height"]
+    start_nodes([chain.archive], new_binary, "ok")
+    counters = chain.archive.call_method("getStatus")["counters"]
+    require_equal("the archive follower restores no snapshot", counters["restored_snapshots"], 0)
+    blocks = fetch_blocks(chain.archive, last_height)
+    contents = [block["contents"] for block in blocks]
+    require_equal("it computes every receipt again", contents, fetch_contents(chain.follower, last_height))
+    require_equal(
+        "the old client verifies it", chain.query_state(chain.archive), chain.query_state(chain.follower)
+    )
+    versions = chain.verify_rules_versions(blocks)
+    actual = [set(part) - {None} for part in (versions[:halt_height], versions[halt_height:])]
+    require_equal("the rules version rises after the halt height", actual, [{1}, {2}])
+
+
+def check_upgrade(chain: Chain, new_binary: Path) -> None:
+    write_old_chain(chain)
+    halt_height = halt_chain(chain)
+    state, contents = chain.query_state(chain.follower), fetch_contents(chain.follower, halt_height)
+    for node in chain.upgraded_nodes:
+        node.edit_config(lambda text: text.replace(f"halt_height = {halt_height}\n", ""))
+    start_nodes(chain.upgraded_nodes, new_binary, "ok")
+    for node in chain.upgraded_nodes:
+        name = node.home.name
+        require_equal(f"{name} keeps every block and receipt", fetch_contents(node, halt_height), contents)
+        require_equal(f"the old client verifies the same state on {name}", chain.query_state(node), state)
+    continue_chain(chain)
+    replay_chain(chain, new_binary, halt_height)
+    for node in (chain.follower, chain.validators[1]):
+        node.stop_process()
+        result = chain.run_command(f"node --home {node.home.name}", allows_failure=True)
+        actual = result.returncode, "has format version" in result.stderr
+        require_equal(f"the old binary refuses the data of {node.home.name}", actual, (1, True))
+        start_nodes([node], new_binary, "ok")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old_binary", type=Path, help="a jonquil binary with execution rules version 1")
+    parser.add_argument("new_binary", type=Path)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
+        chain = Chain(arguments.old_binary.resolve(), Path(directory))
+        for node in chain.nodes:
+            stack.callback(node.stop_process)
+        check_upgrade(chain, arguments.new_binary.resolve())
+    print("the upgrade passed")
+
+
+if __name__ == "__main__":
+    main()
