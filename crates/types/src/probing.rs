@@ -66,9 +66,17 @@ impl<T: Cell> Table<T> {
 
     /// Returns the items that have `hash`, each with its index.
     pub fn find_items(&self, hash: u32) -> impl Iterator<Item = (usize, T)> {
-        iter::successors(Some(self.get_home_index(hash)), |index| Some(self.get_next_index(*index)))
-            .map_while(|index| Some((index, *self.cells.get(index).filter(|cell| !cell.is_empty())?)))
-            .filter(move |(_, item)| item.get_hash() == hash)
+        let mut next_index = self.get_home_index(hash);
+        iter::from_fn(move || {
+            loop {
+                let (index, item) =
+                    (next_index, *self.cells.get(next_index).filter(|cell| !cell.is_empty())?);
+                next_index = self.get_next_index(index);
+                if item.get_hash() == hash {
+                    return Some((index, item));
+                }
+            }
+        })
     }
 
     /// The table must not be full.
@@ -84,13 +92,11 @@ impl<T: Cell> Table<T> {
 
     /// Moves later items of the probe sequence back, so that no tombstone is needed.
     pub fn remove_item(&mut self, mut vacant_index: usize) {
-        let cell_count = self.cells.len();
-        let get_distance =
-            |from: usize, to: usize| if from <= to { to - from } else { to + cell_count - from };
         let mut index = self.get_next_index(vacant_index);
         while !self.cells[index].is_empty() {
             let home_index = self.get_home_index(self.cells[index].get_hash());
-            if get_distance(home_index, index) >= get_distance(vacant_index, index) {
+            // The wrapping differences have the same order as the cyclic distances to `index`.
+            if index.wrapping_sub(home_index) >= index.wrapping_sub(vacant_index) {
                 self.cells[vacant_index] = self.cells[index];
                 vacant_index = index;
             }

@@ -110,7 +110,7 @@ pub enum AdmissionError {
     #[error("the account's pending transactions exceed its share of the mempool")]
     AccountLimit,
     #[error(
-        "the payer's free balance of asset 0, less its pending transactions, is below the fee \
+        "the free balance of the payer in asset 0, less its pending transactions, is below the fee \
          (a trade key without a current grant is its own payer)"
     )]
     InsufficientFee,

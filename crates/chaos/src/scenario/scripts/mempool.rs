@@ -107,11 +107,13 @@ pub async fn run_short_id_collisions(run: &mut Run<'_>) -> Result<()> {
 }
 
 pub async fn run_overload(run: &mut Run<'_>) -> Result<()> {
-    // The capacity keeps its default proportion to the pending transactions.
-    let capacity = run.arguments.pending as usize * 13 / 10;
+    // The post-dated capacity keeps its default proportion to the pending transactions. The other transactions get
+    // as much as remains of it, so that a small run fills their capacity too.
+    let pending_count = run.arguments.pending as usize;
+    let capacity = pending_count * 13 / 10;
     for index in 0..run.get_validator_count() {
         run.edit_config(index, |config| {
-            config.engine.mempool.max_transaction_count = capacity;
+            config.engine.mempool.max_transaction_count = capacity - pending_count;
             config.engine.mempool.max_post_dated_count = capacity;
         })?;
     }
