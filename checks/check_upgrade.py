@@ -190,7 +190,7 @@ class Chain:
         return any(int(item["orderId"]) == order_id for item in orders)
 
     def query_state(self, node: Node) -> dict[str, Json]:
-        """Returns the verified balances, orders, histories and receipts, without the heights of the answers."""
+        """Returns the verified balances, orders, histories and receipts, without the current height."""
         queries = [
             f"{kind} {address}"
             for kind in ("account", "orders", "history")
