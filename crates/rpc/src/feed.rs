@@ -1,23 +1,17 @@
-//! The confirmation path: from a commit to the notifications of each connection.
+//! Takes each commit from the node, and passes it to the parts of the server on a thread of its own.
 
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
-use foldhash::HashMap;
-use jonquil_api::ConnectionOptions;
 use jonquil_types::{BlockTimeline, Timestamp};
 
 use crate::CommittedBlock;
-use crate::connection::Connection;
-use crate::limits::{MAX_QUEUED_BLOCKS, MAX_TIMELINES};
+use crate::limits::MAX_QUEUED_BLOCKS;
 use crate::receipts::BlockReceipts;
 use crate::service::Service;
-use crate::tracker::Tracker;
 
 /// In block time.
 const EXPIRY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A connection with split confirmations gets a part as soon as this many of its transactions are found.
-const PART_TRANSACTION_COUNT: usize = 256;
 
 /// Where the node reports what it commits. No method waits for a client or for the disk.
 #[derive(Clone)]
@@ -52,11 +46,7 @@ impl Feed {
 
     pub fn publish_timeline(&self, timeline: BlockTimeline) {
         let Some(service) = self.service.upgrade() else { return };
-        let mut timelines = service.timelines.lock();
-        if timelines.len() == MAX_TIMELINES {
-            timelines.pop_front();
-        }
-        timelines.push_back(timeline);
+        service.telemetry.record_timeline(timeline);
     }
 }
 
@@ -68,7 +58,7 @@ fn dispatch_blocks(service: &Weak<Service>, receiver: &mpsc::Receiver<CommittedB
         dispatch_block(&service, Arc::new(BlockReceipts::new(committed)));
         let time = block.get_header().time;
         if time >= next_sweep_time {
-            service.tracker.expire_transactions(time);
+            service.submissions.expire_transactions(time);
             next_sweep_time = time + EXPIRY_SWEEP_INTERVAL;
         }
     }
@@ -76,58 +66,8 @@ fn dispatch_blocks(service: &Weak<Service>, receiver: &mpsc::Receiver<CommittedB
 
 /// The block is queryable before any client hears of it.
 fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
-    if block.summary.height > *service.dispatched_height.borrow() + 1 {
-        service.tracker.forget_acceptances();
-    }
     // Freed after the notifications are sent.
-    let _evicted =
-        service.recent_blocks.insert_block(block.summary.height, block.estimate_size(), block.clone());
-    let accounts = if service.index.has_accounts() {
-        block.get_accounts().list_keys(Some(&block.output))
-    } else {
-        Vec::new()
-    };
-    service.index.insert_block(block.summary.height, block.summary.time, &block.ids, accounts);
-    send_confirmations(&service.tracker, &block);
-    service.dispatched_height.send_replace(block.summary.height);
-}
-
-fn send_confirmations(tracker: &Tracker, block: &BlockReceipts) {
-    let (mut receivers, mut subscribers) = (HashMap::default(), Vec::new());
-    for (chunk_index, ids) in block.ids.chunks(PART_TRANSACTION_COUNT).enumerate() {
-        tracker.remove_committed(ids, &mut subscribers);
-        for (offset, subscriber) in subscribers.drain(..) {
-            let receiver = receivers.entry(subscriber.as_ptr()).or_insert_with(|| Receiver::new(subscriber));
-            receiver.indexes.push(chunk_index * PART_TRANSACTION_COUNT + offset);
-            if receiver.options.splits_confirmations && receiver.indexes.len() == PART_TRANSACTION_COUNT {
-                receiver.send_part(block);
-            }
-        }
-    }
-    receivers.values_mut().for_each(|receiver| receiver.send_part(block));
-}
-
-/// One connection that has transactions in the block that is being dispatched.
-struct Receiver {
-    connection: Weak<Connection>,
-    options: ConnectionOptions,
-    /// The indexes in the block of the transactions whose confirmations are not yet sent.
-    indexes: Vec<usize>,
-    has_header: bool,
-}
-
-impl Receiver {
-    fn new(connection: Weak<Connection>) -> Self {
-        let options = connection.upgrade().map(|connection| connection.get_options()).unwrap_or_default();
-        Self { connection, options, indexes: Vec::new(), has_header: false }
-    }
-
-    fn send_part(&mut self, block: &BlockReceipts) {
-        if let Some(connection) = self.connection.upgrade().filter(|_| !self.indexes.is_empty()) {
-            let mut batch = block.build_confirmations(&self.indexes, self.options.has_outcomes);
-            batch.certified_header.take_if(|_| std::mem::replace(&mut self.has_header, true));
-            connection.send_confirmations(&batch);
-        }
-        self.indexes.clear();
-    }
+    let _evicted = service.blocks.insert_block(&block);
+    service.submissions.send_confirmations(&block);
+    service.tip.set_dispatched_height(block.summary.height);
 }

@@ -3,33 +3,32 @@
 //! The node implements [`Backend`] and reports each commit to the [`Feed`]. Nothing in this crate
 //! blocks the thread that reports, and every answer comes from committed state.
 
-mod activity;
 mod backend;
-mod cache;
+mod blocks;
 mod connection;
-mod coverage;
 mod events;
-mod fee_hold;
 mod feed;
 mod history;
 pub mod index;
 mod limits;
 mod memory;
 mod message;
+mod notifications;
 mod outbox;
 mod overload;
 mod process;
 mod quota;
-mod reads;
 mod receipts;
 mod request;
 mod routes;
 mod server;
 mod service;
+mod state;
 mod streams;
 mod submission;
+mod telemetry;
+mod tip;
 mod topics;
-mod tracker;
 mod transport;
 mod validators;
 

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use futures_util::FutureExt;
 use futures_util::future::{Abortable, BoxFuture};
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{ErrorKind, RpcError};
+use jonquil_api::{ErrorKind, GetTransactionParameters, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -20,6 +20,7 @@ use crate::request::{CallError, CallResult, TOO_MANY_SUBSCRIPTIONS};
 use crate::service::Service;
 use crate::streams::Stream;
 use crate::topics::StreamRequest;
+use crate::{history, validators};
 
 static ROUTES: LazyLock<RouteTable> = LazyLock::new(build_table);
 
@@ -137,32 +138,44 @@ pub fn list_method_names() -> Vec<&'static str> {
 fn build_table() -> RouteTable {
     use methods::*;
     let mut table = RouteTable::default();
-    table.add_method(SEND_TRANSACTION, Service::send_transaction).priority = Priority::High;
-    table.add_method(SEND_TRANSACTIONS, Service::send_transactions).priority = Priority::High;
+    table
+        .add_method(SEND_TRANSACTION, async |service, parameters, connection| {
+            service.submissions.send_transaction(parameters, connection).await
+        })
+        .priority = Priority::High;
+    table
+        .add_method(SEND_TRANSACTIONS, async |service, parameters, connection| {
+            service.submissions.send_transactions(parameters, connection).await
+        })
+        .priority = Priority::High;
     table
         .add_method(GET_STATUS, async |service, NoParameters {}, _| Ok::<_, RpcError>(service.get_status()))
         .priority = Priority::High;
     table.add_subscription(CONFIRMATIONS, Priority::High, async |_, NoParameters {}, connection| {
         Ok::<_, RpcError>(connection.subscribe_confirmations().id)
     });
-    table.add_method(GET_TRANSACTION, Service::get_transaction);
-    table.add_method(GET_ACCOUNT, |service, parameters, _| service.get_account(parameters));
-    table.add_method(GET_ACCOUNT_HISTORY, Service::get_account_history);
-    table.add_method(GET_ORDER_BOOK, |service, parameters, _| service.get_order_book(parameters));
-    table.add_method(GET_OPEN_ORDERS, |service, parameters, _| service.get_open_orders(parameters));
-    table.add_method(GET_TRADE_KEYS, |service, parameters, _| service.get_trade_keys(parameters));
-    table.add_method(GET_PARAMETERS, |service, parameters, _| service.get_parameters(parameters));
-    table.add_method(GET_BLOCK, Service::get_block);
-    table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {
-        Ok::<_, RpcError>(service.get_block_timelines(&parameters))
+    table.add_method(GET_TRANSACTION, async |service, parameters: GetTransactionParameters, connection| {
+        let height = service.state.begin_read(parameters.min_height, &parameters.known_heights).await?;
+        service.submissions.get_transaction(parameters, height, connection.get_options().has_outcomes).await
     });
-    table.add_method(GET_EVIDENCE, |service, NoParameters {}, _| service.get_evidence());
+    table.add_method(GET_ACCOUNT, async |service, query, _| service.state.get_account(query).await);
+    table.add_method(GET_ACCOUNT_HISTORY, history::get_account_history);
+    table.add_method(GET_ORDER_BOOK, async |service, query, _| service.state.get_order_book(query).await);
+    table.add_method(GET_OPEN_ORDERS, async |service, query, _| service.state.get_open_orders(query).await);
+    table.add_method(GET_TRADE_KEYS, async |service, query, _| service.state.get_trade_keys(query).await);
+    table.add_method(GET_PARAMETERS, async |service, query, _| service.state.get_parameters(query).await);
+    table.add_method(GET_BLOCK, history::get_block);
+    table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {
+        Ok::<_, RpcError>(service.telemetry.get_block_timelines(&parameters))
+    });
+    table
+        .add_method(GET_EVIDENCE, async |service, NoParameters {}, _| service.telemetry.get_evidence().await);
     table.add_method(DISCOVER, async |_, NoParameters {}, _| Ok::<_, RpcError>(&**OPENRPC_DOCUMENT));
-    table.add_method(GET_VALIDATOR_CHANGES, |service, parameters, _| {
-        service.get_validator_changes(parameters)
+    table.add_method(GET_VALIDATOR_CHANGES, async |service, parameters, _| {
+        Ok::<_, RpcError>(validators::get_validator_changes(&*service.backend, parameters))
     });
     table.add_method(SEND_VALIDATOR_CHANGE, |service, parameters, _| {
-        service.send_validator_change(parameters)
+        validators::send_validator_change(service, parameters)
     });
     table.add_stream(BLOCKS, StreamRequest::for_blocks);
     table.add_stream(ACCOUNT, StreamRequest::for_account);

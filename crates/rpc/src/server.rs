@@ -10,7 +10,8 @@ use tokio::net::UnixStream;
 use tokio::task::JoinSet;
 
 use crate::index::{IndexWriter, TransactionIndex};
-use crate::service::{Service, read_state_height};
+use crate::service::Service;
+use crate::tip::ChainTip;
 use crate::transport::{accept_connections, bind_listener};
 use crate::{Backend, Feed, RpcLimits};
 
@@ -55,22 +56,22 @@ impl RpcServer {
         let listener = bind_listener(config.listen_address).map_err(build_listen_error)?;
         let local_address = listener.local_addr().map_err(build_listen_error)?;
         let probe_sockets = UnixStream::pair().map_err(StartError::Probe)?;
-        let height = read_state_height(&*backend);
+        let tip = Arc::new(ChainTip::new(backend.clone(), config.validator_index.is_some()));
         let has_accounts = config.account_index.unwrap_or(config.validator_index.is_none());
         let (index, index_writer) = TransactionIndex::start_writer(
             &config.index_directory,
             config.chain_id,
             has_accounts,
-            height,
+            tip.get_dispatched_height(),
             backend.clone(),
         )
         .map_err(|error| StartError::Index { directory: config.index_directory.clone(), error })?;
-        let service = Arc::new(Service::new(config, backend, index, height));
+        let service = Arc::new(Service::new(&config, backend, tip, index));
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(listener, service.clone()));
         let probed = service.clone();
-        tasks.spawn(async move { probed.shedder.probe_sockets(probe_sockets).await });
+        tasks.spawn(async move { probed.state.get_shedder().probe_sockets(probe_sockets).await });
         Ok(Self { local_address, feed, tasks, index_writer })
     }
 

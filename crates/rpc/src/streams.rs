@@ -6,20 +6,17 @@
 
 use std::sync::Arc;
 
-use jonquil_api::{ErrorKind, GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError};
+use jonquil_api::{GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError};
 use jonquil_exchange::MAX_QUERY_LIMIT;
 use jonquil_types::Height;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
-use crate::activity::ActivitySearch;
+use crate::blocks::ActivitySearch;
 use crate::connection::{Connection, Subscription};
-use crate::limits::{
-    HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT,
-};
+use crate::limits::{MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
 use crate::memory::Json;
 use crate::outbox::Priority;
-use crate::reads::wait_for_block_log;
 use crate::service::Service;
 use crate::topics::{EventFilter, StreamRequest, Topic};
 
@@ -43,15 +40,15 @@ impl Stream {
     ) -> Result<Self, RpcError> {
         let permit = connection.get_quota().add_subscription()?;
         let latest_height =
-            service.wait_for_height(from_height.map_or(Height(0), |height| height - 1)).await?;
+            service.tip.wait_for_height(from_height.map_or(Height(0), |height| height - 1)).await?;
         if let Topic::Events { filter: EventFilter::Market(market), .. } = topic {
-            service.check_market(market)?;
+            service.state.check_market(market)?;
         }
         let (mut next_height, mut snapshot) = (from_height.unwrap_or(latest_height + 1), None);
         if needs_snapshot && let Topic::Events { filter: EventFilter::Market(market), proof_only } = topic {
             let (depth, min_height, known_heights) = (MAX_QUERY_LIMIT, latest_height, Vec::new());
             let parameters = GetOrderBookParameters { market, depth, proof_only, min_height, known_heights };
-            let book = service.clone().get_order_book(parameters).await?;
+            let book = service.state.get_order_book(parameters).await?;
             next_height = book.height + 1;
             snapshot = Some(connection.encode_json(&Notification::Snapshot(book))?);
         }
@@ -80,12 +77,12 @@ impl Stream {
         {
             return Ok(());
         }
-        let mut dispatched_height = self.service.dispatched_height.subscribe();
+        let mut dispatched_height = self.service.tip.watch_dispatched_height();
         let mut last_sent_at = Instant::now();
         loop {
             let _ = dispatched_height.wait_for(|height| *height >= self.next_height).await;
             let (message, next_height) =
-                match self.service.get_notification(self.topic, self.next_height).await? {
+                match self.service.notifications.get_notification(self.topic, self.next_height).await? {
                     Some(message) => (Some(message), self.next_height + 1),
                     None => self.pass_idle_height(last_sent_at.elapsed() >= PROGRESS_INTERVAL).await?,
                 };
@@ -103,12 +100,13 @@ impl Stream {
     /// either, and the height at which to continue.
     async fn pass_idle_height(&mut self, is_progress_due: bool) -> Result<(Option<Json>, Height), RpcError> {
         let (service, height) = (&self.service, self.next_height);
-        let is_replay = service.recent_blocks.get_block(height).is_none();
+        let is_replay = !service.blocks.is_recent(height);
         let Some((address, list)) = self.topic.get_account_list().filter(|_| is_replay || is_progress_due)
         else {
             return Ok((None, height + 1));
         };
-        let (heads, result) = service.prove_heads(address, height, &[], self.topic.is_proof_only()).await?;
+        let (heads, result) =
+            service.state.prove_heads(address, height, &[], self.topic.is_proof_only()).await?;
         let head = heads.get_head(list);
         if head.height < height {
             let next_height = result.height + 1;
@@ -119,14 +117,14 @@ impl Stream {
         }
         let search = self.search.get_or_insert_with(|| Box::new(ActivitySearch::new(address, list)));
         // Boxed, so that its state does not enlarge the task of every subscriber.
-        Ok((None, Box::pin(search.skip_idle_heights(service, height + 1, head)).await?))
+        Ok((None, Box::pin(search.skip_idle_heights(&service.blocks, height + 1, head)).await?))
     }
 
     /// Waits for room in the queue of the connection. Returns false if the connection is closing.
     async fn send_message(&mut self, subscription: Subscription, json: Json) -> bool {
         // Built before the wait, during which this stream may hold the only reference to `json`.
         let message = self.connection.build_notification(subscription, json);
-        let mut dispatched_height = self.service.dispatched_height.subscribe();
+        let mut dispatched_height = self.service.tip.watch_dispatched_height();
         self.min_lag = self.min_lag.min(dispatched_height.borrow().0.saturating_sub(self.next_height.0));
         let max_height = self.next_height + self.min_lag + MAX_STREAM_LAG_GROWTH;
         let has_capacity = tokio::select! {
@@ -142,45 +140,5 @@ impl Stream {
             self.connection.disconnect_subscriber(subscription, &detail);
         }
         !self.connection.outbox.is_closed()
-    }
-}
-
-impl Service {
-    /// Returns `None` if the block at `height` has nothing for `topic`.
-    async fn get_notification(
-        self: &Arc<Self>,
-        topic: Topic,
-        height: Height,
-    ) -> Result<Option<Json>, RpcError> {
-        if let Some(json) = self.notifications.get_notification(topic, height) {
-            return Ok(Some(json));
-        }
-        if let Some(block) = self.get_cached_block(height)
-            && topic.estimate_size(&block) <= MAX_INLINE_NOTIFICATION_BYTES
-        {
-            return self.share_notification(topic, height, topic.build_notification(&block));
-        }
-        // Another subscriber may have encoded it during the wait for the disk thread.
-        let read = move |service: &Self| match service.notifications.get_notification(topic, height) {
-            Some(json) => Ok(Some(json)),
-            None => service.share_notification(topic, height, topic.read_notification(service, height)?),
-        };
-        loop {
-            // Boxed, so that its state does not enlarge the future of every subscriber.
-            match Box::pin(wait_for_block_log(|| self.read_replay(read))).await {
-                Err(error) if error.kind == ErrorKind::RateLimited => sleep(HUGE_VALUE_RETRY_DELAY).await,
-                result => return result,
-            }
-        }
-    }
-
-    fn share_notification(
-        &self,
-        topic: Topic,
-        height: Height,
-        notification: Option<Notification>,
-    ) -> Result<Option<Json>, RpcError> {
-        let json = notification.map(|notification| self.memory.encode_json(&notification)).transpose()?;
-        Ok(json.inspect(|json| self.notifications.insert_notification(topic, height, json)))
     }
 }

@@ -1,21 +1,15 @@
-//! What a stream sends for one block, encoded once for all of its subscribers.
+//! What a stream sends for one block.
 
-use std::collections::BTreeMap;
-
-use foldhash::HashMap;
 use jonquil_api::{
     ErrorKind, Notification, RpcError, SubscribeAccountParameters, SubscribeBlocksParameters,
     SubscribeBookParameters, SubscribeFillsParameters,
 };
 use jonquil_exchange::{AccountList, MarketId};
 use jonquil_types::{Address, Height};
-use parking_lot::Mutex;
 
+use crate::blocks::BlockStore;
 use crate::events::EventProver;
-use crate::limits::{MAX_SHARED_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS};
-use crate::memory::Json;
 use crate::receipts::BlockReceipts;
-use crate::service::Service;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Topic {
@@ -36,16 +30,6 @@ pub struct StreamRequest {
     pub topic: Topic,
     pub from_height: Option<Height>,
     pub needs_snapshot: bool,
-}
-
-/// The notifications of the highest heights that have been requested.
-#[derive(Default)]
-pub struct NotificationCache(Mutex<CachedNotifications>);
-
-#[derive(Default)]
-struct CachedNotifications {
-    heights: BTreeMap<Height, HashMap<Topic, Json>>,
-    byte_count: usize,
 }
 
 impl StreamRequest {
@@ -130,17 +114,17 @@ impl Topic {
     /// As [`Self::build_notification`], reading only what the topic needs. Blocks the thread.
     pub fn read_notification(
         self,
-        service: &Service,
+        blocks: &BlockStore,
         height: Height,
     ) -> Result<Option<Notification>, RpcError> {
-        if let Some(block) = service.get_cached_block(height) {
+        if let Some(block) = blocks.get_cached_block(height) {
             return Ok(self.build_notification(&block));
         }
         Ok(match self {
-            Self::Blocks => Some(Notification::Block(service.read_summary(height)?)),
-            Self::Account { .. } => self.build_notification(&*service.load_block(height)?),
+            Self::Blocks => Some(Notification::Block(blocks.read_summary(height)?)),
+            Self::Account { .. } => self.build_notification(&*blocks.load_block(height)?),
             Self::Events { filter, proof_only } => {
-                filter.build_notification(&*service.load_events(height)?, proof_only)
+                filter.build_notification(&*blocks.load_events(height)?, proof_only)
             }
         })
     }
@@ -157,27 +141,5 @@ impl EventFilter {
     fn build_notification(self, events: &EventProver, proof_only: bool) -> Option<Notification> {
         let markets = self.list_markets(events);
         (!markets.is_empty()).then(|| Notification::Events(events.build_event_batch(&markets, proof_only)))
-    }
-}
-
-impl NotificationCache {
-    pub fn get_notification(&self, topic: Topic, height: Height) -> Option<Json> {
-        self.0.lock().heights.get(&height)?.get(&topic).cloned()
-    }
-
-    pub fn insert_notification(&self, topic: Topic, height: Height, message: &Json) {
-        // A huge value must end with its delivery, because it excludes all others.
-        if message.is_huge() {
-            return;
-        }
-        let CachedNotifications { heights, byte_count } = &mut *self.0.lock();
-        if heights.entry(height).or_default().insert(topic, message.clone()).is_none() {
-            *byte_count += message.get_size();
-        }
-        while (*byte_count > MAX_SHARED_NOTIFICATION_BYTES || heights.len() > MAX_SHARED_NOTIFICATION_HEIGHTS)
-            && let Some((_, evicted)) = heights.pop_first()
-        {
-            *byte_count -= evicted.values().map(Json::get_size).sum::<usize>();
-        }
     }
 }

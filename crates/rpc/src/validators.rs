@@ -8,6 +8,7 @@ use jonquil_api::{
 };
 use jonquil_types::{Epoch, SignedChange, ValidatorHistory};
 
+use crate::Backend;
 use crate::service::Service;
 
 fn build_result(history: &ValidatorHistory, first_epoch: Epoch) -> ValidatorChangesResult {
@@ -15,38 +16,36 @@ fn build_result(history: &ValidatorHistory, first_epoch: Epoch) -> ValidatorChan
     ValidatorChangesResult { epoch: history.get_epoch(), proofs }
 }
 
-impl Service {
-    /// Answers in every phase, because a proof needs no freshness.
-    pub async fn get_validator_changes(
-        self: Arc<Self>,
-        parameters: GetValidatorChangesParameters,
-    ) -> Result<ValidatorChangesResult, RpcError> {
-        Ok(build_result(&self.backend.get_validator_history(), parameters.from_epoch))
-    }
+/// Answers in every phase, because a proof needs no freshness.
+pub fn get_validator_changes(
+    backend: &dyn Backend,
+    parameters: GetValidatorChangesParameters,
+) -> ValidatorChangesResult {
+    build_result(&backend.get_validator_history(), parameters.from_epoch)
+}
 
-    pub async fn send_validator_change(
-        self: Arc<Self>,
-        parameters: SendValidatorChangeParameters,
-    ) -> Result<ValidatorChangesResult, RpcError> {
-        let signed =
-            parameters.change.decode_value().map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
-        // The signature checks must not block the runtime.
-        self.read_disk(|service| service.submit_change(signed)).await
-    }
+pub async fn send_validator_change(
+    service: Arc<Service>,
+    parameters: SendValidatorChangeParameters,
+) -> Result<ValidatorChangesResult, RpcError> {
+    let signed =
+        parameters.change.decode_value().map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
+    let backend = service.backend.clone();
+    // The signature checks must not block the runtime.
+    service.blocks.read_disk(move |_| submit_change(&*backend, signed)).await
+}
 
-    /// A change that is already committed succeeds, with its proof.
-    fn submit_change(&self, signed: SignedChange) -> Result<ValidatorChangesResult, RpcError> {
-        let (history, epoch) = (self.backend.get_validator_history(), signed.change.epoch);
-        if history.get_proofs_from(epoch).first().is_none_or(|proof| proof.change != signed.change) {
-            let kind =
-                if epoch > history.get_epoch() { ErrorKind::NodeBehind } else { ErrorKind::InvalidParams };
-            signed.verify_approvals(history.get_latest()).map_err(|error| kind.with_message(error))?;
-            if self.backend.get_validator_index().is_none() {
-                let message = "this node is not a validator; send the change to one";
-                return Err(ErrorKind::InvalidParams.with_message(message));
-            }
-            self.backend.submit_validator_change(Arc::new(signed));
+/// A change that is already committed succeeds, with its proof.
+fn submit_change(backend: &dyn Backend, signed: SignedChange) -> Result<ValidatorChangesResult, RpcError> {
+    let (history, epoch) = (backend.get_validator_history(), signed.change.epoch);
+    if history.get_proofs_from(epoch).first().is_none_or(|proof| proof.change != signed.change) {
+        let kind = if epoch > history.get_epoch() { ErrorKind::NodeBehind } else { ErrorKind::InvalidParams };
+        signed.verify_approvals(history.get_latest()).map_err(|error| kind.with_message(error))?;
+        if backend.get_validator_index().is_none() {
+            let message = "this node is not a validator; send the change to one";
+            return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        Ok(build_result(&history, epoch))
+        backend.submit_validator_change(Arc::new(signed));
     }
+    Ok(build_result(&history, epoch))
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use jonquil_client::{Client, ClientConfig, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesis_state};
@@ -59,6 +59,8 @@ pub struct MockBackend {
     pub behavior: Mutex<Behavior>,
     pub submitted_ids: Mutex<Vec<TransactionId>>,
     pub block_read_count: AtomicUsize,
+    /// Reads of a header from the block log wait while this is set.
+    pub is_disk_blocked: AtomicBool,
 }
 
 #[derive(Default)]
@@ -296,6 +298,7 @@ impl Chain {
             behavior: Mutex::new(Behavior { phase: NodePhase::Active, ..Behavior::default() }),
             submitted_ids: Mutex::default(),
             block_read_count: AtomicUsize::new(0),
+            is_disk_blocked: false.into(),
         });
         self.ledger
             .lock()
@@ -430,6 +433,11 @@ impl Backend for MockBackend {
     }
 
     fn read_certified_header(&self, height: Height) -> Result<Option<CertifiedHeader>, BackendError> {
+        // The deadline lets the runtime of a failed test shut down.
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while self.is_disk_blocked.load(Ordering::Relaxed) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let stored = self.block_log.lock().get(&height).cloned();
         Ok(stored
             .and_then(|item| Some(build_header(&item.block, &item.certificate, item.output.as_deref()?))))

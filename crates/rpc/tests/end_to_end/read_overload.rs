@@ -10,6 +10,8 @@ use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind};
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
+use crate::protocol::encode_transaction;
+use crate::proxy::RawConnection;
 
 #[tokio::test]
 async fn saturated_node_sheds_only_reads_and_the_client_then_sends_none() {
@@ -93,4 +95,30 @@ async fn timeout_closes_only_a_silent_connection() {
         connection_count.load(Relaxed)
     };
     assert_eq!(tokio::join!(count_connections(true), count_connections(false)), (1, 2));
+}
+
+#[tokio::test]
+async fn a_scan_that_fills_the_disk_queue_does_not_delay_a_resend() {
+    let chain = Chain::new(4);
+    let transactions = [1, 2].map(|amount| chain.sign_transfer(amount));
+    transactions.iter().for_each(|transaction| _ = chain.commit_block(vec![transaction.clone()]));
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"id": transactions[1].get_id()});
+    wait_until(async || {
+        connection.call_method("getTransaction", parameters.clone()).await["error"].is_null()
+    })
+    .await;
+
+    node.backend.is_disk_blocked.store(true, Relaxed);
+    let mut scanner = RawConnection::connect_to(&node.get_endpoint()).await;
+    for id in 0..300 {
+        scanner
+            .send_json(json!({"jsonrpc": "2.0", "id": id, "method": "getBlock", "params": {"height": 1}}))
+            .await;
+    }
+    assert_eq!(scanner.receive_json().await["error"]["data"]["name"], "RateLimited");
+    let parameters = json!({"transaction": encode_transaction(&transactions[0])});
+    assert_eq!(connection.call_method("sendTransaction", parameters).await["result"]["status"], "confirmed");
+    node.backend.is_disk_blocked.store(false, Relaxed);
 }

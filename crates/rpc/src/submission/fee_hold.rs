@@ -12,7 +12,7 @@ use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::service::Service;
+use super::Submissions;
 
 /// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
 const MAX_HELD_BYTES: usize = 8 << 20;
@@ -25,7 +25,7 @@ pub struct HoldCapacity(Semaphore);
 
 /// The hold of one call.
 pub struct FeeHold<'a> {
-    service: &'a Service,
+    submissions: &'a Submissions,
     started_at: Timestamp,
     start_height: Height,
     /// The height that this node had before the latest submission.
@@ -41,17 +41,17 @@ impl Default for HoldCapacity {
 
 impl<'a> FeeHold<'a> {
     /// Call it before the first submission.
-    pub fn new(service: &'a Service) -> Self {
+    pub fn new(submissions: &'a Submissions) -> Self {
         let (started_at, start_height) =
-            (Timestamp::read_system_clock(), *service.dispatched_height.borrow());
-        Self { service, started_at, start_height, submission_height: start_height, permit: None }
+            (Timestamp::read_system_clock(), submissions.tip.get_dispatched_height());
+        Self { submissions, started_at, start_height, submission_height: start_height, permit: None }
     }
 
     /// Whether the latest submission met every block that was confirmed before the call. A block that was built
     /// after the start of the call proves that. The count of blocks serves a node whose clock is ahead.
     pub fn is_complete(&self) -> bool {
         let is_later_block = || {
-            let receipts = self.service.get_cached_block(self.submission_height);
+            let receipts = self.submissions.blocks.get_cached_block(self.submission_height);
             receipts.is_some_and(|receipts| receipts.block.get_header().time >= self.started_at)
         };
         self.submission_height > self.start_height + MAX_ACTIVE_LAG
@@ -65,18 +65,19 @@ impl<'a> FeeHold<'a> {
         };
         if self.permit.is_none() {
             let byte_count: usize = sizes.iter().map(|size| MIN_CHARGED_BYTES.max(*size)).sum();
-            let permit = self.service.hold_capacity.0.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
+            let permit =
+                self.submissions.hold_capacity.0.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
             self.permit = Some(permit.map_err(|_| {
                 build_error(ErrorKind::RateLimited, "too many transactions wait for a payment")
             })?);
         }
         let (mut heights, previous_height) =
-            (self.service.dispatched_height.subscribe(), self.submission_height);
+            (self.submissions.tip.watch_dispatched_height(), self.submission_height);
         while timeout(PHASE_POLL_INTERVAL, heights.wait_for(|height| *height > previous_height))
             .await
             .is_err()
         {
-            if self.service.backend.get_phase() != NodePhase::Active {
+            if self.submissions.backend.get_phase() != NodePhase::Active {
                 return Err(build_error(ErrorKind::NodeBehind, "this node may lack the latest blocks"));
             }
         }

@@ -9,8 +9,7 @@ use jonquil_api::RpcError;
 use jonquil_exchange::{AccountList, Position};
 use jonquil_types::{Address, Height};
 
-use crate::reads::wait_for_block_log;
-use crate::service::{Service, report_disk_error};
+use super::{BlockStore, report_disk_error, wait_for_block_log};
 
 /// Past this, the highest are dropped and later found again.
 const MAX_FOUND_HEIGHTS: usize = 4096;
@@ -45,14 +44,14 @@ impl ActivitySearch {
     /// and the height before `height` has no entry.
     pub async fn skip_idle_heights(
         &mut self,
-        service: &Arc<Service>,
+        blocks: &Arc<BlockStore>,
         mut height: Height,
         head: Position,
     ) -> Result<Height, RpcError> {
         let Self { address, list, .. } = *self;
-        if service.index.has_accounts()
+        if blocks.index.has_accounts()
             && let Some(found) =
-                service.read_replay(move |service| Ok(service.search_index(address, height))).await?
+                blocks.read_replay(move |blocks| Ok(blocks.search_index(address, height))).await?
         {
             let was_candidate_idle = self.candidate_height == Some(height - 1);
             height = *self.candidate_height.insert(found.min(head.height));
@@ -66,8 +65,8 @@ impl ActivitySearch {
         }
         if self.previous.height >= height {
             let found = self.previous.height;
-            let read = move |service: &Service| service.read_predecessor(address, list, found);
-            self.previous = wait_for_block_log(|| service.read_replay(read)).await?;
+            let read = move |blocks: &BlockStore| blocks.read_predecessor(address, list, found);
+            self.previous = wait_for_block_log(|| blocks.read_replay(read)).await?;
             self.found_heights.truncate(MAX_FOUND_HEIGHTS - 1);
             self.found_heights.push_front(found);
         }
@@ -75,7 +74,7 @@ impl ActivitySearch {
     }
 }
 
-impl Service {
+impl BlockStore {
     /// Returns `None` if the index does not cover `height`. Blocks the thread.
     fn search_index(&self, address: Address, height: Height) -> Option<Height> {
         self.index

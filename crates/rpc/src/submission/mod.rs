@@ -1,4 +1,9 @@
-//! `sendTransaction` and `sendTransactions`.
+//! The transactions that are submitted through this node, from `sendTransactions` to their confirmations.
+
+mod confirmations;
+mod fee_hold;
+mod status;
+mod tracker;
 
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
@@ -14,15 +19,25 @@ use jonquil_mempool::Inserted;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
+use self::fee_hold::{FeeHold, HoldCapacity};
+use self::tracker::{Registration, Tracker};
+use crate::blocks::{BlockStore, Inclusion};
 use crate::connection::Connection;
-use crate::fee_hold::FeeHold;
 use crate::index::WindowSearch;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
-use crate::service::{Inclusion, Service};
-use crate::tracker::Registration;
-use crate::{Admission, Refusal};
+use crate::outbox::Priority;
+use crate::tip::ChainTip;
+use crate::{Admission, Backend, Refusal};
 
 type ItemResult = Result<TransactionResult, RpcError>;
+
+pub struct Submissions {
+    backend: Arc<dyn Backend>,
+    tip: Arc<ChainTip>,
+    blocks: Arc<BlockStore>,
+    tracker: Tracker,
+    hold_capacity: HoldCapacity,
+}
 
 /// A well-formed transaction of a call.
 struct Candidate<'a> {
@@ -84,7 +99,7 @@ fn decode_transaction(encoded: &Base64) -> Result<Transaction, RpcError> {
 }
 
 /// Returns the `confirmed` result for `inclusion`, with the certified header if `needs_header`.
-pub fn build_confirmed_result(
+fn build_confirmed_result(
     (block, index): &Inclusion,
     height: Height,
     needs_header: bool,
@@ -101,9 +116,13 @@ pub fn build_confirmed_result(
     }
 }
 
-impl Service {
+impl Submissions {
+    pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>, blocks: Arc<BlockStore>) -> Self {
+        Self { backend, tip, blocks, tracker: Tracker::default(), hold_capacity: HoldCapacity::default() }
+    }
+
     pub async fn send_transaction(
-        self: Arc<Self>,
+        &self,
         parameters: SendTransactionParameters,
         connection: Arc<Connection>,
     ) -> ItemResult {
@@ -111,7 +130,7 @@ impl Service {
     }
 
     pub async fn send_transactions(
-        self: Arc<Self>,
+        &self,
         SendTransactionsParameters { transactions, sequence }: SendTransactionsParameters,
         connection: Arc<Connection>,
     ) -> Result<Vec<SubmissionResult>, RpcError> {
@@ -128,7 +147,7 @@ impl Service {
 
     /// Returns one result for each of `encoded`.
     async fn admit_transactions(
-        self: &Arc<Self>,
+        &self,
         encoded: &[Base64],
         sequence: Option<u64>,
         connection: &Arc<Connection>,
@@ -160,7 +179,7 @@ impl Service {
         }
         self.decide_candidates(candidates, sequence, connection, &mut results).await;
         if !resends.is_empty() {
-            let height = *self.dispatched_height.borrow();
+            let height = self.tip.get_dispatched_height();
             self.resolve_resends(height, resends, &mut results, connection.get_options().has_outcomes).await;
         }
         results
@@ -180,7 +199,7 @@ impl Service {
         let registration =
             self.tracker.register_transaction(&transaction, subscriber).ok_or(AdmissionError::MempoolFull)?;
         let search_window =
-            || self.index.search_window(&transaction.get_id(), transaction.get_window().valid_from);
+            || self.blocks.search_window(&transaction.get_id(), transaction.get_window().valid_from);
         let max_pending_height = match self.backend.is_forwarding().then(search_window) {
             None => Height(u64::MAX),
             Some(WindowSearch::Absent(height)) => height,
@@ -192,7 +211,7 @@ impl Service {
 
     /// Sets the result of each of `candidates`.
     async fn decide_candidates(
-        self: &Arc<Self>,
+        &self,
         mut candidates: Vec<Candidate<'_>>,
         mut sequence: Option<u64>,
         connection: &Connection,
@@ -273,7 +292,7 @@ impl Service {
                 SubmissionError::ChainStalled
             };
             let results = vec![Err(refusal.into()); transactions.len()];
-            let _ = reply.send(Admission { height: *self.dispatched_height.borrow(), results });
+            let _ = reply.send(Admission { height: self.tip.get_dispatched_height(), results });
         }
         if let Some(sequence) = sequence {
             connection.complete_sequence(sequence);
@@ -282,7 +301,7 @@ impl Service {
     }
 
     async fn record_admission(
-        self: &Arc<Self>,
+        &self,
         Admission { height, results: decisions }: Admission,
         candidates: Vec<Candidate<'_>>,
         results: &mut [Option<ItemResult>],
@@ -315,7 +334,7 @@ impl Service {
 
     /// Replaces the refusal of each transaction that is already committed with its confirmation.
     async fn resolve_resends(
-        self: &Arc<Self>,
+        &self,
         height: Height,
         resends: Vec<PossibleResend>,
         results: &mut [Option<ItemResult>],
@@ -324,12 +343,16 @@ impl Service {
         if height == Height(0) {
             return;
         }
-        let earliest_height = self.get_earliest_height();
-        let inclusions = match self.wait_for_height(height).await {
-            Ok(_) => self.find_inclusions(resends.iter().map(|resend| resend.id).collect(), height).await,
+        let earliest_height = self.blocks.get_earliest_height();
+        let inclusions = match self.tip.wait_for_height(height).await {
+            Ok(_) => {
+                self.blocks
+                    .find_inclusions(resends.iter().map(|resend| resend.id).collect(), height, Priority::High)
+                    .await
+            }
             Err(error) => vec![Err(error); resends.len()],
         };
-        let history_start = self.read_history_start(earliest_height).await;
+        let history_start = self.blocks.read_history_start(earliest_height, Priority::High).await;
         let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
         for (PossibleResend { index, valid_from, refusal, .. }, inclusion) in
             resends.into_iter().zip(inclusions)

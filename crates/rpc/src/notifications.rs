@@ -1,0 +1,101 @@
+//! Encodes each notification once for all of its subscribers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use jonquil_api::{ErrorKind, Notification, RpcError};
+use jonquil_types::Height;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::blocks::{BlockStore, wait_for_block_log};
+use crate::limits::{
+    HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_BYTES,
+    MAX_SHARED_NOTIFICATION_HEIGHTS,
+};
+use crate::memory::{Json, MemoryPool};
+use crate::topics::Topic;
+
+pub struct NotificationSource {
+    blocks: Arc<BlockStore>,
+    memory: Arc<MemoryPool>,
+    cache: Mutex<NotificationCache>,
+}
+
+/// The notifications of the highest heights that have been requested.
+#[derive(Default)]
+struct NotificationCache {
+    heights: BTreeMap<Height, HashMap<Topic, Json>>,
+    byte_count: usize,
+}
+
+impl NotificationSource {
+    pub fn new(blocks: Arc<BlockStore>, memory: Arc<MemoryPool>) -> Self {
+        Self { blocks, memory, cache: Mutex::default() }
+    }
+
+    /// Returns `None` if the block at `height` has nothing for `topic`.
+    pub async fn get_notification(
+        self: &Arc<Self>,
+        topic: Topic,
+        height: Height,
+    ) -> Result<Option<Json>, RpcError> {
+        if let Some(json) = self.get_cached(topic, height) {
+            return Ok(Some(json));
+        }
+        if let Some(block) = self.blocks.get_cached_block(height)
+            && topic.estimate_size(&block) <= MAX_INLINE_NOTIFICATION_BYTES
+        {
+            return self.encode_notification(topic, height, topic.build_notification(&block));
+        }
+        let read = || {
+            let source = self.clone();
+            // Another subscriber may have encoded it during the wait for the disk thread.
+            self.blocks.read_replay(move |blocks| match source.get_cached(topic, height) {
+                Some(json) => Ok(Some(json)),
+                None => source.encode_notification(topic, height, topic.read_notification(blocks, height)?),
+            })
+        };
+        loop {
+            // Boxed, so that its state does not enlarge the future of every subscriber.
+            match Box::pin(wait_for_block_log(read)).await {
+                Err(error) if error.kind == ErrorKind::RateLimited => sleep(HUGE_VALUE_RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    }
+
+    fn get_cached(&self, topic: Topic, height: Height) -> Option<Json> {
+        self.cache.lock().heights.get(&height)?.get(&topic).cloned()
+    }
+
+    fn encode_notification(
+        &self,
+        topic: Topic,
+        height: Height,
+        notification: Option<Notification>,
+    ) -> Result<Option<Json>, RpcError> {
+        let Some(notification) = notification else { return Ok(None) };
+        let json = self.memory.encode_json(&notification)?;
+        // A huge value must end with its delivery, because it excludes all others.
+        if !json.is_huge() {
+            self.cache.lock().insert_notification(topic, height, json.clone());
+        }
+        Ok(Some(json))
+    }
+}
+
+impl NotificationCache {
+    fn insert_notification(&mut self, topic: Topic, height: Height, json: Json) {
+        self.byte_count += json.get_size();
+        let replaced = self.heights.entry(height).or_default().insert(topic, json);
+        self.byte_count -= replaced.map_or(0, |json| json.get_size());
+        while (self.byte_count > MAX_SHARED_NOTIFICATION_BYTES
+            || self.heights.len() > MAX_SHARED_NOTIFICATION_HEIGHTS)
+            && let Some((_, evicted)) = self.heights.pop_first()
+        {
+            self.byte_count -= evicted.values().map(Json::get_size).sum::<usize>();
+        }
+    }
+}

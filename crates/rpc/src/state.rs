@@ -1,0 +1,165 @@
+//! The methods that read and prove the committed state.
+
+use std::sync::{Arc, OnceLock};
+
+use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
+use jonquil_api::{
+    Encoded, ErrorKind, GetAccountParameters, GetOpenOrdersParameters, GetOrderBookParameters,
+    GetParametersParameters, RpcError, StateResult,
+};
+use jonquil_exchange::{
+    Account, AccountQuery, AllOpenOrdersQuery, ListHeads, ListHeadsQuery, MarketId, OpenOrders,
+    OpenOrdersQuery, OrderBook, OrderBookQuery, Parameters, ParametersQuery, Query, TradeKeys,
+    TradeKeysQuery,
+};
+use jonquil_types::{Address, Height};
+
+use crate::Backend;
+use crate::overload::ReadShedder;
+use crate::tip::ChainTip;
+
+pub struct StateReader {
+    backend: Arc<dyn Backend>,
+    tip: Arc<ChainTip>,
+    shedder: ReadShedder,
+    market_count: OnceLock<u16>,
+}
+
+impl StateReader {
+    pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>) -> Self {
+        Self { backend, tip, shedder: ReadShedder::default(), market_count: OnceLock::new() }
+    }
+
+    pub fn get_shedder(&self) -> &ReadShedder {
+        &self.shedder
+    }
+
+    /// Checks what every read has in common, and returns the height that the node has reached.
+    pub async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
+        if known_heights.len() > MAX_KNOWN_HEIGHTS {
+            let message = format!("knownHeights has more than {MAX_KNOWN_HEIGHTS} elements");
+            return Err(ErrorKind::InvalidParams.with_message(message));
+        }
+        self.shedder.admit_read()?;
+        self.tip.wait_for_height(min_height).await
+    }
+
+    /// Holds the state lock only to copy the proofs; they are encoded outside it.
+    async fn answer_query<Q: Query>(
+        &self,
+        query: Q,
+        min_height: Height,
+        known_heights: &[Height],
+        proof_only: bool,
+    ) -> Result<StateResult<Q::Answer>, RpcError> {
+        self.begin_read(min_height, known_heights).await?;
+        self.tip.check_recency()?;
+        let mut answer = None;
+        self.backend.visit_state(&mut |state, certified| {
+            let height = certified.header.height;
+            let certified = (!known_heights.contains(&height)).then(|| certified.clone());
+            answer = Some((
+                height,
+                certified,
+                query.prove_answer(state),
+                (!proof_only).then(|| query.read_state(state)),
+            ));
+        });
+        let (height, certified, proofs, value) =
+            answer.ok_or_else(|| ErrorKind::NodeBehind.with_message("this node has no certified state"))?;
+        Ok(StateResult {
+            height,
+            value: value.transpose().map_err(|error| ErrorKind::InternalError.with_message(error))?,
+            certified_header: certified.as_ref().map(Encoded::from_value),
+            proof: Encoded::from_value(&proofs),
+        })
+    }
+
+    pub fn check_market(&self, market: MarketId) -> Result<(), RpcError> {
+        if self.market_count.get().is_none() {
+            self.backend.visit_state(&mut |state, _| {
+                if let Ok(parameters) = ParametersQuery.read_state(state) {
+                    self.market_count.get_or_init(|| parameters.market_count);
+                }
+            });
+        }
+        match self.market_count.get() {
+            Some(&market_count) if market < market_count => Ok(()),
+            Some(market_count) => Err(ErrorKind::InvalidParams.with_message(format!(
+                "market {market} does not exist: expected a market below {market_count}"
+            ))),
+            None => Err(ErrorKind::NodeBehind.with_message("this node has no certified state")),
+        }
+    }
+
+    pub async fn get_account(
+        &self,
+        parameters: GetAccountParameters,
+    ) -> Result<StateResult<Account>, RpcError> {
+        let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(AccountQuery { address }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_trade_keys(
+        &self,
+        parameters: GetAccountParameters,
+    ) -> Result<StateResult<TradeKeys>, RpcError> {
+        let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(TradeKeysQuery { address }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_parameters(
+        &self,
+        GetParametersParameters { proof_only, min_height, known_heights }: GetParametersParameters,
+    ) -> Result<StateResult<Parameters>, RpcError> {
+        self.answer_query(ParametersQuery, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_order_book(
+        &self,
+        parameters: GetOrderBookParameters,
+    ) -> Result<StateResult<OrderBook>, RpcError> {
+        let GetOrderBookParameters { market, depth, proof_only, min_height, known_heights } = parameters;
+        let result = self
+            .answer_query(OrderBookQuery { market, depth }, min_height, &known_heights, proof_only)
+            .await?;
+        self.check_market(market).map(|()| result)
+    }
+
+    pub async fn get_open_orders(
+        &self,
+        parameters: GetOpenOrdersParameters,
+    ) -> Result<StateResult<OpenOrders>, RpcError> {
+        let GetOpenOrdersParameters {
+            address,
+            after_order_id,
+            all,
+            limit,
+            proof_only,
+            min_height,
+            known_heights,
+        } = parameters;
+        let query = OpenOrdersQuery { address, after_order_id, limit };
+        if !all {
+            return self.answer_query(query, min_height, &known_heights, proof_only).await;
+        }
+        self.tip.wait_for_height(min_height).await?;
+        let answer = self.answer_query(AllOpenOrdersQuery(query), min_height, &known_heights, proof_only);
+        self.shedder.run_unbounded_read(answer).await
+    }
+
+    /// Returns the heads of `address` in the committed state, and their proof.
+    pub async fn prove_heads(
+        &self,
+        address: Address,
+        min_height: Height,
+        known_heights: &[Height],
+        proof_only: bool,
+    ) -> Result<(ListHeads, StateResult<ListHeads>), RpcError> {
+        let mut result =
+            self.answer_query(ListHeadsQuery { address }, min_height, known_heights, false).await?;
+        let heads = result.value.expect("an answer has its value unless proof_only is set");
+        result.value.take_if(|_| proof_only);
+        Ok((heads, result))
+    }
+}
