@@ -188,8 +188,12 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64, flood_call_count
     chain.commit_block(Vec::new());
     (0..flood_call_count).for_each(|index| _ = client_runtime.spawn(flood_reads(client.clone(), index)));
     let submissions = client_runtime.spawn(run_open_loop(transaction_rate, move || {
-        let outcome = client.submit_transaction(transactions.pop().unwrap());
-        async move { (expect_confirmed(outcome.await).get_height(), Instant::now()) }
+        let (start, submission) =
+            (Instant::now(), client.submit_timed_transaction(transactions.pop().unwrap()));
+        async move {
+            let (outcome, accepted_at) = submission.await;
+            (expect_confirmed(outcome).get_height(), Instant::now(), accepted_at.map(|time| time - start))
+        }
     }));
     let reads = client_runtime.spawn(run_open_loop(read_rate, move || {
         let (reader, start) = (reader.clone(), Instant::now());
@@ -203,11 +207,17 @@ fn measure_confirmations(transaction_rate: u64, read_rate: u64, flood_call_count
     println!("CPU seconds in {LOAD_SECONDS} s: {:.2?}", read_thread_times());
     println!("thread wake-ups in {LOAD_SECONDS} s: {:?}", read_wakeup_counts());
     print_segment_counts(node.get_endpoint().rsplit(':').next().unwrap().parse().unwrap());
-    let confirmations = client_runtime.block_on(submissions).unwrap().into_iter();
+    let samples = client_runtime.block_on(submissions).unwrap();
+    print_percentiles("submitted to accepted", samples.iter().filter_map(|sample| sample.2).collect());
+    let mut blocks: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (height, time, _) in samples {
+        blocks.entry(height).or_default().push(time - commit_times[&height]);
+    }
     print_percentiles(
-        "commit to verified",
-        confirmations.map(|(height, time)| time - commit_times[&height]).collect(),
+        "commit to first verified",
+        blocks.values().filter_map(|it| it.iter().copied().min()).collect(),
     );
+    print_percentiles("commit to verified", blocks.into_values().flatten().collect());
     print_percentiles("verified read", client_runtime.block_on(reads).unwrap());
 }
 
