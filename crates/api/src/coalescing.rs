@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Mean time between two socket writes under load, and so the longest delay that coalescing adds.
 pub const FLUSH_INTERVAL: Duration = Duration::from_millis(4);
@@ -42,8 +42,15 @@ pub fn wrap_stream(stream: TcpStream) -> CoalescingStream {
     tokio::io::join(reader, CoalescingWriter::new(writer))
 }
 
-/// The times of the first and the last write in the buffer.
-type WriteTimes = Mutex<Option<(Instant, Instant)>>;
+#[derive(Default)]
+struct SharedState {
+    /// The times of the first and the last write in the buffer.
+    write_times: Mutex<Option<(Instant, Instant)>>,
+    flush_signal: Notify,
+}
+
+/// Ends the present delay of a [`CoalescingWriter`].
+pub struct FlushHandle(Arc<SharedState>);
 
 struct RateLimiter {
     bucket: TokenBucket<Instant>,
@@ -56,7 +63,7 @@ struct RateLimiter {
 /// `shutdown` does. A socket error is returned by the next write or by `shutdown`.
 pub struct CoalescingWriter {
     buffer: DuplexStream,
-    write_times: Arc<WriteTimes>,
+    state: Arc<SharedState>,
     /// `None` once its result has been returned.
     task: Option<JoinHandle<io::Result<()>>>,
     _drop_signal: oneshot::Sender<()>,
@@ -67,19 +74,23 @@ impl CoalescingWriter {
     pub fn new(socket: impl AsyncWrite + Send + Unpin + 'static) -> Self {
         let (buffer, source) = tokio::io::duplex(MAX_BUFFERED_BYTES);
         let (drop_signal, dropped) = oneshot::channel();
-        let write_times = Arc::<WriteTimes>::default();
-        let task_write_times = write_times.clone();
+        let state = Arc::<SharedState>::default();
+        let task_state = state.clone();
         let task = tokio::spawn(async move {
             let linger = async {
                 let _ = dropped.await;
                 sleep(LINGER_TIMEOUT).await;
             };
             tokio::select! {
-                result = copy_to_socket(source, socket, &task_write_times) => result,
+                result = copy_to_socket(source, socket, &task_state) => result,
                 () = linger => Err(io::ErrorKind::TimedOut.into()),
             }
         });
-        Self { buffer, write_times, task: Some(task), _drop_signal: drop_signal }
+        Self { buffer, state, task: Some(task), _drop_signal: drop_signal }
+    }
+
+    pub fn get_flush_handle(&self) -> FlushHandle {
+        FlushHandle(self.state.clone())
     }
 
     fn poll_task(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -90,6 +101,12 @@ impl CoalescingWriter {
     }
 }
 
+impl FlushHandle {
+    pub fn flush_buffer(&self) {
+        self.0.flush_signal.notify_waiters();
+    }
+}
+
 impl AsyncWrite for CoalescingWriter {
     fn poll_write(
         mut self: Pin<&mut Self>,
@@ -97,7 +114,7 @@ impl AsyncWrite for CoalescingWriter {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let now = Instant::now();
-        self.write_times.lock().get_or_insert((now, now)).1 = now;
+        self.state.write_times.lock().get_or_insert((now, now)).1 = now;
         let result = ready!(Pin::new(&mut self.buffer).poll_write(context, bytes));
         if result.is_err() {
             // The task has closed the buffer, and holds the error of the socket.
@@ -123,7 +140,9 @@ impl RateLimiter {
             self.exempt_write_count -= 1;
             return None;
         }
-        self.bucket.add_cost(FLUSH_INTERVAL, now);
+        // Requested flushes can exceed the rate, and must not lengthen a later delay.
+        let credit = (FLUSH_INTERVAL * MAX_BURST_WRITES).saturating_sub(self.bucket.get_debt(now));
+        self.bucket.add_cost(FLUSH_INTERVAL.min(credit), now);
         let delay = self.bucket.get_debt(now).saturating_sub(FLUSH_INTERVAL * (MAX_BURST_WRITES - 1));
         (!delay.is_zero()).then(|| now + delay)
     }
@@ -143,17 +162,18 @@ impl RateLimiter {
 async fn copy_to_socket(
     mut source: DuplexStream,
     mut socket: impl AsyncWrite + Unpin,
-    write_times: &WriteTimes,
+    SharedState { write_times, flush_signal }: &SharedState,
 ) -> io::Result<()> {
     let bucket = TokenBucket::new(Instant::now());
     let mut limiter = RateLimiter { bucket, exempt_write_count: 0, next_exemption: MAX_BURST_WRITES };
     // The end of `source` is its only error.
     while let Ok(first_byte) = source.read_u8().await {
         *write_times.lock() = None;
+        let flush_request = flush_signal.notified();
         if write_chunk(first_byte, &mut source, &mut socket).await? < MAX_BUFFERED_BYTES
             && let Some(deadline) = limiter.record_write(Instant::now())
+            && timeout_at(deadline, flush_request).await.is_err()
         {
-            sleep_until(deadline).await;
             write_times.lock().inspect(|times| limiter.record_delay(*times, deadline));
         }
     }

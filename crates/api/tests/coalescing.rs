@@ -73,6 +73,22 @@ async fn callers_that_await_their_replies_are_not_rate_limited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_requested_flush_ends_the_delay() {
+    let (mut writer, mut peer) = create_writer(1024);
+    for _ in 0..100 {
+        for _ in 0..2 {
+            writer.write_u8(0).await.unwrap();
+            sleep(MILLISECOND).await;
+        }
+        let start = Instant::now();
+        writer.write_u8(1).await.unwrap();
+        writer.get_flush_handle().flush_buffer();
+        while peer.read_u8().await.unwrap() == 0 {}
+        assert_eq!(start.elapsed(), Duration::ZERO);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_buffers_are_not_rate_limited() {
     let (mut writer, peer) = create_writer(MAX_BUFFERED_BYTES);
     let reads = record_reads(peer);

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use jonquil_api::coalescing::wrap_stream;
+use jonquil_api::coalescing::{FlushHandle, wrap_stream};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::methods::{self, SubscriptionMethods};
 use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, Notification, RpcError};
 use jsonrpsee::client_transport::ws::{Url, WsTransportClientBuilder};
-use jsonrpsee::core::client::{self as json_rpc, ClientT, Subscription, SubscriptionClientT};
+use jsonrpsee::core::client::{
+    self as json_rpc, ClientT, Subscription, SubscriptionClientT, TransportSenderT,
+};
 use jsonrpsee::core::traits::ToRpcParams;
 use jsonrpsee::types::ErrorObjectOwned;
 use serde::Serialize;
@@ -63,6 +65,30 @@ impl<T: Serialize> ToRpcParams for NamedParameters<T> {
     }
 }
 
+/// Sends a submission at once, because it has already waited for `coalescing_interval`.
+struct FlushingSender<S> {
+    sender: S,
+    flush_handle: FlushHandle,
+}
+
+impl<S: TransportSenderT + Send> TransportSenderT for FlushingSender<S> {
+    type Error = S::Error;
+
+    async fn send(&mut self, call: String) -> Result<(), S::Error> {
+        // No parameter of a read is free text, so only a submission has this name.
+        let is_submission = call.contains(methods::SEND_TRANSACTIONS);
+        self.sender.send(call).await?;
+        if is_submission {
+            self.flush_handle.flush_buffer();
+        }
+        Ok(())
+    }
+
+    async fn close(&mut self) -> Result<(), S::Error> {
+        self.sender.close().await
+    }
+}
+
 impl Connection {
     /// Performs the WebSocket handshake for `url` on `stream`, and subscribes to confirmations.
     pub async fn connect_to(
@@ -76,7 +102,9 @@ impl Connection {
         let received_bytes = Arc::new(AtomicU64::new(0));
         let counter = received_bytes.clone();
         let count_bytes = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let stream = InspectReader::new(wrap_stream(stream), count_bytes);
+        let stream = wrap_stream(stream);
+        let flush_handle = stream.writer().get_flush_handle();
+        let stream = InspectReader::new(stream, count_bytes);
         let mut url = url.clone();
         url.query_pairs_mut().extend_pairs(jonquil_api::ConnectionOptions::LIBRARY_QUERY);
         // With a stream of our own, the transport follows no redirect that an untrusted node sends.
@@ -90,7 +118,7 @@ impl Connection {
             .request_timeout(TRANSPORT_TIMEOUT)
             .max_concurrent_requests(MAX_QUEUED_CALLS)
             .max_buffer_capacity_per_subscription(MAX_QUEUED_NOTIFICATIONS)
-            .build_with_tokio(sender, receiver);
+            .build_with_tokio(FlushingSender { sender, flush_handle }, receiver);
         let names = methods::CONFIRMATIONS;
         let subscription = client.subscribe(names.subscribe, [(); 0], names.unsubscribe).await?;
         let connection = Self {
