@@ -18,7 +18,9 @@ const BLOCK_COUNT: u64 = 2100;
 fn list_tables(directory: &Path) -> Vec<PathBuf> {
     let list_entries =
         |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let trees = list_entries(directory.join("index")).filter(|tree| tree.join("v1").exists());
+    // A run writes version 1 of the tree, and the compaction that follows it replaces that with version 2.
+    let has_run = |tree: &PathBuf| ["v1", "v2"].iter().any(|name| tree.join(name).exists());
+    let trees = list_entries(directory.join("index")).filter(has_run);
     trees.flat_map(|tree| list_entries(tree.join("tables"))).collect()
 }
 
