@@ -1,5 +1,7 @@
 # The confirmation path
 
+The server has since left `jsonrpsee`, and coalescing has changed: see `rpc-transport.md`.
+
 **Problem.** "Confirmed" counts when the client has verified it, so everything between the commit and that moment
 is in the headline latency. The same node may serve 6,000 tx/s and 5,000 reads/s on two shared cores, and every
 validator indexes all 20,000 tx/s.
