@@ -4,7 +4,7 @@
 proofs do not cover them. Their failures need two or three rare faults in one order, which random
 simulation is unlikely to draw. Times are from a shared, heavily loaded virtual machine.
 
-## Three flaws
+## Three flaws with one height in flight
 
 I found each by redoing the safety argument against the code before writing the model. The model then
 confirmed it as a counterexample, and shows the fix to hold. Each has a regression test in
@@ -52,9 +52,36 @@ in that case a certificate for the wrong result may exist. There is no operator 
 
 The two reductions were made together, so I have no figure for each. The first is an over-approximation: a
 node that may resume without any answer covers every form of self-counting. The rounds model keeps one
-global round, since no step reads a later round. Symmetry is applied in `next_state`, so that the search can
-be breadth-first. With 8 threads the counterexamples differed between runs and carried unrelated steps, so
+global round, since no step reads a later round. Stateright's own symmetry reduction is not used, because its search is
+not breadth-first. With 8 threads the counterexamples differed between runs and carried unrelated steps, so
 one thread searches.
+
+## Several heights in flight
+
+Votes on a block whose parent is undecided made the model of early proposals obsolete, and turned the bounds `m + 2`
+and `m + 3` into `m + 2W`. The recovery model now takes `W` as a parameter; with `W` = 1 it has exactly the 382,896
+states that it had before. The new streaming model found no flaw in the voting rules as designed. Reading the code
+against them found two cases that the rules had left out, and both are now variants with a counterexample.
+
+**An adopted lock is not a precommit.** The code took a lock on the parent as proof of an own precommit. A rebuilt
+vote log holds the locks of others, and its validator may have prevoted a conflicting block in a later round. It then
+helps to certify the child, and that later quorum releases the lock. The model forks in 12 steps. The rule needs the
+validator's own signed precommit.
+
+**A validator set change can replace a branch.** The votes of the discarded branch are then at heights of the new
+epoch, with signatures of the old one, and must be dropped when the change commits. My first proposal was to drop
+every vote that does not verify under the latest known epoch. That is wrong: next to an old block log it drops the
+votes and locks of a later epoch. The model has no old block logs across epochs and missed it; a second reading found it.
+
+| Choice | Alternatives | Why |
+|---|---|---|
+| Each test names a small tree of blocks, and all steps interleave | Run one height to its end before the next. Not built | That covers any number of heights, but discards the parent's locks, which the progress check needs |
+| Progress is an invariant: from each state, restart all validators and run one synchronous round per height | Stateright's `eventually`. Not built | It has no fairness, and the faulty validator's signatures would hide every stall |
+| Four rounds are ordered in the quick run | Any order: 6,165,884 states and 132 s, against 491,016 and 7 s | The fork after a parent precommit of another round needs four rounds, and the ordered search still finds it |
+| The state's hash ignores the order of the validators | Sorting them in `next_state` renames them in counterexamples, so weakened variants ran without symmetry | The same state counts, and readable counterexamples several times faster: 0.85 s against 6.0 s for forgotten descendants |
+
+The complaint model shows only the reference layout. The threshold allows for one run, so it does not hold for every
+layout: with nine regions of 11, three adjacent faulty regions exceed it. That is arithmetic, not a run.
 
 ## The differential test
 

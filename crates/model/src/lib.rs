@@ -4,28 +4,24 @@
 //! any time, so a quorum exists as soon as two of the three honest validators have signed. Honest
 //! messages are delayed, repeated or lost arbitrarily, and timeouts expire at any time.
 //!
-//! Each model has `Weakening`s that must yield a counterexample. `docs/verification.md` lists them.
+//! The checker identifies a state by its hash. That ignores the order of the honest validators, which merges
+//! symmetric states without renaming the validators in a counterexample.
+//!
+//! Each model has weakened variants that must yield a counterexample. `docs/verification.md` lists them.
 
-pub mod early_proposals;
+pub mod complaints;
 pub mod recovery;
 pub mod rounds;
+pub mod streaming;
 
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use stateright::{Checker, Expectation, HasDiscoveries, Model, Property, Representative};
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Path, Property};
 
 const HONEST_COUNT: usize = 3;
 /// The honest signatures that make a quorum together with the faulty validator's.
 const HONEST_QUORUM: usize = 2;
-
-/// One of the rival blocks of a height.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Block {
-    First,
-    Second,
-    Third,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Failure<Action> {
@@ -59,8 +55,13 @@ where
     }
 }
 
-/// Merges the states that differ only in the order of the honest validators. The reduction renames
-/// validators between steps, so weakened models leave it off to keep their counterexamples readable.
-fn reduce_by_symmetry<State: Representative>(state: State, is_enabled: bool) -> State {
-    if is_enabled { state.representative() } else { state }
+/// Returns an execution of `model` that violates `property`, whatever other invariants it violates.
+pub fn find_counterexample<M>(model: M, property: &'static str) -> Option<Vec<M::Action>>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync + 'static,
+    M::Action: Clone + PartialEq,
+{
+    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    checker.discovery(property).map(Path::into_actions)
 }

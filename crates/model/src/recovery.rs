@@ -1,19 +1,20 @@
 //! The start-up handshake over several heights, with restarts and with old, damaged and lost disks.
 //!
-//! One vote stands for all votes of a height, and one proposal for all its proposals. The faulty
+//! One vote stands for all votes and proposals of its height and of the lower ones. The faulty
 //! validator answers each challenge at once and reveals nothing. An honest peer may reveal a signature at
 //! any time or never, which covers messages in flight and peers that restart and forget. A frame that
 //! tears before its fsync is a restart before the step that writes it; one that is damaged after its
 //! fsync is [`VoteLogFault::Old`].
 //!
-//! Three reductions keep the state space small. A validator that knows of no rollback resumes without
-//! any answer, which covers every way of counting itself. A certificate is durable on receipt, because
-//! one that is not yet durable allows no signature and only raises `m`. Only one validator proposes,
-//! because proposals affect no other validator.
+//! Two reductions keep the state space small. A validator that knows of no rollback resumes without
+//! any answer, which covers every way of counting itself. A certificate is durably committed on receipt,
+//! because until then it allows no signature and only raises `m`, the highest certificate in the answers.
 
-use stateright::{Model, Property, Representative};
+use std::hash::{Hash, Hasher};
 
-use crate::{HONEST_COUNT, HONEST_QUORUM, reduce_by_symmetry};
+use stateright::{Model, Property};
+
+use crate::{HONEST_COUNT, HONEST_QUORUM};
 
 pub const NO_SECOND_SIGNATURE: &str = "no validator signs again at a height that it has forgotten";
 pub const NO_STRANDED_VALIDATOR: &str = "without a disk fault, every validator can vote at the next height";
@@ -23,10 +24,10 @@ const PERMUTATIONS: [[usize; HONEST_COUNT]; 6] =
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weakening {
-    /// The vote bound is `m + 1`.
+    /// The bound is `m + 2W - 1`, where `W` is the height window.
     LowVoteBound,
-    /// The proposal bound is `m + 2`.
-    LowProposalBound,
+    /// `m` is the lowest certificate height in the honest answers.
+    BoundFromLowestAnswer,
     VoteBeforeCommitIsDurable,
     /// A validator counts itself toward the quorum of answers although it knows of its rollback.
     SelfCountAfterRollback,
@@ -45,8 +46,7 @@ pub enum Weakening {
 #[derive(Clone, Copy, Debug)]
 pub struct RecoveryModel {
     pub max_vote_height: u8,
-    /// 0 leaves proposals out.
-    pub max_proposal_height: u8,
+    pub height_window: u8,
     /// Restarts with an intact disk are unlimited.
     pub max_disk_fault_count: u8,
     pub weakening: Option<Weakening>,
@@ -55,9 +55,7 @@ pub struct RecoveryModel {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct VoteLog {
     vote_height: u8,
-    proposal_height: u8,
     vote_bound: u8,
-    proposal_bound: u8,
     is_rolled_back: bool,
 }
 
@@ -70,15 +68,15 @@ struct Validator {
     log: VoteLog,
     /// By validator: whether it has answered the challenge of this start.
     answers: [bool; HONEST_COUNT],
-    is_proposer: bool,
+    /// Only `Weakening::BoundFromLowestAnswer` sets it.
+    lowest_answer: Option<u8>,
     /// The rest is known only to the checker.
     sent_vote_height: u8,
-    sent_proposal_height: u8,
     /// The vote log is old and nobody has revealed that, so the validator counts toward `f`.
     has_hidden_rollback: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     validators: [Validator; HONEST_COUNT],
     disk_fault_count: u8,
@@ -91,7 +89,6 @@ pub enum VoteLogFault {
     Missing,
     Old {
         vote_height: u8,
-        proposal_height: u8,
     },
 }
 
@@ -100,7 +97,6 @@ pub enum Action {
     ReceiveCertificate,
     SyncBlockLog,
     Vote(u8),
-    Propose(u8),
     Restart,
     RestartWithTornTail,
     RestartWithDiskFault {
@@ -117,36 +113,33 @@ pub enum Action {
 }
 
 impl Validator {
-    fn can_answer(&self) -> bool {
+    fn can_answer(&self, height_window: u8) -> bool {
         let log = self.log;
-        !log.is_rolled_back && log.vote_height.max(log.vote_bound) <= self.certified_height + 1
+        !log.is_rolled_back && log.vote_height.max(log.vote_bound) <= self.certified_height + height_window
     }
 
     /// Returns the lowest height with a sent signature that the vote log does not account for.
     fn find_unrecorded_height(&self) -> Option<u8> {
-        let vote = self.log.vote_height.max(self.log.vote_bound) + 1;
-        let proposal = self.log.proposal_height.max(self.log.proposal_bound) + 1;
-        let vote = (vote <= self.sent_vote_height).then_some(vote);
-        vote.or((proposal <= self.sent_proposal_height).then_some(proposal))
+        let height = self.log.vote_height.max(self.log.vote_bound) + 1;
+        (height <= self.sent_vote_height).then_some(height)
     }
 
     fn restart_process(&mut self) {
         (self.certified_height, self.answers) = (self.durable_height, [false; HONEST_COUNT]);
+        self.lowest_answer = None;
     }
 
     fn damage_vote_log(&mut self, fault: VoteLogFault) {
         self.has_hidden_rollback = fault != VoteLogFault::Missing;
         self.log = match fault {
             VoteLogFault::Missing => VoteLog { is_rolled_back: true, ..VoteLog::default() },
-            VoteLogFault::Old { vote_height, proposal_height } => {
-                VoteLog { vote_height, proposal_height, ..VoteLog::default() }
-            }
+            VoteLogFault::Old { vote_height } => VoteLog { vote_height, ..VoteLog::default() },
         };
     }
 }
 
 impl State {
-    /// Returns the highest height that has a commit certificate. A vote above `h` implies one at `h`.
+    /// Returns the highest height that has a commit certificate.
     fn get_decided_height(&self) -> u8 {
         let mut heights = self.validators.map(|validator| validator.sent_vote_height);
         heights.sort_unstable();
@@ -154,9 +147,12 @@ impl State {
     }
 
     /// Whether the honest validators could not go on if the faulty one fell silent.
-    fn has_stranded_validator(&self) -> bool {
+    fn has_stranded_validator(&self, height_window: u8) -> bool {
         let next_height = self.validators.iter().map(|it| it.certified_height + 1).fold(0, u8::max);
-        self.validators.iter().any(|it| it.log.vote_height > next_height || it.log.vote_bound >= next_height)
+        // A vote a window above a height is logged with the commit of that height, which ends voting there.
+        self.validators
+            .iter()
+            .any(|it| it.log.vote_height >= next_height + height_window || it.log.vote_bound >= next_height)
     }
 }
 
@@ -170,32 +166,23 @@ impl RecoveryModel {
     }
 
     fn raise_bounds(&self, log: &mut VoteLog, height: u8) {
-        let vote_offset = 2 - u8::from(self.has_weakening(Weakening::LowVoteBound));
-        let proposal_offset = 3 - u8::from(self.has_weakening(Weakening::LowProposalBound));
-        log.vote_bound = log.vote_bound.max(height + vote_offset);
-        log.proposal_bound = log.proposal_bound.max(height + proposal_offset);
+        let offset = 2 * self.height_window - u8::from(self.has_weakening(Weakening::LowVoteBound));
+        log.vote_bound = log.vote_bound.max(height + offset);
         log.is_rolled_back = false;
     }
 
-    /// The engine also waits until it has committed `m`; the bounds must be safe without that.
+    /// The engine also waits until it has committed `m - W`; the bounds must be safe without that.
     fn list_signing_actions(&self, validator: &Validator) -> impl Iterator<Item = Action> {
-        let (height, log) = (validator.certified_height + 1, validator.log);
-        let max_proposal_height = if validator.is_proposer { self.max_proposal_height } else { 0 };
-        let votable = log.vote_height.max(log.vote_bound) + 1..=self.max_vote_height;
-        let proposable = log.proposal_height.max(log.proposal_bound) + 1..=max_proposal_height;
-        let proposals = [height, height + 1].into_iter().filter(move |height| proposable.contains(height));
-        votable
-            .contains(&height)
-            .then_some(Action::Vote(height))
-            .into_iter()
-            .chain(proposals.map(Action::Propose))
+        let last_height = self.max_vote_height.min(validator.certified_height + self.height_window);
+        (validator.log.vote_height.max(validator.log.vote_bound) + 1..=last_height).map(Action::Vote)
     }
 
     fn list_handshake_actions(&self, state: &State, index: usize) -> Vec<Action> {
         let answers = state.validators[index].answers;
         let can_answer = |from: &usize| {
             let peer = &state.validators[*from];
-            let is_willing = peer.can_answer() || self.has_weakening(Weakening::AnswerAfterDataLoss);
+            let is_willing =
+                peer.can_answer(self.height_window) || self.has_weakening(Weakening::AnswerAfterDataLoss);
             // The answer of a hidden rollback would be that of a second faulty validator.
             *from != index && !answers[*from] && is_willing && !self.is_excused(peer)
         };
@@ -212,13 +199,7 @@ impl RecoveryModel {
 
     fn list_disk_faults(log: VoteLog) -> Vec<Action> {
         let mut faults = vec![None, Some(VoteLogFault::Missing)];
-        for vote_height in 0..=log.vote_height {
-            let old_logs = (0..=log.proposal_height).map(|proposal_height| (vote_height, proposal_height));
-            let old_logs = old_logs.filter(|old| *old != (log.vote_height, log.proposal_height));
-            faults.extend(
-                old_logs.map(|(_, proposal_height)| Some(VoteLogFault::Old { vote_height, proposal_height })),
-            );
-        }
+        faults.extend((0..log.vote_height).map(|vote_height| Some(VoteLogFault::Old { vote_height })));
         // Certificates are received in every phase, so losing all blocks covers losing some.
         let pairs = faults.into_iter().flat_map(|vote_log| [(vote_log, true), (vote_log, false)]);
         let pairs = pairs.filter(|(vote_log, loses_blocks)| vote_log.is_some() || *loses_blocks);
@@ -268,9 +249,7 @@ impl Model for RecoveryModel {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
-        state.validators[0].is_proposer = self.max_proposal_height > 0;
-        vec![state]
+        vec![State::default()]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -291,12 +270,6 @@ impl Model for RecoveryModel {
                 validator.log.vote_height = height;
                 validator.sent_vote_height = validator.sent_vote_height.max(height);
             }
-            Action::Propose(height) => {
-                state.has_second_signature |=
-                    height <= validator.sent_proposal_height && !self.is_excused(validator);
-                validator.log.proposal_height = height;
-                validator.sent_proposal_height = validator.sent_proposal_height.max(height);
-            }
             Action::Restart => validator.restart_process(),
             Action::RestartWithTornTail => {
                 validator.damage_vote_log(VoteLogFault::Missing);
@@ -312,19 +285,23 @@ impl Model for RecoveryModel {
             }
             Action::ReceiveAnswer { from } => {
                 validator.answers[from] = true;
-                validator.certified_height =
-                    validator.certified_height.max(old_state.validators[from].certified_height);
+                let height = old_state.validators[from].certified_height;
+                validator.certified_height = validator.certified_height.max(height);
+                if self.has_weakening(Weakening::BoundFromLowestAnswer) {
+                    validator.lowest_answer = Some(validator.lowest_answer.unwrap_or(height).min(height));
+                }
             }
             Action::RevealSignature(height) => self.reveal_signature(validator, height),
             Action::FinishHandshake => {
                 validator.answers = [false; HONEST_COUNT];
-                self.raise_bounds(&mut validator.log, validator.certified_height);
+                let height = validator.lowest_answer.take().unwrap_or(validator.certified_height);
+                self.raise_bounds(&mut validator.log, height);
             }
         }
         if !self.has_weakening(Weakening::VoteBeforeCommitIsDurable) {
             validator.durable_height = validator.certified_height;
         }
-        Some(reduce_by_symmetry(state, self.weakening.is_none()))
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -333,25 +310,27 @@ impl Model for RecoveryModel {
             Property::always(NO_STRANDED_VALIDATOR, |model: &Self, state: &State| {
                 let is_required =
                     state.disk_fault_count == 0 || model.has_weakening(Weakening::BoundedValidatorIsNoFault);
-                !(is_required && state.has_stranded_validator())
+                !(is_required && state.has_stranded_validator(model.height_window))
             }),
-            Property::sometimes("a validator votes above its bound", |model: &Self, state: &State| {
+            Property::sometimes("a validator votes above its bound", |_, state: &State| {
                 let has_resumed = |it: &Validator| (1..it.log.vote_height).contains(&it.log.vote_bound);
-                model.max_vote_height < 3 || state.validators.iter().any(has_resumed)
+                state.validators.iter().any(has_resumed)
             }),
         ]
     }
 }
 
-impl Representative for State {
-    fn representative(&self) -> Self {
+/// Ignores the order of the validators.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { validators, disk_fault_count, has_second_signature } = *self;
         let permute_validators = |order: [usize; HONEST_COUNT]| {
             order.map(|index| {
-                let validator = self.validators[index];
+                let validator = validators[index];
                 Validator { answers: order.map(|peer| validator.answers[peer]), ..validator }
             })
         };
-        let validators = PERMUTATIONS.into_iter().map(permute_validators).fold(self.validators, Ord::min);
-        Self { validators, ..*self }
+        let validators = PERMUTATIONS.into_iter().map(permute_validators).min();
+        (validators, disk_fault_count, has_second_signature).hash(hasher);
     }
 }

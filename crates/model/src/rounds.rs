@@ -5,9 +5,11 @@
 //! covers faulty proposers. A nil vote enables only timeouts, which are always enabled here, so it is
 //! the same as no vote. A restart keeps the lock and may change the result of executing a block.
 
-use stateright::{Model, Property, Representative};
+use std::hash::{Hash, Hasher};
 
-use crate::{Block, HONEST_COUNT, HONEST_QUORUM, reduce_by_symmetry};
+use stateright::{Model, Property};
+
+use crate::{HONEST_COUNT, HONEST_QUORUM};
 
 pub const ONE_BLOCK: &str = "all commit certificates name one block";
 pub const ONE_RESULT: &str = "all commit certificates name one result";
@@ -15,6 +17,14 @@ pub const ONE_RESULT: &str = "all commit certificates name one result";
 /// Three, so that a quorum for one block can release a lock on another in favor of the third.
 const BLOCKS: [Block; 3] = [Block::First, Block::Second, Block::Third];
 const RESULTS: [u8; 2] = [0, 1];
+
+/// One of the conflicting blocks of a height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Block {
+    First,
+    Second,
+    Third,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Execution {
@@ -59,7 +69,7 @@ struct Validator {
     precommit: Option<Decision>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     round: u8,
     validators: [Validator; HONEST_COUNT],
@@ -172,7 +182,7 @@ impl Model for RoundsModel {
             }
         }
         self.record_certificates(&mut state);
-        Some(reduce_by_symmetry(state, self.weakening.is_none()))
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -195,10 +205,11 @@ impl Model for RoundsModel {
     }
 }
 
-impl Representative for State {
-    fn representative(&self) -> Self {
-        let mut state = self.clone();
-        state.validators.sort_unstable();
-        state
+/// Ignores the order of the validators.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { round, mut validators, valid_rounds, is_committed } = *self;
+        validators.sort_unstable();
+        (round, validators, valid_rounds, is_committed).hash(hasher);
     }
 }
