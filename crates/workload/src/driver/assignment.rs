@@ -5,8 +5,11 @@
 //! few moments at which a thread count doubles.
 
 const WINDOW_US: u64 = 20_000;
-/// The requests per window, 15,000 per second, above which a thread count doubles.
-const MAX_REQUESTS_PER_THREAD: usize = 300;
+/// Above this many requests per thread and window, 7,500 per second, the thread count doubles. A thread could serve
+/// five times as many, but it pauses for as long as its part of a block or of a failover takes.
+const MAX_REQUESTS_PER_THREAD: usize = 150;
+/// Above this many requests per connection and window, the connections to an endpoint double.
+const MAX_REQUESTS_PER_CONNECTION: usize = 200;
 
 /// The number of threads that a flow of requests has needed so far.
 #[derive(Clone, Copy, Default)]
@@ -47,9 +50,7 @@ impl ThreadAssignment {
     pub fn select_thread(&mut self, at_us: u64, endpoint_index: usize, account: u32) -> usize {
         let thread_count =
             self.total_demand.add_request(at_us, MAX_REQUESTS_PER_THREAD).min(self.max_thread_count);
-        // A busy endpoint shares its threads with others, so it splits sooner.
-        let demand =
-            self.endpoint_demands[endpoint_index].add_request(at_us, MAX_REQUESTS_PER_THREAD * 2 / 3);
+        let demand = self.endpoint_demands[endpoint_index].add_request(at_us, MAX_REQUESTS_PER_CONNECTION);
         let connection_count = demand.min(thread_count);
         // The hash is multiplicative, because shards and traces select their accounts by remainders.
         let connection = (account.wrapping_mul(0x9E37_79B9) as usize * connection_count) >> u32::BITS;
@@ -84,6 +85,6 @@ mod tests {
     fn only_a_busy_endpoint_gets_several_threads() {
         assert_eq!(count_requests(4000, 25).len(), 25);
         assert!(count_requests(100, 25).keys().all(|(_, thread)| *thread == 0));
-        assert!(count_requests(100_000, 1).values().all(|count| *count < 15_000));
+        assert!(count_requests(100_000, 1).values().all(|count| *count < 7500));
     }
 }

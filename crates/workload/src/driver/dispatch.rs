@@ -33,6 +33,8 @@ const MAX_OUTSTANDING_REQUESTS: usize = 1_000_000;
 const MAX_QUEUED_REQUESTS: usize = 16_384;
 /// Requests that a client thread starts, and outcomes that it reports, before it runs its other tasks.
 const MAX_REQUESTS_PER_TURN: usize = 256;
+/// Polls of those other tasks before the next requests start.
+const TASKS_PER_TURN: u32 = 2;
 /// One confirmation in this many is looked up on a second node, which must give the same height.
 const AUDIT_INTERVAL: u64 = 1000;
 
@@ -114,13 +116,21 @@ fn wait_until(clock: RunClock, at_us: u64) {
 
 impl Dispatcher {
     fn start_thread(self, mut stop_signal: watch::Receiver<()>) -> Result<ClientThread> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .event_interval(TASKS_PER_TURN)
+            .enable_all()
+            .build()?;
         let ((requests, queue), (reply, completion)) =
             (mpsc::channel(MAX_QUEUED_REQUESTS), oneshot::channel());
-        runtime.spawn(Arc::new(self).serve_requests(queue, reply));
-        thread::Builder::new()
-            .name("load-client".into())
-            .spawn(move || runtime.block_on(stop_signal.changed()))?;
+        // The future of `block_on` does not wait in the run queue behind the library's tasks.
+        let run_thread = async move {
+            let serving = Arc::new(self).serve_requests(queue, reply).then(|()| std::future::pending());
+            tokio::select! {
+                () = serving => {}
+                _ = stop_signal.changed() => {}
+            }
+        };
+        thread::Builder::new().name("load-client".into()).spawn(move || runtime.block_on(run_thread))?;
         Ok(ClientThread { requests, completion })
     }
 

@@ -42,7 +42,7 @@ use crate::{HistoryWriter, LoadArguments, LoadOptions, Report};
 const START_DELAY: Duration = Duration::from_millis(300);
 const RECORDING_INTERVAL: Duration = Duration::from_millis(20);
 /// A client thread opens no connection and never wakes until the rate needs it.
-const MAX_CLIENT_THREADS: usize = 32;
+const MAX_CLIENT_THREADS: usize = 16;
 const PREFLIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The start of the run on both clocks. After it is set, only the monotonic clock is read.
@@ -139,7 +139,7 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
         Signer::new(network_seed, account_count, chain_id, clock.started_at, options.validity_window);
     let batches = schedule.start_signing(signer, clock)?;
     let thread_endpoints =
-        endpoints.create_copies(count_cores().min(MAX_CLIENT_THREADS), genesis, addresses)?;
+        endpoints.create_copies((2 * count_cores()).min(MAX_CLIENT_THREADS), genesis, addresses)?;
     let (events, stop_signal) = start_dispatch(endpoints, thread_endpoints, batches, account_count, clock)?;
     let mut recorder = Recorder::new(list_regions(genesis), history);
     let run = record_events(&mut recorder, &events, clock, options).await?;

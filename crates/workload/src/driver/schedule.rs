@@ -24,7 +24,7 @@ const MAX_BATCH_SPAN_US: u64 = 100_000;
 const MAX_QUEUED_BATCHES: usize = 4096;
 const MAX_SIGNING_THREADS: usize = 16;
 const SIGNING_NICENESS: i32 = 5;
-const MAX_SMALL_MACHINE_CORES: usize = 4;
+const MAX_SMALL_MACHINE_CORES: usize = 8;
 const MAX_DEFAULT_WARM_UP_S: u64 = 5;
 /// Bounds the per-second tallies, and catches a trace whose `at_us` is an absolute time.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
