@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use jonquil_types::{Timestamp, Transaction, verify_transactions};
 
 use crate::routing::Resolution;
-use crate::{Client, ClientError, Confirmation, build_default_window};
+use crate::{Client, ClientError, Confirmation, ErrorKind, build_default_window};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -93,12 +93,15 @@ impl Client {
     ) -> Outcome {
         let has_ended = transaction.get_window().expires_at <= Timestamp::read_system_clock();
         let is_authentic = || verify_transactions(self.get_chain_id(), vec![transaction.clone()])[0].is_ok();
-        if !(has_ended || may_be_repeated) || !is_authentic() {
-            Outcome::Refused(error)
-        } else if has_ended {
+        // A signature check for each refusal of an overload would deepen it.
+        let is_invalid =
+            error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::InvalidTransaction);
+        if has_ended && is_authentic() {
             self.resolve_transaction(transaction).await
-        } else {
+        } else if may_be_repeated && (!is_invalid || is_authentic()) {
             Outcome::Unknown(error)
+        } else {
+            Outcome::Refused(error)
         }
     }
 }
