@@ -1,75 +1,111 @@
-//! Limits the size of own proposals to what this validator has recently verified and executed in time.
+//! Measures how much work this validator verifies and executes per second. That limits its own blocks, and
+//! the work that all origins together admit. Work is in the units of `Mempool::compute_work`.
 //!
-//! Without it a backlog yields a block that takes longer, which yields a larger backlog, until rounds fail.
+//! Without a limit a backlog yields a block that takes longer, which yields a larger backlog, until rounds fail.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
 use jonquil_types::{MonotonicTime, Round};
 
-/// The limit never falls below this. Smaller blocks are not sampled: fixed delays dominate their time.
-const MIN_TRANSACTION_LIMIT: usize = 1024;
-const INITIAL_TRANSACTION_LIMIT: usize = 16_384;
+use crate::decaying_sum::DecayingSum;
+
+/// The work of a typical order or payment.
+pub(crate) const TYPICAL_WORK: u64 = 6;
+/// The limit of a block never falls below this.
+const MIN_WORK_LIMIT: u64 = 1024 * TYPICAL_WORK;
+/// Consecutive blocks form one sample until they have this much work.
+const MIN_SAMPLE_WORK: u64 = 1024 * TYPICAL_WORK;
+/// Fixed delays dominate the time of a smaller block, so it is not sampled.
+const MIN_SAMPLED_BLOCK_WORK: u64 = 256 * TYPICAL_WORK;
 const SAMPLE_COUNT: usize = 12;
+const INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
+/// The rate that may be admitted before any commit justifies it, like TCP's initial window.
+const INITIAL_WORK_RATE: f64 = 48_000.0 * TYPICAL_WORK as f64;
+/// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
+const GROWTH_FACTOR: f64 = 1.5;
 
 pub(crate) struct BlockBudget {
-    work_limit: Duration,
-    /// For each recent block, the transactions that fit in `work_limit` at that block's speed.
-    capacities: VecDeque<usize>,
-}
-
-/// The time during which a block had a verification or execution job outstanding. It excludes the round
-/// trips of repair, which a smaller block would not shorten.
-#[derive(Default)]
-pub(crate) struct WorkTimer {
-    outstanding_job_count: usize,
+    time_limit: Duration,
+    /// The work per second of each recent sample, newest first.
+    capacities: VecDeque<f64>,
+    /// Their median, so that the slow blocks of Byzantine proposers do not shrink the honest ones.
+    capacity: f64,
+    sample_work: u64,
+    sample_time: Duration,
+    executed_work: DecayingSum,
+    /// The time since the last block during which any block had a verification or execution job. It excludes
+    /// the round trips of repair, which a smaller block would not shorten.
+    busy_time: Duration,
+    job_count: usize,
     updated_at: MonotonicTime,
-    work_time: Duration,
 }
 
-impl WorkTimer {
+impl BlockBudget {
+    pub(crate) fn new(time_limit: Duration) -> Self {
+        Self {
+            time_limit,
+            capacities: VecDeque::from([INITIAL_CAPACITY; 2]),
+            capacity: INITIAL_CAPACITY,
+            sample_work: 0,
+            sample_time: Duration::ZERO,
+            executed_work: DecayingSum::default(),
+            busy_time: Duration::ZERO,
+            job_count: 0,
+            updated_at: MonotonicTime(0),
+        }
+    }
+
     fn advance_to(&mut self, now: MonotonicTime) {
-        if self.outstanding_job_count > 0 {
-            self.work_time += now - self.updated_at;
+        if self.job_count > 0 {
+            self.busy_time += now - self.updated_at;
         }
         self.updated_at = now;
     }
 
     pub(crate) fn begin_job(&mut self, now: MonotonicTime) {
         self.advance_to(now);
-        self.outstanding_job_count += 1;
+        self.job_count += 1;
     }
 
-    /// Returns the work time so far. A job of an earlier, discarded candidate may end here too.
-    pub(crate) fn end_job(&mut self, now: MonotonicTime) -> Duration {
+    pub(crate) fn end_job(&mut self, now: MonotonicTime) {
         self.advance_to(now);
-        self.outstanding_job_count = self.outstanding_job_count.saturating_sub(1);
-        self.work_time
-    }
-}
-
-impl BlockBudget {
-    pub(crate) fn new(work_limit: Duration) -> Self {
-        Self { work_limit, capacities: VecDeque::from([INITIAL_TRANSACTION_LIMIT]) }
+        self.job_count = self.job_count.saturating_sub(1);
     }
 
-    pub(crate) fn record_block(&mut self, transaction_count: usize, work_time: Duration) {
-        if transaction_count >= MIN_TRANSACTION_LIMIT {
+    /// Attributes the busy time to a block that has just been executed.
+    pub(crate) fn record_block(&mut self, work: u64) {
+        self.executed_work.add_amount(work, self.updated_at);
+        let busy_time = std::mem::take(&mut self.busy_time);
+        if work >= MIN_SAMPLED_BLOCK_WORK {
+            self.sample_work += work;
+            self.sample_time += busy_time;
+        }
+        if self.sample_work >= MIN_SAMPLE_WORK {
+            let (work, time) = (std::mem::take(&mut self.sample_work), std::mem::take(&mut self.sample_time));
             self.capacities.truncate(SAMPLE_COUNT - 1);
-            self.capacities.push_front(
-                (transaction_count as f64 * self.work_limit.div_duration_f64(work_time)) as usize,
-            );
+            self.capacities.push_front(work as f64 / time.as_secs_f64());
+            let mut capacities = Vec::from(self.capacities.clone());
+            capacities.sort_unstable_by(f64::total_cmp);
+            self.capacity = capacities[capacities.len() / 2];
         }
     }
 
-    /// Uses the median, so that the slow blocks of lying proposers do not shrink the honest ones. A
-    /// second failed round suggests that the estimate is too high, and each further one halves it.
-    pub(crate) fn get_transaction_limit(&self, round: Round) -> usize {
-        let mut capacities = Vec::from(self.capacities.clone());
-        capacities.sort_unstable();
-        let capacity = capacities[capacities.len() / 2].min(MAX_BLOCK_TRANSACTIONS);
-        capacity.unbounded_shr((round - 1).0).max(MIN_TRANSACTION_LIMIT)
+    /// A second failed round suggests that the estimate is too high, and each further one halves it.
+    pub(crate) fn get_work_limit(&self, failed_round_count: Round) -> u64 {
+        let limit = (self.capacity * self.time_limit.as_secs_f64()) as u32;
+        u64::from(limit.unbounded_shr((failed_round_count - 1).0)).max(MIN_WORK_LIMIT)
+    }
+
+    /// Returns the work per second that the recent blocks justify, whatever the speed of this machine.
+    pub(crate) fn get_max_work_rate(&self, now: MonotonicTime) -> f64 {
+        INITIAL_WORK_RATE.max(self.executed_work.get_rate(now) * GROWTH_FACTOR)
+    }
+
+    /// Returns the work per second that all origins together should admit at most.
+    pub(crate) fn get_admission_rate(&self, now: MonotonicTime) -> f64 {
+        let min_rate = MIN_WORK_LIMIT as f64 / self.time_limit.as_secs_f64();
+        self.get_max_work_rate(now).min(self.capacity.max(min_rate))
     }
 }
 
@@ -77,30 +113,30 @@ impl BlockBudget {
 mod tests {
     use super::*;
 
-    #[test]
-    fn work_time_excludes_waiting_and_counts_overlapping_jobs_once() {
-        let to_time = |milliseconds| MonotonicTime(0) + Duration::from_millis(milliseconds);
-        let mut timer = WorkTimer::default();
-        timer.begin_job(to_time(100));
-        timer.begin_job(to_time(102));
-        timer.end_job(to_time(103));
-        timer.end_job(to_time(105));
-        timer.begin_job(to_time(330));
-        assert_eq!(timer.end_job(to_time(350)), Duration::from_millis(25));
+    fn run_block(budget: &mut BlockBudget, work: u64, busy_ms: u64) {
+        let start = budget.updated_at + Duration::from_millis(200);
+        budget.begin_job(start);
+        budget.begin_job(start + Duration::from_millis(busy_ms / 4));
+        budget.end_job(start + Duration::from_millis(busy_ms / 2));
+        budget.end_job(start + Duration::from_millis(busy_ms));
+        budget.record_block(work);
     }
 
     #[test]
-    fn limit_follows_the_majority_of_recent_blocks() {
+    fn limit_follows_the_busy_time_of_most_recent_blocks() {
         let mut budget = BlockBudget::new(Duration::from_secs(1));
         for index in 0..SAMPLE_COUNT {
-            budget.record_block(4_000, Duration::from_millis(if index % 3 == 0 { 8_000 } else { 250 }));
-            budget.record_block(10, Duration::from_secs(1));
+            run_block(&mut budget, 40_000, if index % 3 == 0 { 8_000 } else { 250 });
+            run_block(&mut budget, 10, 1000);
         }
-        let limits = [0, 1, 2, 3, u32::MAX].map(|round| budget.get_transaction_limit(Round(round)));
-        assert_eq!(limits, [16_000, 16_000, 8_000, 4_000, MIN_TRANSACTION_LIMIT]);
-        (0..SAMPLE_COUNT).for_each(|_| budget.record_block(4_000, Duration::from_secs(2)));
-        assert_eq!(budget.get_transaction_limit(Round(0)), 2_000);
-        (0..SAMPLE_COUNT).for_each(|_| budget.record_block(2_000, Duration::ZERO));
-        assert_eq!(budget.get_transaction_limit(Round(0)), MAX_BLOCK_TRANSACTIONS);
+        let limits = [0, 1, 2, 3, u32::MAX].map(|round| budget.get_work_limit(Round(round)));
+        assert_eq!(limits, [160_000, 160_000, 80_000, 40_000, MIN_WORK_LIMIT]);
+        (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 40_000, 2000));
+        assert_eq!(
+            (budget.get_work_limit(Round(0)), budget.get_admission_rate(budget.updated_at)),
+            (20_000, 20_000.0)
+        );
+        (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 10_000, 0));
+        assert_eq!(budget.get_admission_rate(budget.updated_at), INITIAL_WORK_RATE);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use jonquil_mempool::Mempool;
-use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST};
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex};
 
 /// A block is late if its delay exceeds the median by this much. The reference network explains 113 ms.
@@ -38,8 +38,8 @@ pub(crate) struct Observation {
     pub(crate) completed_at: Now,
     /// From the start of the propose timeout to `completed_at`; `None` if the block's own round failed.
     pub(crate) delay: Option<Duration>,
-    /// The size of block that this validator would have proposed at most.
-    pub(crate) transaction_limit: usize,
+    /// The work of the block that this validator would have proposed at most.
+    pub(crate) work_limit: u64,
 }
 
 /// A block with room for more transactions.
@@ -66,6 +66,7 @@ struct Sample {
     stride: usize,
     byte_count: usize,
     cost: u32,
+    work: u64,
 }
 
 pub(crate) struct Complaints {
@@ -83,11 +84,12 @@ impl Sample {
     fn new(block: &Block, mempool: &Mempool, seed: u64) -> Self {
         let transactions = block.get_transactions();
         let stride = transactions.len().div_ceil(SAMPLE_COUNT).max(1);
-        let mut sample = Self { times: Vec::new(), stride, byte_count: 0, cost: 0 };
+        let mut sample = Self { times: Vec::new(), stride, byte_count: 0, cost: 0, work: 0 };
         for transaction in transactions.iter().skip((seed % stride as u64) as usize).step_by(stride) {
             if let Some(arrived_at) = mempool.get_arrival_time(&transaction.get_id()) {
                 sample.times.push((arrived_at, transaction.get_window().valid_from));
                 sample.byte_count += transaction.get_size() * stride;
+                sample.work += mempool.compute_work(transaction) * stride as u64;
                 sample.cost += mempool.compute_cost(transaction) * stride as u32;
             }
         }
@@ -122,13 +124,14 @@ impl Complaints {
         let (height, proposer) = (block.get_height(), block.get_header().proposer);
         let sample = Sample::new(block, mempool, self.seed);
         self.record_omissions(&sample, height);
-        let Some(Observation { completed_at, delay, transaction_limit }) = observation else { return };
+        let Some(Observation { completed_at, delay, work_limit }) = observation else { return };
         if delay.is_none_or(|delay| self.record_delay(delay)) {
             return self.add_complaint(proposer, height);
         }
         self.record_good_block(proposer, height);
         let included_count = sample.times.len() * sample.stride;
-        if included_count < transaction_limit / 2
+        if sample.work < work_limit / 2
+            && included_count < MAX_BLOCK_TRANSACTIONS / 2
             && sample.byte_count < MAX_BLOCK_BYTES / 2
             && sample.cost < MAX_BLOCK_COST / 2
         {

@@ -57,7 +57,7 @@ pub enum Event {
     /// Client transactions, answered by `Action::Admitted` with the same `token`.
     Submit {
         token: u64,
-        transactions: Vec<VerifiedTransaction>,
+        transactions: Vec<Transaction>,
     },
     /// A change whose approvals the driver has verified. It is ignored unless it ends the current epoch.
     SubmitChange(Arc<SignedChange>),
@@ -163,11 +163,11 @@ pub enum Action {
         to: ValidatorIndex,
         request: SyncRequest,
     },
-    /// One result per transaction of `Event::Submit`, as of committed height `height`.
+    /// One result per transaction of `Event::Submit`. Each was decided at or below the committed `height`.
     Admitted {
         token: u64,
         height: Height,
-        results: Vec<Result<Inserted, SubmissionError>>,
+        results: Vec<Result<Inserted, Refusal>>,
     },
     /// Applies to all later actions and events. The driver also passes its history to the `Verifier`.
     SetPeers(Arc<PeerTable>),
@@ -179,8 +179,10 @@ pub enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionSource {
-    /// May be dropped under overload. Jobs of one origin complete in order.
-    Gossip { origin: ValidatorIndex },
+    /// A client waits for it. There is one such job at a time.
+    Submission,
+    /// Background work. A few of these jobs may run at once.
+    Gossip { job_number: u64 },
     /// On the critical path of the prevote, and never dropped.
     Repair { block_id: BlockId },
 }
@@ -209,7 +211,11 @@ pub enum ExecutionJob {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
 )]
-pub enum SubmissionError {
+pub enum Refusal {
+    #[error("the signature is invalid for this signer and chain")]
+    InvalidSignature,
+    #[error("the network is overloaded")]
+    Overloaded,
     #[error("no quorum is reachable, or no block has committed recently")]
     ChainStalled,
     #[error("this node is catching up with the chain")]

@@ -11,6 +11,7 @@ mod complaints;
 mod config;
 mod consensus;
 mod context;
+mod decaying_sum;
 mod engine;
 mod future_messages;
 mod ingress;
@@ -32,6 +33,7 @@ pub use backfill::{
 };
 pub use config::*;
 pub use engine::{Engine, MAX_ACTIVE_LAG, compute_stall_timeout};
+pub use ingress::GossipFilter;
 pub use interface::*;
 pub use message::*;
 pub use peer_table::{MeshPeer, PeerTable};

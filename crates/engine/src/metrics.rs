@@ -15,6 +15,9 @@ jonquil_types::define_counters! {
         sync_download_wait_ms,
         synced_blocks,
         validator_changes,
+        verification_batches,
+        verification_dropped_txs,
+        verification_refused_txs,
         vote_relay_fallbacks,
     }
 }

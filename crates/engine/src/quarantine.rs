@@ -18,6 +18,8 @@ pub enum Misbehavior {
     ConflictingProposals,
     #[error("it sent a forged signature or a malformed certificate")]
     ForgedMessage,
+    #[error("it gossiped a forged transaction or batch")]
+    ForgedGossip,
     #[error("it prevoted for an invalid block")]
     InvalidBlockVote,
     #[error("it precommitted a result that differs from the certified one")]

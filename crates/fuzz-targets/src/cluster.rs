@@ -89,8 +89,6 @@ impl Cluster {
     }
 
     pub fn submit_transactions(&mut self, index: ValidatorIndex, transactions: Vec<Transaction>) {
-        let verified = verify_transactions(self.genesis.compute_chain_id(), transactions);
-        let transactions = verified.into_iter().flatten().collect();
         self.handle_event(index, Event::Submit { token: 0, transactions });
     }
 

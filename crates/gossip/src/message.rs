@@ -1,32 +1,32 @@
-//! Gossip messages. They are unsigned: only what a peer says about its own stream is authenticated.
+//! Gossip messages. An origin signs each batch, so a forged transaction convicts the origin or the relay.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Channel, Transaction, ValidatorIndex, hash_value};
+use jonquil_types::{
+    Channel, Committee, Epoch, Hash, Signature, SignatureCheck, SignatureDomain, SigningKey, Transaction,
+    ValidatorIndex, build_signed_bytes, hash_value,
+};
 
 /// Limit on [`Batch::get_size`]. A larger batch is ignored.
-pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
-/// Limit on the batches of one `Forward` or `Reply` and the sequences of one `Pull`. The excess is ignored.
-pub(super) const MAX_MESSAGE_ITEMS: usize = 1024;
+pub(crate) const MAX_BATCH_BYTES: usize = 256 << 10;
+/// Limit on the batches or digests of one message. The excess is ignored.
+pub(crate) const MAX_MESSAGE_ITEMS: usize = 1024;
 /// What a batch costs besides its transactions, so that byte limits also bound empty batches.
 const BATCH_OVERHEAD_BYTES: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct BatchNumber {
-    /// Identifies one run of the origin's process. Epochs have no order.
-    pub epoch: u64,
-    /// Counts the batches of `epoch` from 0.
-    pub sequence: u64,
-}
+/// The first bytes of a batch's hash. It names the batch among those of its origin.
+pub type Digest = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
+    /// The epoch in which `origin` is an index.
+    pub epoch: Epoch,
     pub origin: ValidatorIndex,
-    pub number: BatchNumber,
-    /// Digest of the preceding batch, which exposes a relay that altered it.
-    pub previous_digest: u64,
+    /// Names the origin's preceding batch, which shows a receiver what it lacks.
+    pub previous_digest: Option<Digest>,
     pub transactions: Vec<Transaction>,
+    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,17 +35,10 @@ pub enum GossipMessage {
     Publish(Arc<Batch>),
     /// From a relay to its group.
     Forward(Vec<Arc<Batch>>),
-    /// From the origin: the number and the `previous_digest` that its next batch will have.
-    Head { next: BatchNumber, previous_digest: u64 },
-    /// Requests batches from a group member or from `origin`, which also replies with its `Head`.
-    Pull { origin: ValidatorIndex, epoch: u64, sequences: Vec<u64> },
+    /// Asks the origin for batches that no relay has delivered.
+    Pull(Vec<Digest>),
     /// Answers a `Pull`.
     Reply(Vec<Arc<Batch>>),
-    /// From the origin to a relay: a batch of the previous tick again. A relay that lacks it passes this
-    /// message on to its group.
-    Backup(Arc<Batch>),
-    /// To the origin: only a `Backup` delivered this batch.
-    Missed(BatchNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,30 +47,92 @@ pub enum GossipAction {
         to: Vec<ValidatorIndex>,
         message: GossipMessage,
     },
-    /// Unverified transactions, to be verified and inserted in order. `sender` is the authenticated peer;
-    /// `origin` is a valid index, but only the claim of `sender`; it is `sender` if that peer relays far
-    /// more than the others.
-    Deliver {
-        sender: ValidatorIndex,
-        origin: ValidatorIndex,
-        transactions: Vec<Transaction>,
-    },
+    Deliver(Delivery),
+    /// The peer sent a batch that its origin did not sign.
+    ReportForgery(ValidatorIndex),
+}
+
+/// A new batch. Neither its signature nor those of its transactions need have been verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    /// The authenticated peer that sent the batch.
+    pub sender: ValidatorIndex,
+    pub batch: Arc<Batch>,
 }
 
 impl Batch {
-    pub(super) fn get_size(&self) -> usize {
+    pub fn sign_transactions(
+        transactions: Vec<Transaction>,
+        previous_digest: Option<Digest>,
+        origin: ValidatorIndex,
+        key: &SigningKey,
+        committee: &Committee,
+    ) -> Self {
+        let mut batch = Self {
+            epoch: committee.epoch,
+            origin,
+            previous_digest,
+            transactions,
+            signature: Signature([0; 64]),
+        };
+        batch.signature =
+            key.sign_message(SignatureDomain::GossipBatch, committee.epoch_id, &batch.compute_hash().0);
+        batch
+    }
+
+    pub fn get_size(&self) -> usize {
         BATCH_OVERHEAD_BYTES + self.transactions.iter().map(Transaction::get_size).sum::<usize>()
     }
 
-    pub(super) fn compute_digest(&self) -> u64 {
+    fn compute_hash(&self) -> Hash {
         let ids: Vec<_> = self.transactions.iter().map(Transaction::get_id).collect();
-        let hash = hash_value("gossip-batch", &(self.previous_digest, ids));
-        u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer than a digest"))
+        hash_value("gossip-batch", &(self.previous_digest, ids))
+    }
+
+    pub(crate) fn compute_digest(&self) -> Digest {
+        u64::from_le_bytes(*self.compute_hash().0.first_chunk().expect("a hash is longer than a digest"))
+    }
+
+    /// `origin` must be an index in `committee`.
+    pub(crate) fn build_signature_check(&self, committee: &Committee) -> SignatureCheck {
+        SignatureCheck {
+            public_key: committee.validators.as_slice()[self.origin.to_usize()].public_key,
+            signature: self.signature,
+            signed_bytes: build_signed_bytes(
+                SignatureDomain::GossipBatch,
+                committee.epoch_id,
+                &self.compute_hash().0,
+            ),
+        }
+    }
+}
+
+impl Delivery {
+    /// Returns the validator that is faulty if the batch has a forged transaction. An honest origin verifies
+    /// the transactions that it signs, and an honest relay the signature of the batch.
+    pub fn find_forger(&self, committee: &Committee) -> ValidatorIndex {
+        if self.batch.build_signature_check(committee).is_valid() { self.batch.origin } else { self.sender }
     }
 }
 
 impl GossipMessage {
     pub fn get_channel(&self) -> Channel {
         Channel::Bulk
+    }
+
+    pub fn get_batches(&self) -> &[Arc<Batch>] {
+        match self {
+            Self::Publish(batch) => std::slice::from_ref(batch),
+            Self::Forward(batches) | Self::Reply(batches) => batches,
+            Self::Pull(_) => &[],
+        }
+    }
+
+    pub fn get_batches_mut(&mut self) -> &mut [Arc<Batch>] {
+        match self {
+            Self::Publish(batch) => std::slice::from_mut(batch),
+            Self::Forward(batches) | Self::Reply(batches) => batches,
+            Self::Pull(_) => &mut [],
+        }
     }
 }

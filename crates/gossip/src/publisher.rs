@@ -1,121 +1,117 @@
-//! The origin role: cuts the locally admitted transactions into numbered batches, chooses their relays,
-//! and avoids relays whose groups keep having to pull.
+//! The origin role: signs the locally admitted transactions in batches, chooses their relays, and avoids
+//! relays whose groups keep having to pull.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
-use jonquil_types::{MonotonicTime, Now, Transaction, ValidatorIndex};
+use jonquil_types::{
+    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, SigningKey, Transaction, ValidatorIndex,
+};
 
-use super::Context;
-use super::lanes::Part;
-use super::message::{Batch, BatchNumber, GossipMessage, MAX_BATCH_BYTES};
-use super::relay::Relay;
-use super::relay_record::{RelayRecord, Turn};
+use crate::message::{Batch, Digest, GossipMessage, MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
+use crate::relay::Relay;
+use crate::{Context, Membership};
 
-/// A batch of this size fits the initial TCP congestion window of a link that was idle.
-const TARGET_BATCH_BYTES: usize = 12 << 10;
-/// Beyond this many batches per tick, the batches grow instead.
-const TARGET_BATCHES_PER_TICK: usize = 8;
-/// A queue of this size is due at once.
-const MAX_QUEUE_BYTES: usize = 2 << 20;
-/// Delays from the last batch to the first `Head` broadcast, and from that to the second.
-/// The first, a pull delay and 1.5 round trips bound the recovery of a dropped last batch.
-const HEAD_DELAYS: [Duration; 2] = [Duration::from_millis(475), Duration::from_secs(2)];
+/// After its last transactions an origin sends empty batches, which reveal the loss of the ones before.
+const TRAILING_BATCH_COUNT: u8 = 3;
+const TRAILING_BATCH_INTERVAL: Duration = Duration::from_millis(150);
 /// Sent batches answer pulls until either limit drops them, oldest first.
-const MAX_HISTORY_AGE: Duration = Duration::from_secs(5);
+const MAX_HISTORY_AGE: Duration = Duration::from_secs(4);
 const MAX_HISTORY_BYTES: usize = 32 << 20;
-/// A pull for a younger batch says nothing about its relay, which may still be combining it.
-const MIN_COMPLAINT_AGE: Duration = Duration::from_millis(30);
-/// A group that has missed a batch gets backups for this long. They double the origin's upload to it.
-const BACKUP_DURATION: Duration = Duration::from_secs(30);
-/// An older batch has been pulled by the time that its backup would arrive.
-const MAX_BACKUP_AGE: Duration = Duration::from_millis(400);
+/// Limit on the pull replies. The excess is not answered.
+const REPLY_LIMIT: PeerRateLimit = PeerRateLimit {
+    peer_bytes_per_second: 4 << 20,
+    total_bytes_per_second: 16 << 20,
+    burst_duration: Duration::from_millis(250),
+};
+/// The groups form this many zones, one per region if there are four. The origins of a zone share their relays.
+const ZONE_COUNT: usize = 4;
+
+/// A relay that has withheld a batch is avoided for this long, and longer each time.
+const SUSPENSION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), MAX_SUSPENSION);
+const MAX_SUSPENSION: Duration = Duration::from_secs(320);
+
+#[derive(Clone, Copy)]
+struct Suspension {
+    ends_at: MonotonicTime,
+    backoff: Backoff,
+}
 
 struct SentBatch {
     batch: Arc<Batch>,
+    digest: Digest,
     sent_at: MonotonicTime,
-    relays: Vec<(ValidatorIndex, Turn)>,
+    relays: Vec<ValidatorIndex>,
     requesters: Vec<ValidatorIndex>,
 }
 
-pub struct Publisher {
+pub(crate) struct Publisher {
     tick: Duration,
-    next_number: BatchNumber,
-    previous_digest: u64,
-    queue: Vec<Transaction>,
-    queue_bytes: usize,
-    /// The wall-clock tick in which `queue` started. Origins with equal ticks choose equal relays.
-    tick_index: u64,
-    /// Consecutive batches, ending before `next_number`.
+    key: SigningKey,
+    previous_digest: Option<Digest>,
+    queue: VecDeque<Transaction>,
     history: VecDeque<SentBatch>,
     history_bytes: usize,
-    relay_records: Vec<RelayRecord>,
-    /// By group.
-    backup_end_times: BTreeMap<usize, MonotonicTime>,
-    head_count: usize,
-    /// When `queue` is due or, if it is empty, the next `Head` broadcast.
-    pub deadline: Option<MonotonicTime>,
+    suspensions: Vec<Suspension>,
+    reply_limiter: PeerRateLimiter,
+    empty_batch_count: u8,
+    /// The wall-clock tick that ends at `deadline`. Origins with equal ticks choose equal relays.
+    tick_index: u64,
+    /// When the next batch is due.
+    pub(crate) deadline: Option<MonotonicTime>,
 }
 
 impl Publisher {
-    pub fn new(tick: Duration, epoch: u64, validator_count: usize) -> Self {
+    pub(crate) fn new(tick: Duration, key: SigningKey, validator_count: usize) -> Self {
         Self {
             tick,
-            next_number: BatchNumber { epoch, sequence: 0 },
-            previous_digest: 0,
-            queue: Vec::new(),
-            queue_bytes: 0,
-            tick_index: 0,
+            key,
+            previous_digest: None,
+            queue: VecDeque::new(),
             history: VecDeque::new(),
             history_bytes: 0,
-            relay_records: vec![RelayRecord::default(); validator_count],
-            backup_end_times: BTreeMap::new(),
-            head_count: 0,
+            suspensions: vec![
+                Suspension { ends_at: MonotonicTime(0), backoff: SUSPENSION_BACKOFF };
+                validator_count
+            ],
+            reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
+            empty_batch_count: 0,
+            tick_index: 0,
             deadline: None,
         }
     }
 
-    pub fn enqueue_transaction(&mut self, transaction: Transaction, now: Now) {
+    pub(crate) fn enqueue_transaction(&mut self, transaction: Transaction, now: Now) {
         if self.queue.is_empty() {
-            let tick_micros = self.tick.as_micros() as u64;
-            self.tick_index = now.wall.0 / tick_micros;
-            self.deadline =
-                Some(now.monotonic + Duration::from_micros(tick_micros - now.wall.0 % tick_micros));
+            self.schedule_batch(Duration::ZERO, now);
         }
-        self.queue_bytes += transaction.get_size();
-        self.queue.push(transaction);
-        if self.queue_bytes >= MAX_QUEUE_BYTES {
-            self.deadline = Some(now.monotonic);
-        }
+        self.queue.push_back(transaction);
     }
 
-    pub fn build_head(&self) -> GossipMessage {
-        GossipMessage::Head { next: self.next_number, previous_digest: self.previous_digest }
+    /// Sets the deadline to the end of the tick that is in progress after `delay`.
+    fn schedule_batch(&mut self, delay: Duration, now: Now) {
+        let (tick_micros, wall_micros) = (self.tick.as_micros() as u64, (now.wall + delay).0);
+        self.tick_index = wall_micros / tick_micros;
+        self.deadline =
+            Some(now.monotonic + delay + Duration::from_micros(tick_micros - wall_micros % tick_micros));
     }
 
-    pub fn handle_timeout(&mut self, own_relay: &mut Relay, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, now: Now, own_relay: &mut Relay, context: &mut Context) {
         if !context.is_due(self.deadline) {
             return;
         }
-        // Receivers learn a new epoch, and a dropped last batch, only from the origin itself.
-        if self.queue.is_empty() || self.next_number.sequence == 0 {
-            let validators = (0..context.topology.get_validator_count() as u16).map(ValidatorIndex);
-            context.send_message(validators, self.build_head());
+        self.empty_batch_count = if self.queue.is_empty() { self.empty_batch_count + 1 } else { 0 };
+        let groups = context.membership.topology.get_groups().iter();
+        let relays: Vec<_> = groups.filter_map(|group| self.choose_relay(group, context)).collect();
+        self.send_batch(&relays, own_relay, context);
+        while !self.queue.is_empty() {
+            self.send_batch(&relays, own_relay, context);
         }
-        self.head_count = if self.queue.is_empty() { self.head_count + 1 } else { 0 };
-        self.deadline = HEAD_DELAYS.get(self.head_count).map(|delay| context.now + *delay);
-        let parts = self.split_queue(context.now);
-        let (count, backups) = (parts.len(), self.list_backups(context.now));
-        for (index, transactions) in parts.into_iter().enumerate() {
-            let part = Part { tick_index: self.tick_index, index, count };
-            let groups = context.topology.get_groups().iter();
-            let relays: Vec<_> = groups.filter_map(|group| self.choose_relay(group, part, context)).collect();
-            self.send_batch(transactions, &relays, own_relay, context);
-            for &backup in backups.iter().skip(index).step_by(count) {
-                self.send_backup(backup, &relays, context);
-            }
+        self.deadline = None;
+        if self.empty_batch_count < TRAILING_BATCH_COUNT {
+            self.schedule_batch(TRAILING_BATCH_INTERVAL, now);
         }
         while let Some(sent) = self.history.pop_front_if(|sent| {
             self.history_bytes > MAX_HISTORY_BYTES || context.now - sent.sent_at > MAX_HISTORY_AGE
@@ -124,142 +120,103 @@ impl Publisher {
         }
     }
 
-    /// Empties `queue` into runs of about equal size.
-    fn split_queue(&mut self, now: MonotonicTime) -> Vec<Vec<Transaction>> {
-        let queue_bytes = std::mem::take(&mut self.queue_bytes);
-        // A batch and a backup share one congestion window.
-        let has_backups = self.backup_end_times.values().any(|end_time| now < *end_time);
-        let part_count = queue_bytes
-            .div_ceil(TARGET_BATCH_BYTES >> u8::from(has_backups))
-            .clamp(1, TARGET_BATCHES_PER_TICK);
-        let target_bytes = queue_bytes.div_ceil(part_count).min(MAX_BATCH_BYTES - 2 * MAX_TRANSACTION_BYTES);
-        let (mut parts, mut part, mut part_bytes) = (Vec::new(), Vec::new(), 0);
-        for transaction in self.queue.drain(..) {
-            part_bytes += transaction.get_size();
-            part.push(transaction);
-            if part_bytes >= target_bytes {
-                parts.push(std::mem::take(&mut part));
-                part_bytes = 0;
-            }
+    /// Sends as much of the queue as one batch holds.
+    fn send_batch(&mut self, relays: &[ValidatorIndex], own_relay: &mut Relay, context: &mut Context) {
+        let (mut transactions, mut byte_count) = (Vec::new(), 0);
+        while byte_count < MAX_BATCH_BYTES - 2 * MAX_TRANSACTION_BYTES
+            && let Some(transaction) = self.queue.pop_front()
+        {
+            byte_count += transaction.get_size();
+            transactions.push(transaction);
         }
-        parts.extend((!part.is_empty()).then_some(part));
-        parts
-    }
-
-    /// Returns the positions in `history` of the batches of the previous tick, unless they are large.
-    fn list_backups(&self, now: MonotonicTime) -> Vec<usize> {
-        let Some(last) = self.history.back().filter(|last| now - last.sent_at <= MAX_BACKUP_AGE) else {
-            return Vec::new();
-        };
-        let start = self.history.partition_point(|sent| sent.sent_at < last.sent_at);
-        (start..self.history.len())
-            .filter(|index| self.history[*index].batch.get_size() <= TARGET_BATCH_BYTES)
-            .collect()
-    }
-
-    fn send_backup(&self, history_index: usize, relays: &[ValidatorIndex], context: &mut Context) {
-        let (sent, topology, now) = (&self.history[history_index], context.topology, context.now);
-        let needs_backup = |relay: &ValidatorIndex| {
-            self.backup_end_times
-                .get(&topology.get_group_index(*relay))
-                .is_some_and(|end_time| now < *end_time)
-                && sent.relays.iter().all(|item| item.0 != *relay)
-        };
-        context.send_message(
-            relays.iter().copied().filter(needs_backup),
-            GossipMessage::Backup(sent.batch.clone()),
-        );
-    }
-
-    fn send_batch(
-        &mut self,
-        transactions: Vec<Transaction>,
-        relays: &[ValidatorIndex],
-        own_relay: &mut Relay,
-        context: &mut Context,
-    ) {
-        let Self { next_number: number, previous_digest, .. } = *self;
-        let batch = Arc::new(Batch { origin: context.own_index, number, previous_digest, transactions });
-        self.next_number.sequence += 1;
-        self.previous_digest = batch.compute_digest();
-        context.record_volume(context.own_index, batch.get_size());
+        let Membership { committee, own_index, .. } = context.membership;
+        let batch = Arc::new(Batch::sign_transactions(
+            transactions,
+            self.previous_digest,
+            *own_index,
+            &self.key,
+            committee,
+        ));
+        let digest = *self.previous_digest.insert(batch.compute_digest());
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));
-        if relays.contains(&context.own_index) {
+        if relays.contains(own_index) {
             own_relay.enqueue_batch(batch.clone(), context);
         }
-        let assign_turn =
-            |relay: ValidatorIndex| (relay, self.relay_records[relay.to_usize()].assign_turn(context.now));
-        let relays = relays.iter().copied().map(assign_turn).collect();
-        context.statistics.published_batch_count += 1;
+        let relays = relays.to_vec();
+        context.statistics.gossip_published_batches += 1;
         self.history_bytes += batch.get_size();
-        self.history.push_back(SentBatch { batch, sent_at: context.now, relays, requesters: Vec::new() });
+        self.history.push_back(SentBatch {
+            batch,
+            digest,
+            sent_at: context.now,
+            relays,
+            requesters: Vec::new(),
+        });
     }
 
     /// Returns the scheduled member of `group` or the next usable one, and a suspended one as a last resort.
-    fn choose_relay(
-        &self,
-        group: &[ValidatorIndex],
-        part: Part,
-        context: &Context,
-    ) -> Option<ValidatorIndex> {
-        let start =
-            context.lanes.compute_relay_position(context.topology, context.own_index, part, group.len());
-        let members = group[start..].iter().chain(&group[..start]).copied();
-        let mut candidates = members.filter(|member| context.is_reachable(*member));
-        let is_usable = |member: &ValidatorIndex| !self.is_suspended(*member, context.now);
-        candidates.clone().find(is_usable).or_else(|| candidates.next())
+    /// The role rotates with each tick, because a relay uploads all that it gets once per member.
+    fn choose_relay(&self, group: &[ValidatorIndex], context: &Context) -> Option<ValidatorIndex> {
+        let Membership { topology, own_index, .. } = context.membership;
+        let zone = topology.get_group_index(*own_index) * ZONE_COUNT / topology.get_groups().len();
+        let start = (self.tick_index % group.len() as u64) as usize + zone * (group.len() / ZONE_COUNT + 1);
+        let members = group.iter().copied().cycle().skip(start).take(group.len());
+        let mut candidates = members.filter(|member| context.reachable[member.to_usize()]);
+        candidates
+            .clone()
+            .find(|member| !self.is_suspended(*member, context.now))
+            .or_else(|| candidates.next())
     }
 
     fn is_suspended(&self, relay: ValidatorIndex, now: MonotonicTime) -> bool {
-        self.relay_records[relay.to_usize()].is_suspended(now)
+        now < self.suspensions[relay.to_usize()].ends_at
     }
 
-    fn find_history_index(&self, number: BatchNumber) -> Option<usize> {
-        let first_number = self.history.front()?.batch.number;
-        let offset = number
-            .sequence
-            .checked_sub(first_number.sequence)
-            .filter(|_| number.epoch == first_number.epoch)?;
-        usize::try_from(offset).ok().filter(|index| *index < self.history.len())
-    }
-
-    /// Returns the batch that `requester` lacks.
-    pub fn handle_pull(
+    pub(crate) fn answer_pull(
         &mut self,
         requester: ValidatorIndex,
-        number: BatchNumber,
+        digests: &[Digest],
         context: &mut Context,
-    ) -> Option<Arc<Batch>> {
-        let SentBatch { batch, sent_at, .. } = &self.history[self.find_history_index(number)?];
-        let batch = batch.clone();
-        if context.now - *sent_at >= MIN_COMPLAINT_AGE {
-            self.handle_miss(requester, number, context);
+    ) {
+        let (digests, mut batches) = (&digests[..digests.len().min(MAX_MESSAGE_ITEMS)], Vec::new());
+        for index in 0..self.history.len() {
+            if !digests.contains(&self.history[index].digest) {
+                continue;
+            }
+            self.record_miss(requester, index, context);
+            if self.reply_limiter.has_quota(requester, context.now) {
+                self.reply_limiter.charge_bytes(requester, self.history[index].batch.get_size(), context.now);
+                batches.push(self.history[index].batch.clone());
+            }
         }
-        Some(batch)
+        if !batches.is_empty() {
+            context.send_message([requester], GossipMessage::Reply(batches));
+        }
     }
 
-    /// If over a third of the group of `requester` have lacked a batch, their relay has missed it.
-    pub fn handle_miss(&mut self, requester: ValidatorIndex, number: BatchNumber, context: &mut Context) {
-        let Some(index) = self.find_history_index(number) else { return };
-        let (group, now) = (context.topology.get_group(requester), context.now);
+    /// If over a third of a relay's own group have lacked a batch, the relay has withheld it.
+    fn record_miss(&mut self, requester: ValidatorIndex, history_index: usize, context: &mut Context) {
+        let (group, now) = (context.membership.topology.get_group(requester), context.now);
         // If most relays miss batches, the origin's own link is the likelier cause, and fewer relays would
         // only be more congested.
         let can_suspend =
             group.iter().filter(|member| self.is_suspended(**member, now)).count() < group.len().div_ceil(2);
-        let sent = &mut self.history[index];
+        let sent = &mut self.history[history_index];
         if sent.requesters.contains(&requester) {
             return;
         }
         sent.requesters.push(requester);
-        if sent.requesters.iter().filter(|peer| group.contains(peer)).count() != group.len() / 3 + 1 {
-            return;
-        }
-        self.backup_end_times.insert(context.topology.get_group_index(requester), now + BACKUP_DURATION);
-        if let Some((relay, turn)) = sent.relays.iter().find(|item| group.contains(&item.0))
+        if sent.requesters.iter().filter(|peer| group.contains(peer)).count() == group.len() / 3 + 1
+            && let Some(relay) = sent.relays.iter().find(|relay| group.contains(relay))
+            && let Suspension { ends_at, backoff } = &mut self.suspensions[relay.to_usize()]
             && can_suspend
-            && self.relay_records[relay.to_usize()].record_miss(*turn, now)
+            && *ends_at <= now
         {
-            context.statistics.suspension_count += 1;
+            if now - *ends_at > MAX_SUSPENSION {
+                backoff.reset_delay();
+            }
+            *ends_at = now + backoff.record_failure();
+            context.statistics.gossip_relay_suspensions += 1;
         }
     }
 }

@@ -1,12 +1,12 @@
-//! The relay role: combines the batches that origins send here into one message for the own group.
+//! The relay role: verifies the batches that origins send here, and combines them into one message.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex};
+use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex, verify_signatures};
 
-use super::Context;
-use super::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
+use crate::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
+use crate::{Context, Membership};
 
 /// How long a relay waits for the other batches of the same tick.
 const COMBINE_DELAY: Duration = Duration::from_millis(4);
@@ -17,81 +17,55 @@ const BURST_MESSAGE_COUNT: u32 = 6;
 /// A queue of this size is sent at once.
 const MAX_QUEUE_BYTES: usize = 1 << 20;
 /// Limit on the upload that one origin causes. The excess is not forwarded.
-const MAX_ORIGIN_BYTES_PER_SECOND: u64 = 128 << 20;
+const MAX_ORIGIN_BYTES_PER_SECOND: u64 = 256 << 20;
+/// Each batch also uses this much of that limit, for its signature check.
+const BATCH_COST: Duration = Duration::from_micros(500);
 /// How far an origin may be ahead of that rate.
 const ORIGIN_BURST_DURATION: Duration = Duration::from_secs(1);
-/// In a congested group a batch is late, not lost, and its backup adds to the congestion. Backups
-/// therefore take at most one part in this many of the relayed bytes, after an initial credit.
-const BACKUP_SHARE_DIVISOR: usize = 8;
-const MAX_BACKUP_CREDIT_BYTES: usize = 64 << 10;
-/// A group that is short of CPU time is late too, and pays per frame. A loss of 0.5% needs half this rate.
-const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
-const BACKUP_BURST_DURATION: Duration = Duration::from_millis(750);
 
-pub struct Relay {
-    /// The other members of the own group, starting with the relay of the next tick, which then holds a
-    /// batch before its backup arrives.
-    members: Vec<ValidatorIndex>,
+pub(crate) struct Relay {
     /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
     message_interval: Duration,
     message_limiter: TokenBucket,
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
-    backup_credit_bytes: usize,
-    backup_limiter: TokenBucket,
-    pub deadline: Option<MonotonicTime>,
+    pub(crate) deadline: Option<MonotonicTime>,
 }
 
 impl Relay {
-    pub fn new(members: Vec<ValidatorIndex>, validator_count: usize, tick: Duration) -> Self {
+    pub(crate) fn new(Membership { topology, own_index, .. }: &Membership, tick: Duration) -> Self {
+        let recipient_count = topology.get_group(*own_index).len() - 1;
         Self {
-            message_interval: tick * members.len() as u32 / MAX_FRAMES_PER_TICK,
-            members,
+            message_interval: tick * recipient_count as u32 / MAX_FRAMES_PER_TICK,
             message_limiter: TokenBucket::default(),
-            origin_limiters: vec![TokenBucket::default(); validator_count],
+            origin_limiters: vec![TokenBucket::default(); topology.get_validator_count()],
             queue: Vec::new(),
             queue_bytes: 0,
-            backup_credit_bytes: MAX_BACKUP_CREDIT_BYTES,
-            backup_limiter: TokenBucket::default(),
             deadline: None,
         }
     }
 
-    pub fn enqueue_batch(&mut self, batch: Arc<Batch>, context: &mut Context) {
-        let (size, now) = (batch.get_size(), context.now);
-        let limiter = &mut self.origin_limiters[batch.origin.to_usize()];
-        if self.members.is_empty() || limiter.get_debt(now) > ORIGIN_BURST_DURATION {
+    pub(crate) fn enqueue_batch(&mut self, batch: Arc<Batch>, context: &mut Context) {
+        let (size, now, limiter) =
+            (batch.get_size(), context.now, &mut self.origin_limiters[batch.origin.to_usize()]);
+        let peer_count = context.membership.topology.get_group(context.membership.own_index).len() - 1;
+        if peer_count == 0 || limiter.get_debt(now) > ORIGIN_BURST_DURATION {
             return;
         }
-        limiter.add_bytes(size * self.members.len(), MAX_ORIGIN_BYTES_PER_SECOND, now);
+        limiter.add_bytes(size * peer_count, MAX_ORIGIN_BYTES_PER_SECOND, now);
+        limiter.add_cost(BATCH_COST, now);
         self.queue.push(batch);
         self.queue_bytes += size;
-        self.backup_credit_bytes =
-            MAX_BACKUP_CREDIT_BYTES.min(self.backup_credit_bytes + size / BACKUP_SHARE_DIVISOR);
-        let delay =
+        let debt =
             self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
-        self.deadline
-            .get_or_insert(now + delay.clamp(COMBINE_DELAY, self.message_interval.max(COMBINE_DELAY)));
+        self.deadline.get_or_insert(now + debt.min(self.message_interval).max(COMBINE_DELAY));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
             self.forward_queue(context);
         }
     }
 
-    pub fn forward_backup(&mut self, batch: Arc<Batch>, context: &mut Context) {
-        if let Some(credit_bytes) = self.backup_credit_bytes.checked_sub(batch.get_size())
-            && self.backup_limiter.get_debt(context.now) <= BACKUP_BURST_DURATION
-        {
-            self.backup_limiter.add_cost(BACKUP_INTERVAL, context.now);
-            self.backup_credit_bytes = credit_bytes;
-            context.statistics.forwarded_backup_count += 1;
-            let origin = batch.origin;
-            let recipients = self.members.iter().copied().filter(|member| *member != origin);
-            context.send_message(recipients, GossipMessage::Backup(batch));
-        }
-    }
-
-    pub fn handle_timeout(&mut self, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         if context.is_due(self.deadline) {
             self.message_limiter.add_cost(self.message_interval, context.now);
             self.forward_queue(context);
@@ -99,10 +73,16 @@ impl Relay {
     }
 
     fn forward_queue(&mut self, context: &mut Context) {
-        let batches = std::mem::take(&mut self.queue);
+        let Membership { committee, topology, own_index } = context.membership;
         (self.queue_bytes, self.deadline) = (0, None);
+        let checks: Vec<_> = self.queue.iter().map(|batch| batch.build_signature_check(committee)).collect();
+        let mut batches = Vec::new();
+        for (batch, is_valid) in self.queue.drain(..).zip(verify_signatures(&checks)) {
+            if is_valid { batches.push(batch) } else { context.report_forgery(batch.origin) }
+        }
         let is_recipient = |member: &ValidatorIndex| batches.iter().any(|batch| batch.origin != *member);
-        let recipients: Vec<_> = self.members.iter().copied().filter(is_recipient).collect();
+        let recipients: Vec<_> =
+            topology.get_group(*own_index).iter().copied().filter(is_recipient).collect();
         context.send_message(recipients, GossipMessage::Forward(batches));
     }
 }

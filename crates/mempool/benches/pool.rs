@@ -61,6 +61,7 @@ impl Workload {
             block_time: NOW.wall,
             max_count: BLOCK_LENGTH,
             max_bytes: usize::MAX,
+            max_work: u64::MAX,
             uncommitted_parent: None,
         };
         let transactions = self.mempool.select_transactions(request, NOW);

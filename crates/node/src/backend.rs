@@ -2,28 +2,24 @@
 
 use std::sync::Arc;
 
-use jonquil_engine::{Event, SubmissionError, Verifier};
+use jonquil_engine::{Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
-use jonquil_mempool::Inserted;
-use jonquil_rpc::{Admission, Backend, BackendError, Refusal, StoredBlock};
+use jonquil_rpc::{Admission, Backend, BackendError, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::{
     CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    PublicKey, SignedChange, Transaction, TransactionId, ValidatorHistory, ValidatorIndex,
-    VerifiedTransaction,
+    PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use jonquil_workers::{SharedState, Workers};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
-use crate::admission::AdmissionVerifier;
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Input, Lane};
 
 /// Where client transactions go: to the own mempool, or to an upstream node.
 pub(crate) trait SubmissionSink: Send + Sync {
-    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool>;
     fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 }
 
@@ -40,13 +36,6 @@ pub(crate) struct NodeBackend {
     verifier: Arc<Verifier>,
     /// The key and the engine's input queue; `None` on a follower.
     validator_port: Option<(PublicKey, Arc<Inbox>)>,
-}
-
-/// A submission whose authentic transactions are with the engine.
-pub struct PendingSubmission {
-    /// `Ok` stands for the next verdict of the engine.
-    results: Vec<Result<Inserted, Refusal>>,
-    reply: oneshot::Sender<Admission>,
 }
 
 impl NodeBackend {
@@ -71,27 +60,13 @@ impl NodeBackend {
     }
 }
 
-impl SubmissionSink for AdmissionVerifier {
-    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
-        self.screen_transactions(transactions)
-    }
-
+impl SubmissionSink for Inbox {
     fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
-        self.queue_submission(transactions, reply);
+        self.push_inputs([(Lane::Admission, Input::Submission { transactions, reply })]);
     }
-}
-
-fn read_state_usage(state: &State) -> impl Iterator<Item = (String, u64)> + use<> {
-    let limit = StateLimitsQuery.read_state(state).map(|limits| limits.max_state_entries);
-    let values = [("state_entries", count_state_entries(state)), ("state_entry_limit", limit)];
-    values.into_iter().filter_map(|(name, value)| Some((name.into(), value.ok()?)))
 }
 
 impl Backend for NodeBackend {
-    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
-        self.admission.screen_transactions(transactions)
-    }
-
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
         self.admission.queue_submission(transactions, reply);
     }
@@ -164,23 +139,8 @@ impl Backend for NodeBackend {
     }
 }
 
-impl PendingSubmission {
-    /// Also returns the transactions for `Event::Submit`.
-    pub fn new(
-        verified: Vec<Result<VerifiedTransaction, TransactionId>>,
-        reply: oneshot::Sender<Admission>,
-    ) -> (Self, Vec<VerifiedTransaction>) {
-        let results = verified
-            .iter()
-            .map(|item| item.as_ref().map(|_| Inserted::New).map_err(|_| Refusal::InvalidSignature));
-        (Self { results: results.collect(), reply }, verified.into_iter().flatten().collect())
-    }
-
-    pub fn send_reply(mut self, height: Height, verdicts: Vec<Result<Inserted, SubmissionError>>) {
-        for (result, verdict) in self.results.iter_mut().filter(|result| result.is_ok()).zip(verdicts) {
-            *result = verdict.map_err(Refusal::Engine);
-        }
-        // The client may have disconnected.
-        let _ = self.reply.send(Admission { height, results: self.results });
-    }
+fn read_state_usage(state: &State) -> impl Iterator<Item = (String, u64)> + use<> {
+    let limit = StateLimitsQuery.read_state(state).map(|limits| limits.max_state_entries);
+    let values = [("state_entries", count_state_entries(state)), ("state_entry_limit", limit)];
+    values.into_iter().filter_map(|(name, value)| Some((name.into(), value.ok()?)))
 }

@@ -11,7 +11,7 @@ use jonquil_types::{BlockId, CachingVerifier, Certificate, Transaction};
 use crate::inbox::Inbox;
 
 /// Signatures per batch of a repair job. Certificates are verified between batches.
-const REPAIR_BATCH_SIGNATURES: usize = 256;
+pub const REPAIR_BATCH_SIGNATURES: usize = 1024;
 
 pub(crate) struct BlockVerifier {
     pub(crate) transaction_verifier: Arc<CachingVerifier>,

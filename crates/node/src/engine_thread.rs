@@ -8,15 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest, TransactionSource};
 use jonquil_network::FrameSender;
-use jonquil_rpc::Feed;
-use jonquil_types::{
-    EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, Transaction, ValidatorIndex, encode_value,
-};
+use jonquil_rpc::{Admission, Feed};
+use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_value};
 use parking_lot::RwLock;
+use tokio::sync::oneshot;
 
 use crate::Protocol;
-use crate::admission::AdmissionVerifier;
-use crate::backend::PendingSubmission;
 use crate::inbox::{Inbox, Input, Lane};
 use crate::mesh::Mesh;
 use crate::monitoring::Monitor;
@@ -24,8 +21,6 @@ use crate::workers::WorkerQueues;
 
 /// The status is also published after each commit and each change of phase.
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// The engine answers a submission at once. If a `Protocol` does not, the oldest is refused.
-const MAX_PENDING_SUBMISSIONS: usize = 4096;
 
 pub(crate) struct Clock {
     origin: Instant,
@@ -37,7 +32,6 @@ pub(crate) struct EnginePorts {
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) frame_sender: FrameSender,
     pub(crate) workers: WorkerQueues,
-    pub(crate) admission: Arc<AdmissionVerifier>,
     pub(crate) feed: Feed,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) status: Arc<RwLock<EngineStatus>>,
@@ -47,8 +41,7 @@ pub(crate) struct EngineThread<P> {
     protocol: P,
     clock: Clock,
     ports: EnginePorts,
-    gossip_jobs: Vec<(ValidatorIndex, Vec<Transaction>)>,
-    pending_submissions: BTreeMap<u64, PendingSubmission>,
+    pending_submissions: BTreeMap<u64, oneshot::Sender<Admission>>,
     next_token: u64,
     published_phase: NodePhase,
     has_voted: bool,
@@ -89,7 +82,6 @@ impl<P: Protocol> EngineThread<P> {
             protocol,
             clock,
             ports,
-            gossip_jobs: Vec::new(),
             pending_submissions: BTreeMap::new(),
             next_token: 0,
             published_phase: NodePhase::default(),
@@ -128,14 +120,10 @@ impl<P: Protocol> EngineThread<P> {
             Input::Event(event, _permit) => {
                 self.ports.mesh.table.convert_event(event).map_or(Ok(()), |event| self.handle_event(event))
             }
-            Input::Submission { results, reply } => {
-                let (submission, transactions) = PendingSubmission::new(results, reply);
+            Input::Submission { transactions, reply } => {
                 let token = self.next_token;
                 self.next_token += 1;
-                if self.pending_submissions.len() == MAX_PENDING_SUBMISSIONS {
-                    self.pending_submissions.pop_first();
-                }
-                self.pending_submissions.insert(token, submission);
+                self.pending_submissions.insert(token, reply);
                 self.handle_event(Event::Submit { token, transactions })
             }
         }
@@ -162,11 +150,13 @@ impl<P: Protocol> EngineThread<P> {
                 );
             }
             Action::SetPeers(table) => self.ports.mesh.set_table(table),
-            Action::VerifyTransactions { source: TransactionSource::Gossip { origin }, transactions } => {
-                self.gossip_jobs.push((origin, transactions));
-            }
             Action::VerifyTransactions { source, transactions } => {
-                _ = workers.repairs.send((source, transactions))
+                let queue = match source {
+                    TransactionSource::Submission => &workers.submissions,
+                    TransactionSource::Gossip { .. } => &workers.gossip,
+                    TransactionSource::Repair { .. } => &workers.repairs,
+                };
+                _ = queue.send((source, transactions));
             }
             Action::VerifyCertificate { block_id, certificate } => {
                 _ = workers.certificates.send((block_id, certificate));
@@ -191,8 +181,9 @@ impl<P: Protocol> EngineThread<P> {
                 self.dropped_job_count += u64::from(workers.evidence.try_send(evidence).is_err());
             }
             Action::Admitted { token, height, results } => {
-                if let Some(submission) = self.pending_submissions.remove(&token) {
-                    submission.send_reply(height, results);
+                if let Some(reply) = self.pending_submissions.remove(&token) {
+                    // The client may have disconnected.
+                    _ = reply.send(Admission { height, results });
                 }
             }
             Action::RecordTimeline(timeline) => {
@@ -221,9 +212,6 @@ impl<P: Protocol> EngineThread<P> {
 
     fn flush_outputs(&mut self) {
         self.ports.frame_sender.flush_frames();
-        if !self.gossip_jobs.is_empty() {
-            self.ports.admission.queue_gossip(self.gossip_jobs.drain(..));
-        }
         let (now, phase) = (self.clock.read_monotonic(), self.protocol.get_phase());
         if phase == self.published_phase && now < self.status_due_at {
             return;
@@ -236,7 +224,6 @@ impl<P: Protocol> EngineThread<P> {
             self.log_first_vote(&status);
         }
         status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
-        self.ports.admission.record_status(&status);
         *self.ports.status.write() = status;
         self.ports.monitor.record_heartbeat(phase);
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);

@@ -28,11 +28,6 @@ use crate::workers::{ExecutionStage, spawn_storage};
 use crate::{KeylessHome, Node};
 
 impl SubmissionSink for SubmissionQueue {
-    /// The validators throttle, and their refusals are passed on.
-    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
-        vec![true; transactions.len()]
-    }
-
     fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
         self.queue_submission(transactions, reply);
     }

@@ -8,7 +8,7 @@ use jonquil_engine::{Event, Message};
 use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
 use jonquil_rpc::Admission;
-use jonquil_types::{Channel, TransactionId, VerifiedTransaction};
+use jonquil_types::{Channel, Transaction};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -16,10 +16,9 @@ use tokio::sync::oneshot;
 const MIN_INPUT_WEIGHT: usize = 8;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
 const BATCH_WEIGHTS: [usize; 4] = [2048, 128, 64, 512];
-/// Verification threads wait while `Lane::Admission` holds this much.
-const MAX_ADMISSION_WEIGHT: usize = 4096;
 
-/// Peer messages are bounded by their permits, and worker results by the jobs that the engine started.
+/// Peer messages are bounded by their permits, submissions by the memory limits of RPC and the feed, and
+/// worker results by the jobs that the engine started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// The consensus channel, peer events and the results of workers.
@@ -27,7 +26,7 @@ pub enum Lane {
     /// The bulk channel except gossip: fragments, repair and sync.
     BlockData,
     Gossip,
-    /// Verified transactions for the mempool.
+    /// Submissions, and verified transactions for the mempool.
     Admission,
 }
 
@@ -36,7 +35,7 @@ pub enum Input {
     /// The permit of a peer message is released once the engine has handled it.
     Event(Event, Option<InboundPermit>),
     Submission {
-        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     },
 }
@@ -45,7 +44,6 @@ pub enum Input {
 pub(crate) struct Inbox {
     lanes: Mutex<Lanes>,
     input_added: Condvar,
-    admission_drained: Condvar,
 }
 
 /// The queues of the inbox, without its lock.
@@ -80,8 +78,8 @@ impl Lane {
 impl Input {
     fn get_weight(&self) -> usize {
         match self {
-            Self::Submission { results, .. }
-            | Self::Event(Event::TransactionsVerified { results, .. }, _) => {
+            Self::Submission { transactions, .. } => transactions.len().max(MIN_INPUT_WEIGHT),
+            Self::Event(Event::TransactionsVerified { results, .. }, _) => {
                 results.len().max(MIN_INPUT_WEIGHT)
             }
             Self::Event(
@@ -96,10 +94,6 @@ impl Input {
 impl Lanes {
     pub fn is_empty(&self) -> bool {
         self.weights == [0; 4]
-    }
-
-    pub fn has_admission_capacity(&self) -> bool {
-        self.weights[Lane::Admission as usize] < MAX_ADMISSION_WEIGHT
     }
 
     pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
@@ -139,16 +133,11 @@ impl Inbox {
         self.push_inputs([(Lane::Consensus, Input::Event(event, None))]);
     }
 
-    pub(crate) fn wait_for_admission_capacity(&self) {
-        self.admission_drained.wait_while(&mut self.lanes.lock(), |lanes| !lanes.has_admission_capacity());
-    }
-
     /// Waits for input until `deadline` and appends one batch. Returns `false` once the inbox is closed.
     pub(crate) fn take_batch(&self, deadline: Instant, batch: &mut Vec<(Lane, Input)>) -> bool {
         let mut lanes = self.lanes.lock();
         self.input_added.wait_while_until(&mut lanes, |lanes| !lanes.is_closed && lanes.is_empty(), deadline);
         lanes.take_batch(batch);
-        self.admission_drained.notify_all();
         !lanes.is_closed
     }
 
@@ -156,7 +145,6 @@ impl Inbox {
     pub(crate) fn close_inbox(&self) {
         *self.lanes.lock() = Lanes { is_closed: true, ..Lanes::default() };
         self.input_added.notify_all();
-        self.admission_drained.notify_all();
     }
 }
 
@@ -180,7 +168,6 @@ mod tests {
         );
 
         inbox.close_inbox();
-        inbox.wait_for_admission_capacity();
         assert!(!inbox.take_batch(Instant::now(), &mut batch));
     }
 }

@@ -2,13 +2,12 @@
 //!
 //! ```text
 //! net-consensus, net-bulk ── decode, verify votes ──┐           ┌─► net-consensus, net-bulk
-//! rpc ─► verify-mempool ────────────────────────────┼─► engine ─┼─► verify-mempool, verify-block, fees
+//! rpc ──────────────────────────────────────────────┼─► engine ─┼─► verify-{submit,mempool,block}, fees
 //! results of the workers ───────────────────────────┘           └─► vote-log, block-log, execution, serving
 //! ```
 //!
 //! This crate holds no protocol logic: only threads, bounded queues and the files of a home directory.
 
-mod admission;
 mod backend;
 mod block_verifier;
 mod config;
@@ -31,8 +30,7 @@ mod workers;
 
 /// The parts of a validator's threads that need no I/O. The simulator drives them on virtual time.
 pub mod queues {
-    pub use crate::admission::{AdmissionState, BatchSummary, SignatureBatch, SignatureCache};
-    pub use crate::backend::PendingSubmission;
+    pub use crate::block_verifier::REPAIR_BATCH_SIGNATURES;
     pub use crate::engine_thread::STATUS_INTERVAL;
     pub use crate::inbox::{Input, Lane, Lanes};
     pub use crate::workers::MAX_EXECUTION_HELPERS;

@@ -9,7 +9,6 @@ use jonquil_engine::{Engine, Event, PeerTable, Verifier};
 use jonquil_network::{Network, PeerEvent};
 use jonquil_types::CachingVerifier;
 
-use crate::admission::AdmissionVerifier;
 use crate::cpu_quota::CpuQuota;
 use crate::engine_thread::{Clock, EnginePorts, EngineThread};
 use crate::inbound::MessageDecoder;
@@ -31,27 +30,21 @@ impl Node {
         let transaction_verifier = Arc::new(CachingVerifier::new(chain_id, home.config.transaction_verifier));
         let verification_thread_count =
             home.config.threads.get_verification_count(crate::config::count_cores());
-        let admission = Arc::new(AdmissionVerifier::new(
-            transaction_verifier.clone(),
-            table.get_committee().validators.get_count(),
-            verification_thread_count,
-            inbox.clone(),
-        ));
         let network = start_network(home, &table, &verifier, &inbox)?;
         let [frame_sender, sync_sender, page_sender] = [(); 3].map(|()| network.create_sender());
         let (section, membership) = (home.config.network.clone(), network.get_membership());
-        let role = build_role(&table, network, &inbox, &admission);
+        let role = build_role(&table, network, &inbox);
         let mesh = Mesh { table, section, membership, verifier: verifier.clone() };
 
         // From here an error drops `node`, which stops the threads that have started.
         let (mut node, observers) = base.start_serving(home, &workers, role)?;
         let Observers { feed, monitor, publisher, status } = observers;
-        node.spawn_verification_threads(&admission, verification_thread_count)?;
         let (clock, config, key) = (Clock::new(), home.config.engine.clone(), home.key.clone());
         let engine = Engine::new(config, &home.genesis, key, boot_state, rand::random(), clock.read_now());
         let protocol = wrap_engine(engine);
         let context = WorkerContext {
             transaction_verifier,
+            verification_thread_count,
             inbox: inbox.clone(),
             verifier,
             sync_port: ServingPort {
@@ -67,48 +60,22 @@ impl Node {
             publisher,
         };
         let workers = spawn_workers(&mut node.threads, workers, context)?;
-        let ports = EnginePorts { mesh, inbox, frame_sender, workers, admission, feed, monitor, status };
+        let ports = EnginePorts { mesh, inbox, frame_sender, workers, feed, monitor, status };
         let engine_thread = EngineThread::new(protocol, clock, ports);
         node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
         tracing::info!(%chain_id, rpc_address = %node.get_rpc_address(), "started");
         Ok(node)
     }
-
-    fn spawn_verification_threads(
-        &mut self,
-        admission: &Arc<AdmissionVerifier>,
-        thread_count: usize,
-    ) -> Result<()> {
-        for admission in std::iter::repeat_n(admission.clone(), thread_count) {
-            self.threads.spawn_thread("verify-mempool", ThreadPriority::Background, move || {
-                admission.verify_until_closed();
-                Ok(())
-            })?;
-        }
-        Ok(())
-    }
 }
 
-fn build_role(
-    table: &PeerTable,
-    network: Network,
-    inbox: &Arc<Inbox>,
-    admission: &Arc<AdmissionVerifier>,
-) -> Role {
-    let (traffic, counted_queues) = (network.get_counters(), admission.clone());
-    let (closed_inbox, closed_queues) = (inbox.clone(), admission.clone());
+fn build_role(table: &PeerTable, network: Network, inbox: &Arc<Inbox>) -> Role {
+    let (traffic, closed_inbox) = (network.get_counters(), inbox.clone());
     let (index, own_peer) = (table.get_own_index(), table.get_own_peer());
     Role {
         region: own_peer.region.clone(),
-        admission: admission.clone(),
-        add_counters: Box::new(move |counters| {
-            traffic.add_counters(counters);
-            counted_queues.add_counters(counters);
-        }),
-        close_queues: Box::new(move || {
-            closed_inbox.close_inbox();
-            closed_queues.close_queues();
-        }),
+        admission: inbox.clone(),
+        add_counters: Box::new(move |counters| traffic.add_counters(counters)),
+        close_queues: Box::new(move || closed_inbox.close_inbox()),
         validator: Some(ValidatorRole {
             index,
             public_key: own_peer.public_key,

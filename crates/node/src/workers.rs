@@ -31,7 +31,7 @@ use crate::engine_thread::queue_message;
 use crate::inbox::{Inbox, Input, Lane};
 use crate::monitoring::Monitor;
 use crate::request_queue::RequestQueue;
-use crate::threads::ThreadPriority::{Background, Idle, Normal};
+use crate::threads::ThreadPriority::{self, Background, Idle, Normal};
 use crate::threads::ThreadSet;
 
 /// Of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
@@ -47,13 +47,17 @@ const MAX_QUEUED_CHECKPOINTS: usize = 4;
 /// Limit on the responses of one serving thread to all peers together, so that requests cannot fill the uplink.
 const MAX_SERVED_BYTES_PER_SECOND: f64 = 48e6;
 
+type VerificationQueue = Sender<(TransactionSource, Vec<Transaction>)>;
+
 pub(crate) struct WorkerQueues {
     pub(crate) vote_log: Sender<(u64, SigningState)>,
     pub(crate) block_log: Sender<(u64, BlockRecord)>,
     pub(crate) execution: Sender<ExecutionJob>,
     pub(crate) fees: Sender<FeeJob>,
     pub(crate) certificates: Sender<(BlockId, Certificate)>,
-    pub(crate) repairs: Sender<(TransactionSource, Vec<Transaction>)>,
+    pub(crate) submissions: VerificationQueue,
+    pub(crate) gossip: VerificationQueue,
+    pub(crate) repairs: VerificationQueue,
     pub(crate) sync_requests: Sender<(ValidatorIndex, SyncRequest)>,
     pub(crate) page_requests: Sender<(ValidatorIndex, SyncRequest)>,
     pub(crate) backfill: Sender<BackfillJob>,
@@ -69,6 +73,7 @@ pub(crate) struct ServingPort {
 /// Where the workers send their results, and what they verify with.
 pub(crate) struct WorkerContext {
     pub(crate) transaction_verifier: Arc<CachingVerifier>,
+    pub(crate) verification_thread_count: usize,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) feed: Feed,
@@ -112,6 +117,7 @@ pub(crate) fn spawn_workers(
 ) -> Result<WorkerQueues> {
     let WorkerContext {
         transaction_verifier,
+        verification_thread_count,
         inbox: shared_inbox,
         verifier,
         feed,
@@ -147,6 +153,12 @@ pub(crate) fn spawn_workers(
     let ((fees, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
     threads.spawn_thread("fees", Normal, move || run_fee_checks(&workers.fees, &jobs, &inbox))?;
 
+    let mut spawn_queue = |name, priority, thread_count| {
+        spawn_verification(threads, (name, priority, thread_count), &transaction_verifier, &shared_inbox)
+    };
+    let submissions = spawn_queue("verify-submit", Normal, 1)?;
+    let gossip = spawn_queue("verify-mempool", Background, verification_thread_count)?;
+
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let (repairs, repair_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
     let block_verifier =
@@ -175,12 +187,36 @@ pub(crate) fn spawn_workers(
         execution,
         fees,
         certificates,
+        submissions,
+        gossip,
         repairs,
         sync_requests,
         page_requests,
         backfill,
         evidence,
     })
+}
+
+fn spawn_verification(
+    threads: &mut ThreadSet,
+    (name, priority, thread_count): (&'static str, ThreadPriority, usize),
+    verifier: &Arc<CachingVerifier>,
+    inbox: &Arc<Inbox>,
+) -> Result<VerificationQueue> {
+    let (queue, jobs): (VerificationQueue, _) = bounded(MAX_QUEUED_SMALL_JOBS);
+    for (jobs, verifier, inbox) in iter::repeat_n((jobs, verifier.clone(), inbox.clone()), thread_count) {
+        threads.spawn_thread(name, priority, move || {
+            for (source, transactions) in jobs {
+                let event = Event::TransactionsVerified {
+                    source,
+                    results: verifier.verify_transactions(transactions),
+                };
+                inbox.push_inputs([(Lane::Admission, Input::Event(event, None))]);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(queue)
 }
 
 fn run_vote_log(

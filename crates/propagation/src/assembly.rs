@@ -3,7 +3,7 @@
 //! A slot filled by short ID is a guess until its fragment matches the fragment hash. Signatures are
 //! verified only after that, so a forged transaction is always proven to be in the block.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 
 use jonquil_mempool::Mempool;
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
@@ -31,8 +31,8 @@ pub(crate) struct Assembly {
     guessed_bytes: usize,
     /// Bytes accepted from peers by full ID. Past `Header::body_bytes`, the block is invalid.
     proven_bytes: usize,
-    /// Transactions of proven fragments that came from peers and have no verdict yet.
-    unverified_ids: BTreeSet<TransactionId>,
+    /// Transactions of proven fragments that have no verdict yet.
+    unverified_ids: HashSet<TransactionId>,
     verification_queue: Vec<Transaction>,
     has_forged_signature: bool,
     changes: Changes,
@@ -74,8 +74,8 @@ enum FragmentState {
 struct PartialFragment {
     slots: Vec<Option<Transaction>>,
     missing_mask: u64,
-    /// Slots filled by a peer and not by the mempool.
-    repaired_mask: u64,
+    /// Slots filled by a peer or by unverified gossip.
+    unverified_mask: u64,
     /// Slots whose short ID matches several pending transactions.
     ambiguous_mask: u64,
     stage: Stage,
@@ -92,7 +92,7 @@ impl PartialFragment {
     fn clear_slot(&mut self, slot: usize) {
         self.slots[slot] = None;
         self.missing_mask |= 1 << slot;
-        self.repaired_mask &= !(1 << slot);
+        self.unverified_mask &= !(1 << slot);
     }
 
     /// Adopts the proven `ids`, and returns the number of false matches that they remove.
@@ -142,7 +142,7 @@ impl Assembly {
             short_ids,
             guessed_bytes: 0,
             proven_bytes: 0,
-            unverified_ids: BTreeSet::new(),
+            unverified_ids: HashSet::new(),
             verification_queue: Vec::new(),
             has_forged_signature: false,
             changes: Changes { has_new_content: true, collision_count: 0 },
@@ -165,6 +165,9 @@ impl Assembly {
                 for slot in iter_slots(partial.missing_mask) {
                     if let Some(transaction) = mempool.get_transaction(&partial.ids[slot]) {
                         partial.fill_slot(slot, Transaction::clone(transaction));
+                    } else if let Some(transaction) = mempool.get_unverified(&partial.ids[slot]) {
+                        partial.fill_slot(slot, transaction.clone());
+                        partial.unverified_mask |= 1 << slot;
                     }
                 }
             } else {
@@ -176,10 +179,24 @@ impl Assembly {
         mempool.visit_candidates(&prefixes, |query, candidate| {
             self.match_candidate(positions[query], candidate)
         });
+        positions.into_iter().for_each(|position| self.search_unverified(position, mempool));
         for (index, previous_missing_mask) in searched {
             if self.get_partial(index).is_some_and(|partial| partial.missing_mask != previous_missing_mask) {
                 self.changes.has_new_content = true;
                 self.prove_fragment(index, mempool);
+            }
+        }
+    }
+
+    fn search_unverified(&mut self, position: usize, mempool: &Mempool) {
+        let (index, slot_mask) = (position / FRAGMENT_TRANSACTIONS, 1 << (position % FRAGMENT_TRANSACTIONS));
+        if let FragmentState::Partial(partial) = &mut self.fragments[index]
+            && partial.missing_mask & slot_mask != 0
+        {
+            // `prove_fragment` ignores the mark if the transaction has been verified by then.
+            partial.unverified_mask |= slot_mask;
+            for candidate in mempool.iter_unverified_candidates(self.short_ids[position].prefix) {
+                self.match_candidate(position, candidate);
             }
         }
     }
@@ -221,7 +238,8 @@ impl Assembly {
             partial.distrust_short_ids();
             return;
         }
-        for transaction in iter_slots(partial.repaired_mask).map(|slot| &fragment.get_transactions()[slot]) {
+        for transaction in iter_slots(partial.unverified_mask).map(|slot| &fragment.get_transactions()[slot])
+        {
             let id = transaction.get_id();
             if mempool.get_transaction(&id).is_none() && self.unverified_ids.insert(id) {
                 self.verification_queue.push(transaction.clone());
@@ -272,7 +290,7 @@ impl Assembly {
             if is_match {
                 *accepted_bytes += transaction.get_size();
                 partial.fill_slot(slot, transaction);
-                partial.repaired_mask |= 1 << slot;
+                partial.unverified_mask |= 1 << slot;
                 outcome.accepted_count += 1;
             } else {
                 // The reply or the short ID is false; only the full IDs can tell which.

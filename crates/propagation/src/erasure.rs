@@ -24,6 +24,9 @@ pub struct ShardSet {
     tree: MerkleTree,
 }
 
+/// The members of a group that forward a small announcement.
+pub(crate) const RELAY_COUNT: usize = 2;
+
 fn hash_shard(bytes: &[u8]) -> Hash {
     hash_leaf([b"shard", bytes])
 }
@@ -41,11 +44,14 @@ impl ErasureCode {
         Self { shard_count, original_count: shard_count.div_ceil(2) }
     }
 
-    /// Returns the shard indexes of each of the `recipient_count` recipients in one group. A single
-    /// recipient gets no recovery shards, because no other member can fail to forward.
+    /// Returns the shard indexes of each of the `recipient_count` recipients in one group. One or two recipients
+    /// each get the whole payload.
     pub fn assign_shards(&self, recipient_count: usize) -> impl Iterator<Item = Vec<usize>> + use<> {
-        let shard_count = if recipient_count == 1 { self.original_count } else { self.shard_count };
-        (0..recipient_count).map(move |first| (first..shard_count).step_by(recipient_count).collect())
+        let Self { shard_count, original_count } = *self;
+        (0..recipient_count).map(move |first| match recipient_count {
+            ..=RELAY_COUNT => (0..original_count).collect(),
+            _ => (first..shard_count).step_by(recipient_count).collect(),
+        })
     }
 
     /// The library requires an even, non-zero shard size.

@@ -8,7 +8,8 @@ use jonquil_types::{
     AnnouncementCommitment, Block, MonotonicTime, SignedProposal, ValidatorIndex, encode_value,
 };
 
-use crate::environment::Environment;
+use crate::environment::{Environment, compute_rotation_offset};
+use crate::erasure::RELAY_COUNT;
 use crate::message::split_by_size;
 use crate::{
     Context, EncodedFragment, ErasureCode, PropagationAction, PropagationMessage, ShardBundle, ShardSet,
@@ -17,6 +18,10 @@ use crate::{
 /// Upload that forwarding one bundle may cost. It admits two shards of the largest announcement; a
 /// larger bundle is used but not forwarded, so that a proposer cannot amplify through the group.
 const MAX_FORWARDED_BYTES: usize = 9 << 20;
+
+/// Up to this size, two relays per group forward the whole announcement. Shards spread the upload of a larger
+/// one over all members, but cost each of them a frame per member.
+const MAX_RELAYED_PAYLOAD_BYTES: u32 = 56 << 10;
 
 /// An erasure-coded announcement that awaits the proposer's signature.
 #[derive(Clone, Debug)]
@@ -37,7 +42,7 @@ impl EncodedAnnouncement {
         self.commitment
     }
 
-    /// Sends one bundle to each reachable validator. Distant groups go first, since they finish last.
+    /// Distant groups go first, since they finish last.
     pub(crate) fn send_shards(
         &self,
         proposal: SignedProposal,
@@ -48,7 +53,14 @@ impl EncodedAnnouncement {
         let mut groups: Vec<_> = environment.topology.get_groups().iter().collect();
         groups.sort_by_key(|group| std::cmp::Reverse(environment.get_round_trip(group[0])));
         for group in groups {
-            let recipients = list_recipients(group, proposal.signer, environment, context);
+            let mut recipients = list_recipients(group, proposal.signer, environment, context);
+            if self.commitment.payload_bytes <= MAX_RELAYED_PAYLOAD_BYTES && recipients.len() > RELAY_COUNT {
+                let (start, count) =
+                    (compute_rotation_offset(proposal.proposal.block_id, 0), recipients.len());
+                recipients = (0..RELAY_COUNT)
+                    .map(|rank| recipients[(start + rank * count / RELAY_COUNT) % count])
+                    .collect();
+            }
             for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
                 let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
                 let message = PropagationMessage::Shards { proposal, bundle };

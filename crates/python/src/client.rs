@@ -113,7 +113,7 @@ impl NativeClient {
         self.executor.shut_down();
     }
 
-    /// Send `transaction`, with failover, and return its verified confirmation or raise a `SubmissionError`.
+    /// Send `transaction`, with failover, and return its verified confirmation or raise a `Refusal`.
     ///
     /// A failed operation is confirmed too: check `failure_reason`. Interrupting the call recalls nothing.
     fn submit_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {

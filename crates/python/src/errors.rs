@@ -8,10 +8,10 @@ use crate::conversion::{PythonResult, ToPython, build_value_error};
 
 const MODULE_NAME: &str = "jonquil.errors";
 
-/// Converts to a `Confirmation`, or raises a `SubmissionError`.
+/// Converts to a `Confirmation`, or raises a `Refusal`.
 pub struct Submitted(pub TransactionId, pub Outcome);
 
-/// Converts to a `Confirmation` or to a `SubmissionError`, without raising it.
+/// Converts to a `Confirmation` or to a `Refusal`, without raising it.
 pub struct Returned(pub Submitted);
 
 fn build_exception<'py>(py: Python<'py>, class_name: &str, message: &str) -> PythonResult<'py> {

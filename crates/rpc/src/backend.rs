@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use jonquil_engine::SubmissionError;
-use jonquil_mempool::{AdmissionError, Inserted};
+pub use jonquil_engine::Refusal;
+use jonquil_mempool::Inserted;
 use jonquil_state::State;
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{
@@ -16,11 +16,6 @@ pub type BackendError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Only the methods that say so may block: the others run on the async runtime.
 pub trait Backend: Send + Sync + 'static {
-    /// Returns for each of `transactions` whether it may be submitted. The others get `Refusal::Overloaded`.
-    fn screen_transactions(&self, transactions: &[Transaction]) -> Vec<bool> {
-        vec![true; transactions.len()]
-    }
-
     /// Queues `transactions`, whose signatures are not yet verified, for verification and admission.
     /// Successive calls are admitted in order. A full queue answers [`Admission::refuse_all`]. A dropped
     /// `reply` means that the transactions may still execute, and closes the connection of the submitter.
@@ -77,34 +72,16 @@ pub trait Backend: Send + Sync + 'static {
 /// The answer to [`Backend::submit_transactions`].
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Admission {
-    /// The committed height of the engine when it decided.
+    /// The committed height of the engine at its last decision. It may have accepted the others earlier.
     pub height: Height,
     /// One for each transaction, in order.
     pub results: Vec<Result<Inserted, Refusal>>,
-}
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, borsh::BorshSerialize, borsh::BorshDeserialize,
-)]
-pub enum Refusal {
-    #[error("the signature is invalid for this signer and chain")]
-    InvalidSignature,
-    #[error("the network is overloaded")]
-    Overloaded,
-    #[error(transparent)]
-    Engine(#[from] SubmissionError),
 }
 
 impl Admission {
     /// Answers `transaction_count` transactions that have not reached the engine or an upstream.
     pub fn refuse_all(transaction_count: usize, refusal: Refusal) -> Self {
         Self { height: Height(0), results: vec![Err(refusal); transaction_count] }
-    }
-}
-
-impl From<AdmissionError> for Refusal {
-    fn from(error: AdmissionError) -> Self {
-        Self::Engine(error.into())
     }
 }
 

@@ -39,3 +39,4 @@ pub use overload::build_runtime;
 pub use quota::RpcLimits;
 pub use routes::list_method_names;
 pub use server::{RpcConfig, RpcServer, StartError};
+pub use submission::RefusalMeaning;

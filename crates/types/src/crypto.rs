@@ -47,6 +47,7 @@ pub enum SignatureDomain {
     Vote,
     ValidatorRecord,
     ValidatorChange,
+    GossipBatch,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +73,7 @@ pub fn build_signed_bytes(domain: SignatureDomain, chain_id: ChainId, message: &
         SignatureDomain::Vote => b"jonquil/vote",
         SignatureDomain::ValidatorRecord => b"jonquil/validator-record",
         SignatureDomain::ValidatorChange => b"jonquil/validator-change",
+        SignatureDomain::GossipBatch => b"jonquil/gossip-batch",
     };
     [&[(tag.len() + chain_id.0.len()) as u8], tag, &chain_id.0, message].concat()
 }

@@ -27,8 +27,8 @@ impl<A: Application> FeeWorker<A> {
             items: A::read_funding(state, transactions),
         };
         Event::FeesChecked(match job {
-            FeeJob::Submission { token, transactions } => {
-                FeeReport::Submission { token, funding: read_funding(&transactions), transactions }
+            FeeJob::Submission(transactions) => {
+                FeeReport::Submission { funding: read_funding(&transactions), transactions }
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
             FeeJob::Proposal { ancestors, draft } => Self::check_draft(state, &ancestors, draft),

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use jonquil_engine::{Message, Progress, SyncRequest, SyncResponse};
-use jonquil_gossip::{Batch, BatchNumber, GossipMessage};
+use jonquil_gossip::{Batch, GossipMessage};
 use jonquil_propagation::{
     BlockKey, EncodedFragment, FragmentReply, FragmentRequest, PropagationMessage, Shard, ShardBundle,
 };
 use jonquil_types::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_GROUP_SIZE};
 use jonquil_types::{
-    AnnouncementCommitment, Ballot, Certificate, Hash, Height, Proposal, Round, SignedProposal,
+    AnnouncementCommitment, Ballot, Certificate, Epoch, Hash, Height, Proposal, Round, SignedProposal,
     ValidatorIndex, Vote,
 };
 use rand::RngExt;
@@ -133,17 +133,15 @@ impl LyingEngine {
 
     fn build_boundary_gossip_message(&mut self) -> GossipMessage {
         let (origin, length) = (self.choose_boundary_validator(), self.choose_length(ITEM_LIMIT));
-        let (epoch, sequence) = (self.choose_item([0, u64::MAX]), self.choose_boundary(u64::MAX));
-        let number = BatchNumber { epoch, sequence };
-        let batch = Arc::new(Batch { origin, number, previous_digest: sequence, transactions: Vec::new() });
+        let (epoch, digest) =
+            (self.choose_item([self.committee.epoch, Epoch(u32::MAX)]), self.choose_boundary(u64::MAX));
+        let batch = Batch::sign_transactions(Vec::new(), Some(digest), origin, &self.key, &self.committee);
+        let batch = Arc::new(Batch { epoch, ..batch });
         self.choose_item([
             GossipMessage::Publish(batch.clone()),
-            GossipMessage::Backup(batch.clone()),
-            GossipMessage::Missed(number),
             GossipMessage::Reply(vec![batch.clone(); length]),
             GossipMessage::Forward(vec![batch; length]),
-            GossipMessage::Head { next: number, previous_digest: 0 },
-            GossipMessage::Pull { origin, epoch, sequences: vec![sequence; length] },
+            GossipMessage::Pull(vec![digest; length]),
         ])
     }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_engine::{Action, Event, Message, SubmissionError};
-use jonquil_gossip::{Batch, GossipMessage};
+use jonquil_engine::{Action, Event, Message, Refusal};
+use jonquil_gossip::Batch;
 use jonquil_mempool::{AdmissionError, FeeReport, Inserted, MAX_PREFIX_CANDIDATES};
-use jonquil_types::{Height, NodePhase, Timestamp, Transaction, verify_transactions};
+use jonquil_types::{Height, NodePhase, Timestamp, Transaction};
 use rand::RngExt;
 
 use super::forging::corrupt_signature;
@@ -27,22 +27,17 @@ pub(super) struct GossipState {
     collision_count: usize,
 }
 
-/// Makes the engine gossip the transactions of a behavior, which no account pays for.
+/// Makes the engine gossip transactions that no account pays for, as those of the behaviors are.
 pub(super) fn skip_own_fee_check(event: &mut Event) {
-    if let Event::FeesChecked(FeeReport::Submission { token: OWN_SUBMISSION_TOKEN, funding, .. }) = event {
+    if let Event::FeesChecked(FeeReport::Submission { funding, .. }) = event {
         funding.items.iter_mut().for_each(|item| item.balance = u128::MAX);
     }
 }
 
 impl LyingEngine {
     pub(super) fn rewrite_gossip(&mut self, behavior: Behavior, outgoing: &mut Outgoing) {
-        let batches = match &mut outgoing.message {
-            Message::Gossip(GossipMessage::Publish(batch) | GossipMessage::Backup(batch)) => {
-                std::slice::from_mut(batch)
-            }
-            Message::Gossip(GossipMessage::Forward(batches) | GossipMessage::Reply(batches)) => batches,
-            _ => return,
-        };
+        let Message::Gossip(message) = &mut outgoing.message else { return };
+        let batches = message.get_batches_mut();
         let has_own_batch = batches.iter().any(|batch| batch.origin == self.own_index);
         let has_relayed_batch = batches.iter().any(|batch| batch.origin != self.own_index);
         match behavior {
@@ -62,11 +57,19 @@ impl LyingEngine {
         match (self.rng.random_range(0..4), batch.transactions.first_mut()) {
             (0, Some(_)) => batch.transactions.clear(),
             (1, Some(first)) => *first = corrupt_signature(first),
-            (2, _) => {
-                batch.number.sequence =
-                    batch.number.sequence.wrapping_add(self.choose_item([1, 100, 1 << 40]))
-            }
-            _ => batch.number.epoch ^= 1,
+            (2, _) => batch.previous_digest = Some(self.rng.random()),
+            _ => batch.epoch = batch.epoch + 1,
+        }
+        // An origin can also sign what it has corrupted.
+        if batch.origin == self.own_index && self.rng.random() {
+            let transactions = std::mem::take(&mut batch.transactions);
+            *batch = Batch::sign_transactions(
+                transactions,
+                batch.previous_digest,
+                self.own_index,
+                &self.key,
+                &self.committee,
+            );
         }
         self.record_fault();
     }
@@ -86,7 +89,7 @@ impl LyingEngine {
         &mut self,
         token: u64,
         height: Height,
-        mut results: Vec<Result<Inserted, SubmissionError>>,
+        mut results: Vec<Result<Inserted, Refusal>>,
     ) {
         if token == OWN_SUBMISSION_TOKEN {
             return;
@@ -101,9 +104,7 @@ impl LyingEngine {
     }
 
     fn gossip_transaction(&mut self, transaction: Transaction) {
-        let transactions = verify_transactions(self.committee.chain_id, vec![transaction]);
-        let transactions = transactions.into_iter().flatten().collect();
-        self.run_engine(Event::Submit { token: OWN_SUBMISSION_TOKEN, transactions });
+        self.run_engine(Event::Submit { token: OWN_SUBMISSION_TOKEN, transactions: vec![transaction] });
     }
 
     pub(super) fn gossip_nonce_rival(&mut self) {

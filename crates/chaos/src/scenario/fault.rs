@@ -2,12 +2,12 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::ValueEnum;
-use jonquil_engine::{Action, Engine, Event, Message, TransactionSource};
+use jonquil_engine::{Action, Engine, Event, Message};
 use jonquil_node::Protocol;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
@@ -49,14 +49,14 @@ pub struct FaultConfig {
 }
 
 /// Whether the fault is enabled.
+#[derive(Clone)]
 pub struct FaultSwitch(Arc<AtomicUsize>);
 
 pub struct FaultyEngine {
     engine: Engine,
     config: FaultConfig,
     switch: FaultSwitch,
-    /// Validators with equal salts lose the same transactions.
-    salt: Hash,
+    lost_gossip_count: Arc<AtomicU64>,
     now: MonotonicTime,
     exit_at: Option<MonotonicTime>,
     injected_count: u64,
@@ -92,12 +92,41 @@ impl FaultSwitch {
     }
 }
 
+/// Validators with equal salts lose the same transactions.
+fn is_lost_transaction(transaction: &Transaction, salt: Hash, share: f64) -> bool {
+    let hash = hash_value("lost transaction", &(salt, transaction.get_id()));
+    let sample = u32::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+    f64::from(sample) < share * 2f64.powi(32)
+}
+
 impl FaultyEngine {
-    pub fn new(engine: Engine, config: FaultConfig, validators: &ValidatorSet, switch: FaultSwitch) -> Self {
+    pub fn new(
+        mut engine: Engine,
+        config: FaultConfig,
+        validators: &ValidatorSet,
+        switch: FaultSwitch,
+    ) -> Self {
         let validator = &validators.as_slice()[engine.get_own_index().to_usize()];
         let scope = if config.fault == Fault::RegionGossipLag { &validator.region } else { &validator.name };
         let salt = hash_value("lost transactions", &(config.seed, scope));
-        Self { engine, config, switch, salt, now: MonotonicTime(0), exit_at: None, injected_count: 0 }
+        let lost_gossip_count = Arc::new(AtomicU64::new(0));
+        if matches!(config.fault, Fault::GossipLag | Fault::RegionGossipLag) {
+            let (switch, lost_count, share) = (switch.clone(), lost_gossip_count.clone(), config.share);
+            engine.set_gossip_filter(Box::new(move |transaction| {
+                let is_lost = switch.is_enabled() && is_lost_transaction(transaction, salt, share);
+                lost_count.fetch_add(is_lost.into(), Ordering::Relaxed);
+                !is_lost
+            }));
+        }
+        Self {
+            engine,
+            config,
+            switch,
+            lost_gossip_count,
+            now: MonotonicTime(0),
+            exit_at: None,
+            injected_count: 0,
+        }
     }
 
     fn is_lost_message(&self, from: ValidatorIndex, message: &Message) -> bool {
@@ -109,23 +138,6 @@ impl FaultyEngine {
                     && message.get_proposal().is_some_and(|signed| signed.proposal.round == Round(0))
             }
             _ => false,
-        }
-    }
-
-    fn is_lost_transaction(&self, transaction: &Transaction) -> bool {
-        let hash = hash_value("lost transaction", &(self.salt, transaction.get_id()));
-        let sample = u32::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-        f64::from(sample) < self.config.share * 2f64.powi(32)
-    }
-
-    fn drop_gossip(&mut self, actions: &mut [Action]) {
-        for action in actions {
-            if let Action::VerifyTransactions { source: TransactionSource::Gossip { .. }, transactions } =
-                action
-            {
-                let lost_count = transactions.extract_if(.., |item| self.is_lost_transaction(item)).count();
-                self.injected_count += lost_count as u64;
-            }
         }
     }
 
@@ -187,10 +199,9 @@ impl Protocol for FaultyEngine {
         let mut actions = self.engine.drain_actions();
         if self.switch.is_enabled() {
             match self.config.fault {
-                Fault::GossipLag | Fault::RegionGossipLag => self.drop_gossip(&mut actions),
                 Fault::CrashInShards | Fault::CrashInFragments => self.interrupt_broadcast(&mut actions),
                 Fault::Isolation => self.drop_recipients(&mut actions),
-                Fault::LostProposal => {}
+                Fault::GossipLag | Fault::RegionGossipLag | Fault::LostProposal => {}
             }
         }
         actions
@@ -206,7 +217,10 @@ impl Protocol for FaultyEngine {
 
     fn get_status(&self) -> EngineStatus {
         let mut status = self.engine.get_status();
-        status.counters.insert(FAULT_COUNTER.into(), self.injected_count);
+        status.counters.insert(
+            FAULT_COUNTER.into(),
+            self.injected_count + self.lost_gossip_count.load(Ordering::Relaxed),
+        );
         status
     }
 }

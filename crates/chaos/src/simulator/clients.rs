@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_api::{Encoded, StateResult};
 use jonquil_client::{VerificationError, Verifier};
-use jonquil_engine::{Event, SubmissionError};
+use jonquil_engine::{Event, Refusal};
 use jonquil_exchange::{AccountQuery, Allocation, Operation, Parameters, Payload, Query, Side, TimeInForce};
 use jonquil_mempool::Inserted;
 use jonquil_state::State;
@@ -223,13 +223,12 @@ impl Simulation<'_> {
             self.clients
                 .endpoints
                 .extend(transactions.iter().map(|transaction| (transaction.get_id(), node)));
-            let transactions = self.clients.verify_transactions(transactions).into_iter().flatten().collect();
             let event = Event::Submit { token: 0, transactions };
             self.schedule_input(node, self.scheduler.now, Input::Event(Box::new(event)));
         }
     }
 
-    pub fn count_admissions(&mut self, results: &[Result<Inserted, SubmissionError>]) {
+    pub fn count_admissions(&mut self, results: &[Result<Inserted, Refusal>]) {
         for result in results {
             self.count_effect(if result.is_ok() { "admitted_submissions" } else { "refused_submissions" });
         }

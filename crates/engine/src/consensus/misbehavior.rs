@@ -141,7 +141,7 @@ impl Consensus {
         is_observed.then(|| Observation {
             completed_at,
             delay: (header.round == commit_round).then(|| completed_at.monotonic - due_at),
-            transaction_limit: pipeline.get_budget().get_transaction_limit(header.round),
+            work_limit: pipeline.get_budget().get_work_limit(header.round),
         })
     }
 

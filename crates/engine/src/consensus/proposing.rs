@@ -5,12 +5,14 @@ use std::sync::Arc;
 use jonquil_consensus::Step;
 use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
 use jonquil_propagation::{BlockKey, EncodedAnnouncement};
-use jonquil_types::limits::MAX_BLOCK_BYTES;
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal};
 
 use super::{Consensus, Parts};
 use crate::Action;
 use crate::chain::MIN_BLOCK_TIME_STEP;
+use crate::context::Context;
+use crate::pipeline::BlockPipeline;
 
 /// A proposal that this validator is elected for and has not signed.
 struct ProposalSlot {
@@ -74,6 +76,16 @@ impl Consensus {
             parts.pipeline.get_block_log().get_commit_sequence(),
         );
         true
+    }
+
+    pub(crate) fn is_upcoming_proposer(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
+        let slots = [(self.current.height, self.get_round()), (self.current.height + 1, Round(0))];
+        slots.into_iter().any(|(height, round)| {
+            pipeline
+                .get_chain()
+                .get_schedule(height)
+                .is_some_and(|it| it.get_proposer(round) == context.get_own_index())
+        })
     }
 
     fn is_open_slot(&self, height: Height, round: Round, parent_id: BlockId, parts: &Parts) -> bool {
@@ -160,7 +172,8 @@ impl Consensus {
         let time = context.now.wall.max(earliest_time.unwrap_or_default());
         let request = SelectionRequest {
             block_time: time,
-            max_count: pipeline.get_budget().get_transaction_limit(slot.round),
+            max_count: MAX_BLOCK_TRANSACTIONS,
+            max_work: pipeline.get_budget().get_work_limit(slot.round),
             max_bytes: MAX_BLOCK_BYTES,
             uncommitted_parent,
         };

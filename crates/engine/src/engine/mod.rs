@@ -11,24 +11,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_consensus::Schedule;
-use jonquil_mempool::{FeeJob, FeeReport, FundingList};
+use jonquil_mempool::FeeReport;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Counters, ExecutionOutput, Genesis, Height, MonotonicTime,
-    NodePhase, Now, SignedVote, SigningKey, ValidatorIndex, VerifiedTransaction,
+    NodePhase, Now, SignedVote, SigningKey, ValidatorIndex,
 };
 
 pub use self::status::{MAX_ACTIVE_LAG, compute_stall_timeout};
 use crate::clock_filter::ClockFilter;
 use crate::consensus::{Consensus, Parts};
 use crate::context::Context;
-use crate::ingress::Ingress;
+use crate::ingress::{Conditions, GossipFilter, Ingress};
 use crate::pipeline::{BlockPipeline, Commit};
-use crate::sync::{self, Sync, is_far_behind};
-use crate::{
-    Action, BootState, EngineConfig, Event, Message, PeerTable, SubmissionError, SyncResponse,
-    TransactionSource,
-};
+use crate::sync::{self, Sync};
+use crate::{Action, BootState, EngineConfig, Event, Message, PeerTable, SyncResponse, TransactionSource};
 
 /// Period of the checks that need no precise timer: silence, retransmission, sync and recovery.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -66,7 +63,7 @@ impl Engine {
         certificates.for_each(|certificate| _ = context.record_commit_certificate(certificate));
         let pipeline = BlockPipeline::new(recent_blocks, &context);
         let mut engine = Self {
-            ingress: Ingress::new(mempool, &context),
+            ingress: Ingress::new(mempool, key.clone(), &context),
             consensus: Consensus::new(key, signing_state, pipeline.get_next_height(), &context),
             sync: Sync::new(&context),
             pipeline,
@@ -91,14 +88,22 @@ impl Engine {
         call(consensus, &mut Parts { context, pipeline, mempool: ingress.get_mempool_mut(), mode })
     }
 
+    fn call_ingress(&mut self, call: impl FnOnce(&mut Ingress, &Conditions, &mut Context)) {
+        let conditions = self.build_admission_conditions();
+        call(&mut self.ingress, &conditions, &mut self.context);
+    }
+
     pub fn handle_event(&mut self, event: Event, now: Now) {
         if self.context.is_halted() {
             return;
         }
         self.context.now = self.clock_filter.filter_reading(now, self.pipeline.get_chain().get_tip_time());
         self.route_event(event);
-        self.ingress.start_due_audit(&mut self.context);
         while !self.context.is_halted() && self.advance_parts() {}
+        self.ingress.start_due_jobs(
+            self.consensus.is_upcoming_proposer(&self.pipeline, &self.context),
+            &mut self.context,
+        );
     }
 
     fn route_event(&mut self, event: Event) {
@@ -124,14 +129,17 @@ impl Engine {
             Event::InvalidMessage { from, signed_at } => {
                 consensus.handle_invalid_message(from, signed_at, context)
             }
-            Event::Submit { token, transactions } if ingress.get_mempool().has_fee() => {
-                context.push_action(Action::CheckFees(FeeJob::Submission { token, transactions }))
-            }
-            Event::Submit { token, transactions } => self.admit_submissions(token, transactions, None),
+            Event::Submit { token, transactions } => self.call_ingress(|it, conditions, context| {
+                it.handle_submission(token, transactions, conditions, context)
+            }),
             Event::FeesChecked(report) => self.route_fee_report(report),
             Event::SubmitChange(signed) => self.submit_change(signed),
-            Event::TransactionsVerified { source: TransactionSource::Gossip { origin }, results } => {
-                ingress.handle_verified_gossip(origin, results, context)
+            Event::TransactionsVerified { source: TransactionSource::Submission, results } => self
+                .call_ingress(|it, conditions, context| {
+                    it.handle_verified_submissions(results, conditions, context)
+                }),
+            Event::TransactionsVerified { source: TransactionSource::Gossip { job_number }, results } => {
+                ingress.handle_verified_gossip(job_number, results, context)
             }
             Event::TransactionsVerified { source: TransactionSource::Repair { block_id }, results } => {
                 pipeline.handle_verified_transactions(block_id, results, ingress.get_mempool_mut(), context)
@@ -160,8 +168,10 @@ impl Engine {
     fn route_fee_report(&mut self, report: FeeReport) {
         let (mempool, now) = (self.ingress.get_mempool_mut(), self.context.now.monotonic);
         match report {
-            FeeReport::Submission { token, transactions, funding } => {
-                self.admit_submissions(token, transactions, Some(funding))
+            FeeReport::Submission { transactions, funding } => {
+                self.call_ingress(|it, conditions, context| {
+                    it.insert_submissions(transactions, Some(funding), conditions, context)
+                })
             }
             FeeReport::Audit(funding) => mempool.finish_audit(&funding, now),
             FeeReport::Proposal { draft_id, block, unpaid_ids } => {
@@ -172,7 +182,7 @@ impl Engine {
     }
 
     fn route_message(&mut self, from: ValidatorIndex, message: Message) {
-        let Self { context, ingress, pipeline, consensus, sync, .. } = self;
+        let Self { context, pipeline, consensus, sync, .. } = self;
         match message {
             Message::Votes(votes) => self.call_consensus(|it, parts| it.handle_votes(from, votes, parts)),
             Message::RelayVote(vote) => {
@@ -212,9 +222,9 @@ impl Engine {
                 sync.handle_response(from, response, pipeline, context);
                 sync.send_requests(pipeline, context);
             }
-            Message::Gossip(message) => {
-                ingress.handle_gossip_message(from, message, is_far_behind(pipeline, context), context)
-            }
+            Message::Gossip(message) => self.call_ingress(|it, conditions, context| {
+                it.handle_gossip_message(from, message, conditions, context)
+            }),
             Message::Propagation(message) => {
                 self.call_consensus(|it, parts| it.handle_propagation_message(from, message, parts))
             }
@@ -275,26 +285,6 @@ impl Engine {
         self.sync.send_requests(&self.pipeline, &mut self.context);
     }
 
-    fn admit_submissions(
-        &mut self,
-        token: u64,
-        transactions: Vec<VerifiedTransaction>,
-        funding: Option<FundingList>,
-    ) {
-        let results = match self.get_phase() {
-            NodePhase::Active => self.ingress.insert_submissions(transactions, funding, &self.context),
-            NodePhase::Stalled => vec![Err(SubmissionError::ChainStalled); transactions.len()],
-            NodePhase::Recovering | NodePhase::Syncing => {
-                vec![Err(SubmissionError::NodeBehind); transactions.len()]
-            }
-        };
-        self.context.push_action(Action::Admitted {
-            token,
-            height: self.pipeline.get_executed_height(),
-            results,
-        });
-    }
-
     fn send_status(&mut self, to: Vec<ValidatorIndex>) {
         let progress = self.consensus.get_progress(&self.context);
         let message = if self.sync.is_shedding() { Message::CatchingUp } else { Message::Status(progress) };
@@ -309,11 +299,12 @@ impl Engine {
     }
 
     fn handle_timeout(&mut self) {
+        let is_tick = self.next_tick_at <= self.context.now.monotonic;
+        self.call_ingress(|it, conditions, context| it.handle_timeout(is_tick, conditions, context));
         let Self { context, ingress, pipeline, consensus, .. } = self;
-        ingress.handle_timeout(is_far_behind(pipeline, context), context);
         pipeline.handle_timeout(ingress.get_mempool_mut(), context);
         consensus.forward_due_votes(context);
-        if self.next_tick_at <= context.now.monotonic {
+        if is_tick {
             self.next_tick_at = context.now.monotonic + TICK_INTERVAL;
             self.handle_tick();
         }
@@ -378,6 +369,11 @@ impl Engine {
     /// The engine then signs nothing at or before its position. The node never calls this.
     pub fn import_own_vote(&mut self, signed: SignedVote) {
         self.consensus.import_own_vote(signed);
+    }
+
+    /// The node never calls this.
+    pub fn set_gossip_filter(&mut self, filter: GossipFilter) {
+        self.ingress.set_gossip_filter(filter);
     }
 
     /// Has the effect of a `quarantine_duration` of zero.

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
 use jonquil_types::{Counters, EngineStatus, NodePhase, Round};
 
 use super::Engine;
-use crate::sync::Mode;
+use crate::Refusal;
+use crate::block_budget::TYPICAL_WORK;
+use crate::ingress::{Conditions, get_window_duration};
+use crate::sync::{Mode, is_far_behind};
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
@@ -38,6 +42,22 @@ impl Engine {
         }
     }
 
+    pub(super) fn build_admission_conditions(&self) -> Conditions {
+        let Self { context, pipeline, .. } = self;
+        let (budget, now) = (pipeline.get_budget(), context.now.monotonic);
+        Conditions {
+            height: pipeline.get_executed_height(),
+            refusal: match self.get_phase() {
+                NodePhase::Active => None,
+                NodePhase::Stalled => Some(Refusal::ChainStalled),
+                NodePhase::Recovering | NodePhase::Syncing => Some(Refusal::NodeBehind),
+            },
+            total_window: budget.get_admission_rate(now) * get_window_duration(context).as_secs_f64(),
+            max_work_rate: budget.get_max_work_rate(now),
+            is_far_behind: is_far_behind(pipeline, context),
+        }
+    }
+
     /// Returns the counters of the components that each epoch replaces, summed over the epochs.
     pub(super) fn collect_component_counters(&self) -> Counters {
         let mut counters = self.past_counters.clone();
@@ -51,6 +71,8 @@ impl Engine {
         let mut counters = self.collect_component_counters();
         context.metrics.add_counters(&mut counters);
         counters.insert("unpayable_txs".into(), self.ingress.get_mempool().get_unpayable_count());
+        let admission_rate = pipeline.get_budget().get_admission_rate(context.now.monotonic);
+        counters.insert("admission_rate_limit".into(), admission_rate as u64 / TYPICAL_WORK);
         counters.insert("quarantined_peers".into(), self.get_peer_table().quarantined_peers.len() as u64);
         sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {
@@ -61,7 +83,8 @@ impl Engine {
             reachable_validator_count: context.peers.get_reachable_count(),
             pending_transaction_count: ingress.get_mempool().get_transaction_count(),
             selectable_transaction_count: ingress.get_mempool().get_selectable_count(),
-            block_transaction_limit: pipeline.get_budget().get_transaction_limit(Round(0)),
+            block_transaction_limit: MAX_BLOCK_TRANSACTIONS
+                .min((pipeline.get_budget().get_work_limit(Round(0)) / TYPICAL_WORK) as usize),
             counters,
         }
     }

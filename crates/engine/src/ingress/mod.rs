@@ -1,35 +1,104 @@
-//! Client submissions and gossip: the two ways into the mempool.
+//! Client submissions and gossip: the two ways into the mempool. `docs/overload.md` describes the policy.
 
-use jonquil_gossip::{Gossip, GossipAction, GossipMessage};
-use jonquil_mempool::{FundingList, Inserted, Mempool};
+mod calls;
+mod credit;
+mod queue;
+mod submissions;
+mod unverified;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership};
+use jonquil_mempool::Mempool;
 use jonquil_types::{
-    Counters, MonotonicTime, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+    Counters, Height, MonotonicTime, SigningKey, Transaction, TransactionId, ValidatorIndex,
+    VerifiedTransaction,
 };
 
+use self::calls::OpenCalls;
+use self::credit::Credit;
+use self::queue::{SubmissionQueue, Ticket};
+use self::unverified::UnverifiedGossip;
 use crate::context::Context;
-use crate::{Action, Message, SubmissionError, TransactionSource};
+use crate::{Action, Message, Misbehavior, Refusal};
 
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-/// Further transactions are not published again in the next epoch; their clients resend them.
-const MAX_REPUBLISHED_TRANSACTIONS: usize = 16_384;
+/// A little more than the time that gossip and the votes take across the longest links.
+const BASE_WINDOW_DURATION: Duration = Duration::from_millis(400);
+/// An origin's gossip is dropped above this multiple of `Conditions::max_work_rate`. Origins measure that rate
+/// differently, and dropping honest gossip would cause repair.
+const ORIGIN_RATE_SLACK: f64 = 4.0;
+
+/// Returns whether a gossiped transaction is received. Fault tests use it to lose some.
+pub type GossipFilter = Box<dyn FnMut(&Transaction) -> bool + Send>;
+
+/// What the other parts of the engine contribute to admission.
+pub(crate) struct Conditions {
+    pub(crate) height: Height,
+    /// Set unless the node is active.
+    pub(crate) refusal: Option<Refusal>,
+    /// The work that all origins together may have outstanding.
+    pub(crate) total_window: f64,
+    /// The work per second that the recent commits would justify on the fastest machine.
+    pub(crate) max_work_rate: f64,
+    /// Such a node relays gossip but keeps none: it is committed before the node catches up.
+    pub(crate) is_far_behind: bool,
+}
 
 pub(crate) struct Ingress {
     mempool: Mempool,
+    /// Signs only gossip batches, which have their own signature domain.
+    key: SigningKey,
     gossip: Gossip,
+    gossip_filter: Option<GossipFilter>,
+    unverified: UnverifiedGossip,
+    credit: Credit,
+    calls: OpenCalls,
+    queue: SubmissionQueue,
+    /// Set from a timeout in `queue` until a commit returns enough credit to drain it.
+    is_saturated: bool,
+    /// The submissions that have credit, then those in the signature job, then those in fee jobs.
+    granted: VecDeque<(Ticket, Transaction)>,
+    verifying: Vec<Ticket>,
+    verified: VecDeque<Ticket>,
     /// What was published since a validator change arrived. The end of the epoch loses the gossip in progress.
     late_publications: Option<Vec<Transaction>>,
 }
 
-fn start_gossip(mempool: &mut Mempool, context: &Context) -> Gossip {
-    let (config, topology) = (context.config.gossip.clone(), context.get_topology().clone());
-    mempool.set_local_origin(context.get_own_index(), config.tick);
-    Gossip::new(config, topology, context.get_topology_index(), context.get_seed(), context.now)
+/// Returns the time for which the total window holds the chain's capacity.
+pub(crate) fn get_window_duration(context: &Context) -> Duration {
+    BASE_WINDOW_DURATION + context.block_interval * 2
+}
+
+fn start_gossip(mempool: &mut Mempool, key: &SigningKey, context: &Context) -> Gossip {
+    mempool.set_local_origin(context.get_own_index(), context.config.gossip.tick);
+    let membership = Membership {
+        committee: context.get_peer_table().get_committee().clone(),
+        topology: context.get_topology().clone(),
+        own_index: context.get_topology_index(),
+    };
+    Gossip::new(context.config.gossip.clone(), membership, key.clone(), context.get_seed())
 }
 
 impl Ingress {
-    pub(crate) fn new(mut mempool: Mempool, context: &Context) -> Self {
-        Self { gossip: start_gossip(&mut mempool, context), mempool, late_publications: None }
+    pub(crate) fn new(mut mempool: Mempool, key: SigningKey, context: &Context) -> Self {
+        Self {
+            gossip: start_gossip(&mut mempool, &key, context),
+            gossip_filter: None,
+            mempool,
+            key,
+            unverified: UnverifiedGossip::default(),
+            credit: Credit::new(context.get_topology_index(), context.get_committee().validators.get_count()),
+            calls: OpenCalls::default(),
+            queue: SubmissionQueue::default(),
+            is_saturated: false,
+            granted: VecDeque::new(),
+            verifying: Vec::new(),
+            verified: VecDeque::new(),
+            late_publications: None,
+        }
     }
 
     pub(crate) fn get_mempool(&self) -> &Mempool {
@@ -40,12 +109,17 @@ impl Ingress {
         &mut self.mempool
     }
 
+    pub(crate) fn set_gossip_filter(&mut self, filter: GossipFilter) {
+        self.gossip_filter = Some(filter);
+    }
+
     pub(crate) fn prepare_epoch_end(&mut self) {
         self.late_publications.get_or_insert_default();
     }
 
     pub(crate) fn enter_epoch(&mut self, context: &Context) {
-        self.gossip = start_gossip(&mut self.mempool, context);
+        self.gossip = start_gossip(&mut self.mempool, &self.key, context);
+        self.credit.enter_epoch(context.get_topology_index(), context.get_committee().validators.get_count());
         for transaction in self.late_publications.take().into_iter().flatten() {
             if context.is_validator() && self.mempool.get_arrival_time(&transaction.get_id()).is_some() {
                 self.gossip.publish_transaction(transaction, context.now);
@@ -53,93 +127,92 @@ impl Ingress {
         }
     }
 
-    /// `funding` is `None` on a chain without a fee.
-    pub(crate) fn insert_submissions(
-        &mut self,
-        transactions: Vec<VerifiedTransaction>,
-        funding: Option<FundingList>,
-        context: &Context,
-    ) -> Vec<Result<Inserted, SubmissionError>> {
-        let (origin, now) = (context.get_own_index(), context.now);
-        let results = match funding {
-            Some(funding) => self.mempool.insert_funded(transactions.clone(), &funding, origin, now),
-            None => self.mempool.insert_transactions(transactions.clone(), origin, now),
-        };
-        for (transaction, _) in
-            transactions.into_iter().zip(&results).filter(|item| *item.1 == Ok(Inserted::New))
-        {
-            let transaction = transaction.into_inner();
-            if let Some(publications) = &mut self.late_publications
-                && publications.len() < MAX_REPUBLISHED_TRANSACTIONS
-            {
-                publications.push(transaction.clone());
-            }
-            self.gossip.publish_transaction(transaction, context.now);
-        }
-        results.into_iter().map(|result| Ok(result?)).collect()
-    }
-
-    /// A node that `is_far_behind` relays gossip but verifies none: it is committed before the node catches up.
     pub(crate) fn handle_gossip_message(
         &mut self,
         from: ValidatorIndex,
         message: GossipMessage,
-        is_far_behind: bool,
+        conditions: &Conditions,
         context: &mut Context,
     ) {
         let mut actions = Vec::new();
         self.gossip.handle_message(from, message, context.now, context.peers.get_reachable(), &mut actions);
-        self.perform_gossip_actions(actions, is_far_behind, context);
+        self.perform_gossip_actions(actions, conditions, context);
     }
 
     pub(crate) fn get_next_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
-        if self.mempool.has_unfinished_commit() { Some(now) } else { self.gossip.get_next_deadline() }
+        let removal_deadline = self.mempool.has_unfinished_commit().then_some(now);
+        [removal_deadline, self.gossip.get_next_deadline(), self.unverified.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
-    pub(crate) fn handle_timeout(&mut self, is_far_behind: bool, context: &mut Context) {
+    pub(crate) fn handle_timeout(&mut self, is_tick: bool, conditions: &Conditions, context: &mut Context) {
+        let was_committing = self.mempool.has_unfinished_commit();
         self.mempool.remove_committed(REMOVAL_STEP_COUNT);
+        let has_committed = was_committing && !self.mempool.has_unfinished_commit();
+        if has_committed || is_tick {
+            self.serve_queue(has_committed, conditions, context);
+        }
         if self.gossip.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
             let mut actions = Vec::new();
             self.gossip.handle_timeout(context.now, context.peers.get_reachable(), &mut actions);
-            self.perform_gossip_actions(actions, is_far_behind, context);
+            self.perform_gossip_actions(actions, conditions, context);
         }
     }
 
     fn perform_gossip_actions(
         &mut self,
         actions: Vec<GossipAction>,
-        is_far_behind: bool,
+        conditions: &Conditions,
         context: &mut Context,
     ) {
         for action in actions {
             match action {
                 GossipAction::Send { to, message } => context.send_message(to, Message::Gossip(message)),
-                GossipAction::Deliver { .. } if is_far_behind => {}
-                GossipAction::Deliver { origin, transactions, .. } => {
-                    let transactions = self.mempool.filter_unverified(transactions);
-                    if !transactions.is_empty() {
-                        let source = TransactionSource::Gossip { origin };
-                        context.push_action(Action::VerifyTransactions { source, transactions });
-                    }
+                GossipAction::Deliver(delivery) => self.hold_delivery(delivery, conditions, context),
+                GossipAction::ReportForgery(peer) => {
+                    _ = context.quarantine_peer(peer, Misbehavior::ForgedGossip)
                 }
             }
         }
     }
 
-    pub(crate) fn handle_verified_gossip(
-        &mut self,
-        origin: ValidatorIndex,
-        results: Vec<Result<VerifiedTransaction, TransactionId>>,
-        context: &Context,
-    ) {
-        // A refused transaction is repaired from peers if a block includes it.
-        self.mempool.insert_transactions(results.into_iter().flatten().collect(), origin, context.now);
+    fn hold_delivery(&mut self, delivery: Delivery, conditions: &Conditions, context: &mut Context) {
+        let (origin, now) = (delivery.batch.origin, context.now.monotonic);
+        if conditions.is_far_behind || context.is_quarantined(origin) {
+            return;
+        }
+        if !self.unverified.has_capacity(origin)
+            || self.credit.get_demand(origin, now) > conditions.max_work_rate * ORIGIN_RATE_SLACK
+        {
+            context.metrics.verification_dropped_txs += delivery.batch.transactions.len() as u64;
+            return;
+        }
+        let mut transactions = delivery.batch.transactions.clone();
+        let work = transactions.iter().map(|transaction| self.mempool.compute_work(transaction)).sum();
+        self.credit.record_demand(origin, work, now);
+        if let Some(filter) = &mut self.gossip_filter {
+            transactions.retain(filter);
+        }
+        self.unverified.hold_batch(delivery, transactions, &mut self.mempool, now);
     }
 
-    pub(crate) fn start_due_audit(&mut self, context: &mut Context) {
+    /// Runs after each event.
+    pub(crate) fn start_due_jobs(&mut self, is_upcoming_proposer: bool, context: &mut Context) {
+        self.unverified.start_jobs(is_upcoming_proposer, &mut self.mempool, context);
         if let Some(job) = self.mempool.poll_audit(context.now.monotonic) {
             context.push_action(Action::CheckFees(job));
         }
+    }
+
+    pub(crate) fn handle_verified_gossip(
+        &mut self,
+        job_number: u64,
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        context: &mut Context,
+    ) {
+        self.unverified.finish_job(job_number, results, &mut self.mempool, context);
     }
 
     /// Adds the counters of the current epoch.

@@ -18,7 +18,7 @@ use jonquil_types::{
 
 use self::block_log::BlockLogProgress;
 pub(crate) use self::commit::Commit;
-use crate::block_budget::{BlockBudget, WorkTimer};
+use crate::block_budget::BlockBudget;
 use crate::chain::Chain;
 use crate::context::Context;
 
@@ -45,7 +45,8 @@ struct Candidate {
     /// The block log write that holds the body.
     body_sequence: Option<u64>,
     has_overlay: bool,
-    work_timer: WorkTimer,
+    /// Set by the validation, so a block from sync, which is only executed, has none.
+    work: u64,
     output: Option<Arc<ExecutionOutput>>,
 }
 

@@ -49,7 +49,7 @@ impl BlockPipeline {
                 context.send_message(to, Message::Propagation(message))
             }
             PropagationAction::VerifyTransactions { block_id, transactions } => {
-                self.iter_candidates_mut(block_id).for_each(|it| it.work_timer.begin_job(now.monotonic));
+                self.budget.begin_job(now.monotonic);
                 let source = TransactionSource::Repair { block_id };
                 context.push_action(Action::VerifyTransactions { source, transactions });
             }
@@ -117,7 +117,7 @@ impl BlockPipeline {
         mempool: &mut Mempool,
         context: &mut Context,
     ) {
-        self.iter_candidates_mut(block_id).for_each(|it| _ = it.work_timer.end_job(context.now.monotonic));
+        self.budget.end_job(context.now.monotonic);
         self.call_propagator(mempool, context, |it, context| {
             it.handle_verified_transactions(block_id, results, context)
         });

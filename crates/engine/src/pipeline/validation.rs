@@ -39,6 +39,8 @@ impl BlockPipeline {
             return;
         };
         candidate.verdict = Verdict::VerifyingCertificate;
+        candidate.work =
+            block.get_transactions().iter().map(|transaction| mempool.compute_work(transaction)).sum();
         // A change is rare and costs at most one batch of signatures, so it needs no other thread.
         let change = block.get_metadata().validator_change.as_ref();
         if !self.chain.is_valid_child(block)
@@ -92,19 +94,16 @@ impl BlockPipeline {
             && let Some(block) = candidate.block.clone()
         {
             candidate.has_overlay = true;
-            candidate.work_timer.begin_job(context.now.monotonic);
+            self.budget.begin_job(context.now.monotonic);
             context.push_action(Action::Execute(ExecutionJob::Execute(block)));
         }
     }
 
     pub(crate) fn handle_execution(&mut self, block_id: BlockId, output: Arc<ExecutionOutput>, now: Now) {
         let key = BlockKey { height: self.get_next_height(), block_id };
+        self.budget.end_job(now.monotonic);
+        self.budget.record_block(self.candidates.get(&key).map_or(0, |candidate| candidate.work));
         if let Some(candidate) = self.candidates.get_mut(&key).filter(|candidate| candidate.has_overlay) {
-            let work_time = candidate.work_timer.end_job(now.monotonic);
-            // A block that came without a proposal says nothing about the cost of reconstruction.
-            if let (Some(block), Some(_)) = (&candidate.block, candidate.timeline.first_shard_at) {
-                self.budget.record_block(block.get_transactions().len(), work_time);
-            }
             candidate.timeline.executed_at = Some(now.wall);
             candidate.output = Some(output);
             self.changed_keys.push_back(key);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use jonquil_engine::{SubmissionError, SyncRequest, SyncResponse, Verifier};
+use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
@@ -50,11 +50,7 @@ pub struct FeedServer {
 }
 
 /// A batch that the backend is deciding.
-struct PendingAdmission {
-    /// Whether each transaction passed the overload throttle.
-    screening: Vec<bool>,
-    receiver: oneshot::Receiver<Admission>,
-}
+type PendingAdmission = oneshot::Receiver<Admission>;
 
 impl FeedServer {
     pub fn new(
@@ -225,7 +221,7 @@ async fn read_requests(
 }
 
 /// Applies the checks of the RPC server. An honest follower sends no malformed payload.
-fn submit_batch(backend: &dyn Backend, mut transactions: Vec<Transaction>) -> Result<PendingAdmission> {
+fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result<PendingAdmission> {
     let count = transactions.len();
     ensure!(
         count <= MAX_BATCH_TRANSACTIONS,
@@ -235,31 +231,24 @@ fn submit_batch(backend: &dyn Backend, mut transactions: Vec<Transaction>) -> Re
     let (reply, receiver) = oneshot::channel();
     let error = match backend.get_phase() {
         NodePhase::Active => {
-            let screening = backend.screen_transactions(&transactions);
-            let mut verdicts = screening.iter();
-            transactions.retain(|_| verdicts.next() == Some(&true));
             backend.submit_transactions(transactions, reply);
-            return Ok(PendingAdmission { screening, receiver });
+            return Ok(receiver);
         }
-        NodePhase::Stalled => SubmissionError::ChainStalled,
-        NodePhase::Recovering | NodePhase::Syncing => SubmissionError::NodeBehind,
+        NodePhase::Stalled => Refusal::ChainStalled,
+        NodePhase::Recovering | NodePhase::Syncing => Refusal::NodeBehind,
     };
-    let _ = reply.send(Admission::refuse_all(count, error.into()));
-    Ok(PendingAdmission { screening: vec![true; count], receiver })
+    let _ = reply.send(Admission::refuse_all(count, error));
+    Ok(receiver)
 }
 
 async fn answer_submissions(
     mut admissions: mpsc::Receiver<PendingAdmission>,
     frames: mpsc::Sender<Bytes>,
 ) -> Result<()> {
-    while let Some(PendingAdmission { screening, receiver }) = admissions.recv().await {
+    while let Some(receiver) = admissions.recv().await {
         // A closed connection tells the follower that the transactions may still execute.
-        let Admission { height, results } = receiver.await.context("the reply to a submission is lost")?;
-        let mut results = results.into_iter();
-        let get_result = |is_admitted: bool| is_admitted.then(|| results.next()).flatten();
-        let results =
-            screening.into_iter().map(get_result).map(|result| result.unwrap_or(Err(Refusal::Overloaded)));
-        let reply = Reply::Admission(Admission { height, results: results.collect() });
+        let admission = receiver.await.context("the reply to a submission is lost")?;
+        let reply = Reply::Admission(admission);
         frames.send(encode_value(&reply).into()).await?;
     }
     Ok(())

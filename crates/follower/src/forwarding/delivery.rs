@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_engine::SubmissionError;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Refusal};
 use jonquil_types::{Height, TokenBucket, Transaction};
@@ -42,16 +41,13 @@ struct Attempt {
 fn is_overload(refusal: &Refusal) -> bool {
     matches!(
         refusal,
-        Refusal::Overloaded
-            | Refusal::Engine(SubmissionError::Refused(
-                AdmissionError::MempoolFull | AdmissionError::AccountLimit
-            ))
+        Refusal::Overloaded | Refusal::Refused(AdmissionError::MempoolFull | AdmissionError::AccountLimit)
     )
 }
 
 /// Whether `refusal` is about the upstream, and so says less than any other.
 fn is_unavailability(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::Engine(SubmissionError::NodeBehind | SubmissionError::ChainStalled))
+    matches!(refusal, Refusal::NodeBehind | Refusal::ChainStalled)
 }
 
 impl Dispatcher {
@@ -68,7 +64,7 @@ impl Dispatcher {
         let mut order = self.upstreams.list_preferred();
         order.sort_by_key(|upstream| Some(*upstream) == avoided_upstream);
         let mut order = order.into_iter();
-        let results = vec![Err(SubmissionError::NodeBehind.into()); transactions.len()];
+        let results = vec![Err(Refusal::NodeBehind); transactions.len()];
         let mut delivery = Delivery { claimed_height: Height(0), results };
         let mut next_attempt =
             self.start_attempt(&mut order, &transactions, (0..transactions.len()).collect());

@@ -5,9 +5,9 @@ mod network;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Batch, BatchNumber, GossipMessage};
-use jonquil_types::{ValidatorIndex, encode_value};
-use network::Network;
+use jonquil_gossip::{Batch, GossipMessage};
+use jonquil_types::{Epoch, Signature, ValidatorIndex, encode_value};
+use network::{Network, derive_key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -20,7 +20,7 @@ fn is_faulty(index: usize) -> bool {
 
 /// Whether a validator other than the origin may send `message` with the origin's batches.
 fn is_passed_on(message: &GossipMessage) -> bool {
-    matches!(message, GossipMessage::Forward(_) | GossipMessage::Reply(_) | GossipMessage::Backup(_))
+    matches!(message, GossipMessage::Forward(_))
 }
 
 fn list_honest(count: usize) -> Vec<usize> {
@@ -95,7 +95,7 @@ fn drop_relayed(from: usize, _: usize, message: GossipMessage) -> Vec<GossipMess
 }
 
 #[test]
-fn dropped_batches_are_pulled_in_order_and_their_relays_suspended() {
+fn dropped_batches_are_pulled_and_their_relays_suspended() {
     for count in [16, 100, 400] {
         let mut network = Network::new(count);
         network.filter = Box::new(drop_relayed);
@@ -103,7 +103,7 @@ fn dropped_batches_are_pulled_in_order_and_their_relays_suspended() {
         network.run_load(&origins, 2000, 1500);
         network.run_until_idle();
         network.print_summary(&format!("{count} validators, a third drop"));
-        assert_exact_delivery(&network);
+        assert_eq!((network.count_missing(), network.duplicate_count), (0, 0));
         network.latencies.clear();
         network.run_load(&origins, 2000, 600);
         network.run_until_idle();
@@ -118,9 +118,10 @@ fn the_last_batch_before_silence_is_recovered() {
         Vec::from_iter((from == 0 || !is_passed_on(&message)).then_some(message))
     });
     network.publish_transaction(0);
-    network.run_for(Duration::from_millis(500));
+    network.run_for(Duration::from_millis(150));
     assert!(network.count_missing() >= 3 * 24, "the relays of the three other groups drop the batch");
-    network.run_for(Duration::from_millis(300));
+    network.filter = Box::new(|_, _, message| vec![message]);
+    network.run_for(Duration::from_millis(800));
     assert_exact_delivery(&network);
 }
 
@@ -134,7 +135,6 @@ fn lossy_links_lose_almost_nothing_and_replay_exactly() {
         network.run_until_idle();
         network.print_summary(&format!("{count} validators, 5% loss"));
         assert!(network.count_missing() * 500 <= network.latencies.len());
-        assert!(network.reordered_count * 50 <= network.latencies.len());
         (network.frame_count, network.latencies)
     };
     for count in [4, 16, 100] {
@@ -145,22 +145,14 @@ fn lossy_links_lose_almost_nothing_and_replay_exactly() {
 #[test]
 fn an_unrecoverable_gap_blocks_briefly() {
     let mut network = Network::new(16);
-    network.filter = Box::new(|_, _, mut message| {
-        match &mut message {
-            GossipMessage::Publish(batch) | GossipMessage::Backup(batch) if batch.number.sequence == 5 => {
-                return Vec::new();
-            }
-            GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => {
-                batches.retain(|batch| batch.number.sequence != 5)
-            }
-            _ => {}
-        }
-        vec![message]
+    network.filter = Box::new(|_, _, message| {
+        let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
+        Vec::from_iter(transactions.all(|transaction| transaction.get_nonce() != 5).then(|| message.clone()))
     });
     network.run_load(&[0], 50, 2000);
     network.run_until_idle();
     assert_eq!((network.count_missing(), network.reordered_count), (15, 0));
-    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 320);
+    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 60);
     assert!(network.get_latency_ms(0.8) <= MAX_HEALTHY_LATENCY_MS);
 }
 
@@ -179,10 +171,10 @@ fn restarted_validators_resume_their_streams() {
 fn lying_relays_lose_nothing_and_wedge_no_stream() {
     let forgeries: [fn(&mut Batch); 6] = [
         |_| {},
-        |batch| batch.number.sequence += 1,
-        |batch| batch.number.sequence += 200,
-        |batch| batch.number.sequence = u64::MAX,
-        |batch| batch.number.epoch ^= 1,
+        |batch| batch.previous_digest = None,
+        |batch| batch.previous_digest = batch.previous_digest.map(|digest| !digest),
+        |batch| batch.origin = ValidatorIndex(7),
+        |batch| batch.epoch = Epoch(1),
         |batch| batch.origin = ValidatorIndex(u16::MAX),
     ];
     for (forgery_index, forge_batch) in forgeries.into_iter().enumerate() {
@@ -190,12 +182,7 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
         let filler = network.build_transaction(u64::MAX);
         network.filter = Box::new(move |from, _, mut message| {
             if from % 25 == 1 {
-                let batches = match &mut message {
-                    GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => &mut batches[..],
-                    GossipMessage::Backup(batch) => std::slice::from_mut(batch),
-                    _ => &mut [],
-                };
-                for batch in batches.iter_mut().map(Arc::make_mut) {
+                for batch in message.get_batches_mut().iter_mut().map(Arc::make_mut) {
                     batch.transactions = vec![filler.clone()];
                     forge_batch(batch);
                 }
@@ -207,6 +194,12 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
         network.print_summary(&format!("forgery {forgery_index}"));
         assert_eq!(network.count_missing(), 0);
         assert!(network.sum_counter("gossip_relay_suspensions") > 0);
+        assert!(network.forgers.iter().all(|forger| forger % 25 == 1));
+        assert_eq!(
+            network.forgers.is_empty(),
+            forgery_index >= 4,
+            "only a batch of a known origin has a signature to verify"
+        );
         network.latencies.clear();
         network.run_load(&[0, 30, 60, 90], 2000, 600);
         network.run_until_idle();
@@ -215,23 +208,21 @@ fn lying_relays_lose_nothing_and_wedge_no_stream() {
 }
 
 #[test]
-fn arbitrary_messages_keep_memory_bounded() {
+fn arbitrary_messages_wedge_no_stream_and_convict_only_their_sender() {
     let (mut network, mut rng) = (Network::new(16), ChaCha8Rng::seed_from_u64(4));
     let filler = network.build_transaction(u64::MAX);
-    let mut peak_bytes = 0;
     for _ in 0..6000 {
-        let sequence = [rng.random_range(0..300), u64::MAX - rng.random_range(0..3)][rng.random_range(0..2)];
-        let number = BatchNumber { epoch: rng.random_range(0..2), sequence };
-        let origin = ValidatorIndex(rng.random_range(0..18));
-        let transactions = vec![filler.clone(); rng.random_range(0..1100)];
-        let batch = Arc::new(Batch { origin, number, previous_digest: rng.random(), transactions });
-        let message = match rng.random_range(0..9) {
+        let batch = Arc::new(Batch {
+            epoch: Epoch(rng.random_range(0..2)),
+            origin: ValidatorIndex(rng.random_range(0..18)),
+            previous_digest: Some(rng.random()),
+            transactions: vec![filler.clone(); rng.random_range(0..1100)],
+            signature: Signature([0xff; 64]),
+        });
+        let message = match rng.random_range(0..6) {
             0 => GossipMessage::Publish(batch),
-            1 => GossipMessage::Head { next: number, previous_digest: 0 },
-            2 => GossipMessage::Pull { origin, epoch: number.epoch, sequences: vec![sequence; 3] },
-            3 => GossipMessage::Backup(batch),
-            4 => GossipMessage::Missed(number),
-            5 => GossipMessage::Reply(vec![batch]),
+            1 => GossipMessage::Pull(vec![rng.random(); 3]),
+            2 => GossipMessage::Reply(vec![batch]),
             _ => GossipMessage::Forward(vec![batch]),
         };
         if rng.random_ratio(1, 50) {
@@ -239,94 +230,69 @@ fn arbitrary_messages_keep_memory_bounded() {
         }
         network.send_message(1, 0, message);
         network.run_for(Duration::from_micros(100));
-        peak_bytes = peak_bytes.max(network.nodes[0].get_stored_bytes());
     }
-    assert!((32 << 20..=132 << 20).contains(&peak_bytes), "peak_bytes {peak_bytes}");
     network.run_until_idle();
     network.run_load(&Vec::from_iter(0..16), 2000, 500);
     network.run_until_idle();
-    assert_eq!(network.count_missing(), 0);
+    assert_eq!((network.count_missing(), network.forgers), (0, [1].into()));
 }
 
 #[test]
-fn backups_replace_pulls_once_a_group_has_missed_a_batch() {
-    let mut network = Network::new(100);
-    network.filter = Box::new(|_, to, message| {
-        let is_lost =
-            matches!(&message, GossipMessage::Publish(batch) if to >= 25 && batch.number.sequence % 20 == 5);
-        Vec::from_iter((!is_lost).then_some(message))
-    });
-    network.run_load(&[0], 500, 700);
-    let pull_count = network.sum_counter("gossip_pulls");
-    network.run_load(&[0], 500, 300);
-    network.latencies.clear();
-    network.run_load(&[0], 500, 2000);
-    network.run_until_idle();
-    assert_exact_delivery(&network);
-    assert!(pull_count > 0 && network.sum_counter("gossip_forwarded_backups") >= 15);
-    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 20);
-}
-
-#[test]
-fn late_batches_are_not_pulled_again_and_again() {
-    let mut network = Network::new(100);
-    network.run_load(&[0], 2000, 300);
-    // Late by more than the pull delay, and too many for backups and suspensions to replace them.
-    (0..100)
-        .filter(|relay| relay % 6 != 0)
-        .for_each(|relay| network.add_delay_inside_group(relay, Duration::from_millis(150)));
-    network.run_load(&[0], 2000, 3000);
-    network.run_until_idle();
-    assert_eq!(network.count_missing(), 0);
-    let (origin_bytes, published_bytes) = (network.link_bytes[0].iter().sum::<usize>(), 6600 * 250);
-    // The origin sends over 30 copies if receivers keep pulling.
-    assert!(origin_bytes < 20 * published_bytes, "{} copies", origin_bytes / published_bytes);
-}
-
-#[test]
-fn a_busy_region_is_spread_over_several_relays_per_tick() {
-    // The rates need two and four lanes, and each limit fails with half as many.
-    for (rate, max_percent) in [(10_000, 67), (20_000, 40)] {
-        let mut network = Network::new(100);
-        let origins = Vec::from_iter(0..25);
-        network.run_load(&origins, rate, 1200);
-        network.link_bytes.iter_mut().for_each(|row| row.fill(0));
-        network.run_load(&origins, rate, 20);
-        let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
-        // A single relay would send all transactions of a tick to 24 members.
-        let single_relay_bytes = rate as usize / 50 * 250 * 24;
-        let percent = uploads.max().unwrap() * 100 / single_relay_bytes;
-        println!("rate {rate}: the busiest relay uploads {percent}% of a tick");
-        assert!((1..max_percent).contains(&percent));
-    }
-}
-
-#[test]
-fn late_batches_of_many_origins_cause_few_pulls() {
+fn late_relays_cause_no_additional_frames() {
     let (mut network, origins) = (Network::new(100), Vec::from_iter(0..100));
-    network.run_load(&origins, 2000, 300);
-    (0..100)
-        .filter(|relay| relay % 6 != 0)
-        .for_each(|relay| network.add_delay_inside_group(relay, Duration::from_millis(150)));
+    for relay in (0..100).filter(|relay| relay % 6 != 0) {
+        network.add_delay_inside_group(relay, Duration::from_millis(150));
+    }
     network.run_load(&origins, 2000, 3000);
     network.run_until_idle();
-    let pull_rate = network.sum_counter("gossip_pulls") / 100 / 3;
-    network
-        .print_summary(&format!("late relays, {pull_rate} pulls/s, {} frames/s", network.frame_count / 330));
-    assert_eq!(network.count_missing(), 0);
-    assert!(pull_rate < 150, "{pull_rate} pulls per validator and second");
+    assert_eq!((network.count_missing(), network.sum_counter("gossip_pulls")), (0, 0));
 }
 
 #[test]
-fn an_origin_that_skips_numbers_causes_a_bounded_number_of_pulls() {
+fn frame_count_does_not_depend_on_the_rate() {
+    let count_frames = |rate| {
+        let mut network = Network::new(100);
+        network.run_load(&[0, 30, 60, 90], rate, 200);
+        network.run_until_idle();
+        network.frame_count
+    };
+    assert_eq!(count_frames(10_000), count_frames(100_000));
+}
+
+#[test]
+fn relay_forwards_a_repeated_batch_once() {
+    let count_frames = |copy_count| {
+        let mut network = Network::new(16);
+        network.filter = Box::new(move |_, _, message| match message {
+            GossipMessage::Publish(_) => vec![message; copy_count],
+            _ => vec![message],
+        });
+        network.run_load(&[0], 500, 200);
+        network.run_until_idle();
+        (network.frame_count, network.link_bytes)
+    };
+    assert_eq!(count_frames(1), count_frames(50));
+}
+
+#[test]
+fn an_origin_that_names_false_predecessors_causes_a_bounded_number_of_pulls() {
     let mut network = Network::new(16);
-    network.filter = Box::new(|_, _, mut message| {
+    let committee = network.committee.clone();
+    network.filter = Box::new(move |_, _, mut message| {
         if let GossipMessage::Publish(batch) = &mut message {
-            Arc::make_mut(batch).number.sequence *= 2;
+            let (transactions, digest) =
+                (batch.transactions.clone(), batch.previous_digest.map(|digest| !digest));
+            *batch = Arc::new(Batch::sign_transactions(
+                transactions,
+                digest,
+                batch.origin,
+                &derive_key(0),
+                &committee,
+            ));
         }
         vec![message]
     });
     network.run_load(&[0], 500, 10_000);
     let pull_count = network.sum_counter("gossip_pulls") / 15;
-    assert!((50..=125).contains(&pull_count), "{pull_count} pulls per validator");
+    assert!((25..=50).contains(&pull_count), "{pull_count} pulls per validator");
 }

@@ -1,10 +1,10 @@
 //! Gossip instances on virtual time, with the delays of the reference network and FIFO links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Gossip, GossipAction, GossipConfig, GossipMessage};
+use jonquil_gossip::{Gossip, GossipAction, GossipConfig, GossipMessage, Membership};
 use jonquil_types::testing::{build_genesis, get_reference_delay, sign_transaction};
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
@@ -15,6 +15,10 @@ const MAX_JITTER_MICROS: u64 = 1000;
 
 /// Takes the sender, the recipient and the message, and returns the messages that arrive instead.
 pub type Filter = Box<dyn FnMut(usize, usize, GossipMessage) -> Vec<GossipMessage>>;
+
+pub fn derive_key(index: usize) -> SigningKey {
+    SigningKey::derive_for_test("validator", 0, index as u64)
+}
 
 enum Event {
     Message(usize, GossipMessage),
@@ -34,6 +38,9 @@ pub struct Network {
     pub latencies: Vec<Duration>,
     pub duplicate_count: usize,
     pub reordered_count: usize,
+    /// The validators that some node has reported for a forged batch.
+    pub forgers: BTreeSet<usize>,
+    pub committee: Arc<Committee>,
     topology: Arc<Topology>,
     delays: Vec<Vec<Duration>>,
     last_arrivals: Vec<Vec<MonotonicTime>>,
@@ -50,7 +57,9 @@ pub struct Network {
 
 impl Network {
     pub fn new(count: usize) -> Self {
-        let validators = build_genesis(0, count, Duration::from_millis(200), Hash::default()).validators;
+        let committee =
+            Arc::new(build_genesis(0, count, Duration::from_millis(200), Hash::default()).to_committee());
+        let validators = &committee.validators;
         let regions = || validators.as_slice().iter().map(|validator| validator.region.as_str());
         let mut network = Self {
             nodes: Vec::new(),
@@ -63,7 +72,9 @@ impl Network {
             latencies: Vec::new(),
             duplicate_count: 0,
             reordered_count: 0,
-            topology: Arc::new(Topology::new(&validators)),
+            forgers: BTreeSet::new(),
+            committee: committee.clone(),
+            topology: Arc::new(Topology::new(validators)),
             delays: regions()
                 .map(|from| regions().flat_map(|to| get_reference_delay(from, to)).collect())
                 .collect(),
@@ -81,13 +92,9 @@ impl Network {
     }
 
     pub fn build_node(&self, index: usize) -> Gossip {
-        Gossip::new(
-            GossipConfig::default(),
-            self.topology.clone(),
-            ValidatorIndex(index as u16),
-            0,
-            self.get_now(index),
-        )
+        let (committee, topology) = (self.committee.clone(), self.topology.clone());
+        let membership = Membership { committee, topology, own_index: ValidatorIndex(index as u16) };
+        Gossip::new(GossipConfig::default(), membership, derive_key(index), index as u64)
     }
 
     fn get_now(&self, index: usize) -> Now {
@@ -128,7 +135,7 @@ impl Network {
 
     /// Runs until every message has arrived, and asserts that no timer is left.
     pub fn run_until_idle(&mut self) {
-        self.run_for(Duration::from_secs(4));
+        self.run_for(Duration::from_secs(6));
         assert!(self.events.is_empty() && self.nodes.iter().all(|node| node.get_next_deadline().is_none()));
     }
 
@@ -164,13 +171,8 @@ impl Network {
 
     pub fn send_message(&mut self, from: usize, to: usize, message: GossipMessage) {
         self.frame_count += 1;
-        let transaction_count = match &message {
-            GossipMessage::Publish(batch) | GossipMessage::Backup(batch) => batch.transactions.len(),
-            GossipMessage::Forward(batches) | GossipMessage::Reply(batches) => {
-                batches.iter().map(|batch| batch.transactions.len()).sum()
-            }
-            _ => 0,
-        };
+        let transaction_count: usize =
+            message.get_batches().iter().map(|batch| batch.transactions.len()).sum();
         self.link_bytes[from][to] += transaction_count * self.template.len();
         let jitter = Duration::from_micros(self.rng.random_range(0..MAX_JITTER_MICROS));
         let arrival = self.last_arrivals[from][to].max(self.time + self.delays[from][to] + jitter);
@@ -186,9 +188,12 @@ impl Network {
                 GossipAction::Send { to, message } => {
                     to.iter().for_each(|to| self.send_message(index, to.to_usize(), message.clone()))
                 }
-                GossipAction::Deliver { origin, transactions, .. } => {
-                    transactions.iter().for_each(|item| self.record_delivery(index, origin, item.get_nonce()))
+                GossipAction::Deliver(delivery) => {
+                    for transaction in &delivery.batch.transactions {
+                        self.record_delivery(index, delivery.batch.origin, transaction.get_nonce());
+                    }
                 }
+                GossipAction::ReportForgery(peer) => _ = self.forgers.insert(peer.to_usize()),
             }
         }
         let deadline = self.nodes[index].get_next_deadline();

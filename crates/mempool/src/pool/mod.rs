@@ -17,6 +17,7 @@ mod queues;
 mod quota;
 mod replay;
 mod selection;
+mod unverified;
 
 use std::borrow::Borrow;
 use std::sync::Arc;
@@ -42,11 +43,15 @@ use self::queues::AccountQueues;
 use self::quota::Quota;
 use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
+use self::unverified::UnverifiedStore;
 
 /// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
 pub const MAX_PREFIX_CANDIDATES: usize = 8;
 /// Transactions whose cache misses overlap. Their cache lines must fit in the first-level cache.
 const PREFETCH_COUNT: usize = 32;
+/// The work of a signature check, the pool, the index and a short transaction's bytes.
+const BASE_WORK: u64 = 4;
+const BYTES_PER_WORK: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -130,6 +135,7 @@ pub struct Mempool {
     nonce_index: SlotIndex,
     expiry_index: ExpiryIndex,
     conflicts: ConflictStore,
+    unverified: UnverifiedStore,
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
@@ -157,6 +163,7 @@ impl Mempool {
             nonce_index: SlotIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
             conflicts: ConflictStore::new(seed),
+            unverified: UnverifiedStore::new(seed),
             removal: None,
             replay_set: ReplaySet::new(seed),
             committed_height: Height(0),
@@ -177,6 +184,17 @@ impl Mempool {
     /// Returns what `transaction` counts toward [`MAX_BLOCK_COST`](jonquil_types::limits::MAX_BLOCK_COST).
     pub fn compute_cost(&self, transaction: &Transaction) -> u32 {
         (self.cost_function)(transaction.get_payload())
+    }
+
+    /// Estimates the CPU time that `transaction` costs each validator, in the units of [`Self::compute_cost`].
+    pub fn compute_work(&self, transaction: &Transaction) -> u64 {
+        BASE_WORK
+            + (transaction.get_size() / BYTES_PER_WORK) as u64
+            + u64::from(self.compute_cost(transaction))
+    }
+
+    pub fn classify_transaction(&self, transaction: &Transaction) -> Priority {
+        (self.classify)(transaction.get_payload())
     }
 
     /// Names the origin that stands for local clients. It has stricter limits, which keeps room for gossip,

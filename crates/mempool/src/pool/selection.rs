@@ -21,7 +21,7 @@ const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
 const TURN_BYTES: usize = 512;
 /// Limit on the young, expired and not yet valid transactions that one selection passes over.
 const MAX_SKIPPED_COUNT: usize = 65_536;
-/// The block counts as full after this many transactions did not fit in `max_bytes` or `MAX_BLOCK_COST`.
+/// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;
 const READ_AHEAD_COUNT: usize = 8;
 /// Matured transactions that precede the round robin, so that a few scheduled ones do not expire while all blocks
@@ -33,6 +33,8 @@ pub struct SelectionRequest<'a> {
     pub block_time: Timestamp,
     pub max_count: usize,
     pub max_bytes: usize,
+    /// The block is full once its [`Mempool::compute_work`] reaches this.
+    pub max_work: u64,
     /// The parent of a pipelined proposal. Its nonces are excluded.
     pub uncommitted_parent: Option<&'a Block>,
 }
@@ -66,6 +68,7 @@ struct Selection<'a> {
     /// The selected post-dated entries.
     matured: Vec<&'a Entry>,
     selected_bytes: usize,
+    selected_work: u64,
     selected_cost: u32,
     skipped_count: usize,
     oversized_count: usize,
@@ -89,6 +92,7 @@ impl Mempool {
             selected: Vec::new(),
             matured: Vec::new(),
             selected_bytes: 0,
+            selected_work: 0,
             selected_cost: 0,
             skipped_count: 0,
             oversized_count: 0,
@@ -223,12 +227,14 @@ impl<'a> Selection<'a> {
             self.skipped_count += 1;
             Offer::Postponed
         } else if self.selected_bytes + size > self.request.max_bytes
+            || self.selected_work >= self.request.max_work
             || self.selected_cost + cost > MAX_BLOCK_COST
         {
             self.oversized_count += 1;
             Offer::Postponed
         } else {
             self.selected_bytes += size;
+            self.selected_work += self.mempool.compute_work(&entry.transaction);
             self.selected_cost += cost;
             Offer::Selected
         }

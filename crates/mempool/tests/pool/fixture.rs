@@ -51,6 +51,7 @@ pub fn build_request(time_ms: u64, max_count: usize) -> SelectionRequest<'static
         block_time: build_time(time_ms),
         max_count,
         max_bytes: usize::MAX,
+        max_work: u64::MAX,
         uncommitted_parent: None,
     }
 }

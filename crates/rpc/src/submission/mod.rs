@@ -13,7 +13,6 @@ use jonquil_api::{
     Base64, ErrorKind, RpcError, SendTransactionParameters, SendTransactionsParameters, SubmissionResult,
     TransactionResult, TransactionStatus,
 };
-use jonquil_engine::SubmissionError;
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, TransactionId};
@@ -58,15 +57,24 @@ struct PossibleResend {
     refusal: Refusal,
 }
 
-impl Refusal {
-    pub fn to_error(self) -> RpcError {
+/// What a refusal means to a client.
+pub trait RefusalMeaning {
+    fn to_error(self) -> RpcError;
+    /// Whether an active node gives this refusal to a transaction that is already committed.
+    fn matches_resend(self) -> bool;
+    /// Whether a transaction that is already committed can get this refusal.
+    fn may_hide_commit(self) -> bool;
+}
+
+impl RefusalMeaning for Refusal {
+    fn to_error(self) -> RpcError {
         use AdmissionError::*;
         let kind = match self {
             Self::InvalidSignature => ErrorKind::InvalidTransaction,
             Self::Overloaded => ErrorKind::RateLimited,
-            Self::Engine(SubmissionError::ChainStalled) => ErrorKind::ChainStalled,
-            Self::Engine(SubmissionError::NodeBehind) => ErrorKind::NodeBehind,
-            Self::Engine(SubmissionError::Refused(error)) => match error {
+            Refusal::ChainStalled => ErrorKind::ChainStalled,
+            Refusal::NodeBehind => ErrorKind::NodeBehind,
+            Refusal::Refused(error) => match error {
                 Expired | NotYetValid | NonceUsed | NonceConflict | InsufficientFee => {
                     ErrorKind::InvalidTransaction
                 }
@@ -77,15 +85,12 @@ impl Refusal {
         kind.with_message(self)
     }
 
-    /// Whether an active node gives this refusal to a transaction that is already committed.
     fn matches_resend(self) -> bool {
         self == AdmissionError::NonceUsed.into() || self == AdmissionError::Expired.into()
     }
 
-    /// Whether a transaction that is already committed can get this refusal.
     fn may_hide_commit(self) -> bool {
-        self.matches_resend()
-            || matches!(self, Self::Engine(SubmissionError::ChainStalled | SubmissionError::NodeBehind))
+        self.matches_resend() || matches!(self, Refusal::ChainStalled | Refusal::NodeBehind)
     }
 }
 
@@ -162,7 +167,11 @@ impl Submissions {
             }
         };
         let (mut candidates, mut resends) = (Vec::new(), Vec::new());
-        for (index, transaction) in self.screen_transactions(encoded, &mut results) {
+        for (index, item) in encoded.iter().enumerate() {
+            let Ok(transaction) = decode_transaction(item).map_err(|error| results[index] = Some(Err(error)))
+            else {
+                continue;
+            };
             let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
             match self.create_candidate(index, transaction, subscriber.as_ref()) {
                 Ok(candidate) => candidates.push(candidate),
@@ -201,10 +210,11 @@ impl Submissions {
         let search_window =
             || self.blocks.search_window(&transaction.get_id(), transaction.get_window().valid_from);
         let max_pending_height = match self.backend.is_forwarding().then(search_window) {
-            None => Height(u64::MAX),
+            // The engine may accept the transaction long before it answers the whole call.
+            None => self.tip.get_dispatched_height(),
             Some(WindowSearch::Absent(height)) => height,
             Some(WindowSearch::Found) => return Err(AdmissionError::NonceUsed.into()),
-            Some(WindowSearch::Incomplete) => return Err(SubmissionError::NodeBehind.into()),
+            Some(WindowSearch::Incomplete) => return Err(Refusal::NodeBehind),
         };
         Ok(Candidate { index, transaction, registration, max_pending_height })
     }
@@ -246,31 +256,6 @@ impl Submissions {
         }
     }
 
-    /// Refuses what is malformed or throttled, and returns the rest with their indexes.
-    fn screen_transactions(
-        &self,
-        encoded: &[Base64],
-        results: &mut [Option<ItemResult>],
-    ) -> Vec<(usize, Transaction)> {
-        let (mut indexes, mut transactions) = (Vec::new(), Vec::new());
-        for (index, item) in encoded.iter().enumerate() {
-            match decode_transaction(item) {
-                Ok(transaction) => {
-                    indexes.push(index);
-                    transactions.push(transaction);
-                }
-                Err(error) => results[index] = Some(Err(error)),
-            }
-        }
-        // Any other phase has its own refusal, which makes the client avoid this node.
-        if self.backend.get_phase() == NodePhase::Active {
-            for (index, is_allowed) in indexes.iter().zip(self.backend.screen_transactions(&transactions)) {
-                results[*index] = (!is_allowed).then(|| Err(Refusal::Overloaded.to_error()));
-            }
-        }
-        indexes.into_iter().zip(transactions).filter(|(index, _)| results[*index].is_none()).collect()
-    }
-
     /// Returns `None` if the reply of the backend is lost.
     async fn request_admission(
         &self,
@@ -286,12 +271,9 @@ impl Submissions {
         if phase == NodePhase::Active && !transactions.is_empty() {
             self.backend.submit_transactions(transactions, reply);
         } else {
-            let refusal = if phase == NodePhase::Syncing {
-                SubmissionError::NodeBehind
-            } else {
-                SubmissionError::ChainStalled
-            };
-            let results = vec![Err(refusal.into()); transactions.len()];
+            let refusal =
+                if phase == NodePhase::Syncing { Refusal::NodeBehind } else { Refusal::ChainStalled };
+            let results = vec![Err(refusal); transactions.len()];
             let _ = reply.send(Admission { height: self.tip.get_dispatched_height(), results });
         }
         if let Some(sequence) = sequence {
@@ -381,10 +363,7 @@ impl Submissions {
                 // A final refusal is given only when the lookup has ruled out a commit.
                 Err(error) if refusal.matches_resend() => Err(error),
                 // Waiting for this node does not help.
-                Err(error)
-                    if error.kind == ErrorKind::InternalError
-                        && refusal == SubmissionError::NodeBehind.into() =>
-                {
+                Err(error) if error.kind == ErrorKind::InternalError && refusal == Refusal::NodeBehind => {
                     Err(error)
                 }
                 _ => continue,

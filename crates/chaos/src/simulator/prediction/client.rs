@@ -9,7 +9,7 @@ use jonquil_client::routing::{
 };
 use jonquil_client::{ClientConfig, ClientError};
 use jonquil_mempool::Inserted;
-use jonquil_rpc::Refusal;
+use jonquil_rpc::{Refusal, RefusalMeaning};
 use jonquil_types::testing::REGION_NAMES;
 use jonquil_types::{Height, MonotonicTime, TransactionId};
 use jonquil_workload::report::{OutcomeTallies, RequestKey};

@@ -24,8 +24,8 @@ use super::{AdmissionError, Inserted, Mempool};
 
 #[derive(Clone, Debug)]
 pub enum FeeJob {
-    /// Reads the funding of client transactions before their admission.
-    Submission { token: u64, transactions: Vec<VerifiedTransaction> },
+    /// Reads the funding of client transactions before their admission. These jobs complete in order.
+    Submission(Vec<VerifiedTransaction>),
     /// Reads the funding of pending transactions.
     Audit(Vec<VerifiedTransaction>),
     /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
@@ -37,7 +37,7 @@ pub enum FeeJob {
 #[derive(Clone, Debug)]
 pub enum FeeReport {
     /// For [`Mempool::insert_funded`].
-    Submission { token: u64, transactions: Vec<VerifiedTransaction>, funding: FundingList },
+    Submission { transactions: Vec<VerifiedTransaction>, funding: FundingList },
     /// For [`Mempool::finish_audit`].
     Audit(FundingList),
     /// For [`ProposalDraft::finish_check`] and [`Mempool::remove_unpaid`].

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use jonquil_engine::{Action, Event, ExecutionJob, TransactionSource};
 use jonquil_node::Protocol;
-use jonquil_node::queues::{Input, Lane, PendingSubmission, STATUS_INTERVAL};
-use jonquil_types::{Counters, MonotonicTime, NodePhase, Transaction, ValidatorIndex};
+use jonquil_node::queues::{Input, Lane, STATUS_INTERVAL};
+use jonquil_rpc::Admission;
+use jonquil_types::{Counters, MonotonicTime, NodePhase};
+use tokio::sync::oneshot;
 
 use super::{Step, Validator};
 use crate::simulator::prediction::costs::Costs;
@@ -29,8 +31,7 @@ pub(super) struct EngineThread {
     wake_at: MonotonicTime,
     status_due_at: MonotonicTime,
     published_phase: NodePhase,
-    gossip_jobs: Vec<(ValidatorIndex, Vec<Transaction>)>,
-    pending_submissions: BTreeMap<u64, PendingSubmission>,
+    pending_submissions: BTreeMap<u64, oneshot::Sender<Admission>>,
     next_token: u64,
     /// The committed transactions whose removal from the pool is not yet paid for.
     unremoved_count: usize,
@@ -38,7 +39,6 @@ pub(super) struct EngineThread {
 
 fn compute_event_cost(event: &Event, costs: &Costs) -> f64 {
     let inserted_count = match event {
-        Event::Submit { transactions, .. } => transactions.len(),
         Event::TransactionsVerified { results, .. } => results.len(),
         _ => 0,
     };
@@ -68,7 +68,6 @@ impl EngineThread {
             wake_at: MonotonicTime(0),
             status_due_at: MonotonicTime(0),
             published_phase: NodePhase::default(),
-            gossip_jobs: Vec::new(),
             pending_submissions: BTreeMap::new(),
             next_token: 0,
             unremoved_count: 0,
@@ -90,10 +89,9 @@ impl EngineThread {
     fn convert_input(&mut self, input: Input) -> Option<Event> {
         match input {
             Input::Event(event, _) => self.protocol.get_engine().get_peer_table().convert_event(event),
-            Input::Submission { results, reply } => {
-                let (submission, transactions) = PendingSubmission::new(results, reply);
+            Input::Submission { transactions, reply } => {
                 self.next_token += 1;
-                self.pending_submissions.insert(self.next_token, submission);
+                self.pending_submissions.insert(self.next_token, reply);
                 Some(Event::Submit { token: self.next_token, transactions })
             }
         }
@@ -142,7 +140,6 @@ impl Validator {
     fn begin_pass(&mut self) {
         let mut batch = Vec::new();
         self.inbox.take_batch(&mut batch);
-        self.deliver_verified_batches();
         let consensus_count = batch.partition_point(|(lane, _)| *lane == Lane::Consensus);
         let mut inputs = batch.into_iter().map(|(_, input)| Operation::HandleInput(input));
         let operations = &mut self.engine.operations;
@@ -151,13 +148,11 @@ impl Validator {
         operations.extend(inputs.chain([Operation::FlushOutputs]));
     }
 
-    fn flush_outputs(&mut self, environment: &Environment) {
-        let (engine, now) = (&mut self.engine, environment.to_instant(self.now));
+    fn flush_outputs(&mut self, _: &Environment) {
+        let engine = &mut self.engine;
         self.network.flush_frames();
-        self.verification.admission.queue_gossip(engine.gossip_jobs.drain(..), now);
         let phase = engine.protocol.get_phase();
         if phase != engine.published_phase || engine.status_due_at <= self.now {
-            self.verification.admission.record_status(&engine.protocol.get_status(), now);
             (engine.published_phase, engine.status_due_at) = (phase, self.now + STATUS_INTERVAL);
         }
         engine.wake_at = engine.protocol.get_next_deadline().min(engine.status_due_at);
@@ -170,11 +165,13 @@ impl Validator {
             Action::SetPeers(table) => {
                 table.get_quarantined_peers().keys().for_each(|peer| self.close_session(peer.to_usize()))
             }
-            Action::VerifyTransactions { source: TransactionSource::Gossip { origin }, transactions } => {
-                self.engine.gossip_jobs.push((origin, transactions));
-            }
             Action::VerifyTransactions { source, transactions } => {
-                self.verification.repairs.push_back((source, transactions))
+                let queue = match source {
+                    TransactionSource::Submission => &mut self.verification.submissions,
+                    TransactionSource::Gossip { .. } => &mut self.verification.gossip,
+                    TransactionSource::Repair { .. } => &mut self.verification.repairs,
+                };
+                queue.push_back((source, transactions));
             }
             Action::VerifyCertificate { block_id, certificate } => {
                 self.verification.certificates.push_back((block_id, certificate))
@@ -191,8 +188,8 @@ impl Validator {
             }
             Action::Serve { to, request } => self.workers.sync_requests.push_back((to, request)),
             Action::Admitted { token, height, results } => {
-                if let Some(submission) = self.engine.pending_submissions.remove(&token) {
-                    submission.send_reply(height, results);
+                if let Some(reply) = self.engine.pending_submissions.remove(&token) {
+                    _ = reply.send(Admission { height, results });
                 }
             }
             Action::RecordTimeline(timeline) => self.observation.record_timelines(vec![timeline]),

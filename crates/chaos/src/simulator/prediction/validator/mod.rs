@@ -64,6 +64,7 @@ const SINGLE_THREADS: &[ThreadKind] = &[
         validator.serve_channel(Channel::Bulk, environment)
     }),
     ("engine", ThreadClass::Normal, Validator::run_engine),
+    ("verify-submit", ThreadClass::Normal, Validator::verify_submissions),
     ("verify-block", ThreadClass::Normal, Validator::verify_block_data),
     ("fees", ThreadClass::Normal, Validator::check_fees),
     ("execution", ThreadClass::Normal, Validator::run_execution_job),
@@ -75,8 +76,7 @@ const SINGLE_THREADS: &[ThreadKind] = &[
     ("rpc-dispatch", ThreadClass::Normal, Validator::notify_clients),
     ("rpc-index", ThreadClass::Normal, Validator::index_block),
 ];
-const VERIFICATION_THREAD: ThreadKind =
-    ("verify-mempool", ThreadClass::Background, Validator::verify_mempool_batch);
+const VERIFICATION_THREAD: ThreadKind = ("verify-mempool", ThreadClass::Background, Validator::verify_gossip);
 
 struct Thread {
     kind: ThreadKind,
@@ -174,7 +174,7 @@ impl Validator {
             threads: kinds.map(|kind| Thread { kind, idle_since: Some(now), cpu_micros: 0.0 }).collect(),
             inbox: Lanes::default(),
             network: Network::new(environment.regions.len(), specification.links, seed),
-            verification: Verification::new(verification_count, environment),
+            verification: Verification::new(environment),
             workers: WorkerQueues::new(protocol.create_response_filter(), core_count),
             engine: EngineThread::new(protocol),
             rpc: RpcServer::default(),
@@ -228,8 +228,7 @@ impl Validator {
 
     /// A timer that is already due belongs to a busy thread, which checks it after its step.
     fn get_next_event_time(&self) -> Option<MonotonicTime> {
-        let timers = [self.engine.get_wake_time(), self.verification.get_wake_time()];
-        let timers = timers.into_iter().filter(|time| *time > self.now);
+        let timers = std::iter::once(self.engine.get_wake_time()).filter(|time| *time > self.now);
         timers.chain(self.tasks.get_next_time()).chain(self.processor.get_next_completion()).min()
     }
 
@@ -271,7 +270,6 @@ impl Validator {
         let count_repairs = |sample: &StatusSample| sample.counters.get("repaired_txs").copied().unwrap_or(0);
         let (previous_repair_count, time) = (count_repairs(sample), read_clock(now).wall);
         (sample.requested_at, sample.node_time, sample.counters) = (time, time, self.engine.get_counters());
-        self.verification.admission.add_counters(&mut sample.counters);
         self.observation.record_status(sample.clone());
         Some(Usage {
             validator_seconds: 1.0,

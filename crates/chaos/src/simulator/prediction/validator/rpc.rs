@@ -3,13 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use jonquil_engine::SubmissionError;
 use jonquil_mempool::{AdmissionError, Inserted};
+use jonquil_node::queues::{Input, Lane};
 use jonquil_rpc::{Admission, Refusal};
+use jonquil_types::Height;
 use jonquil_types::testing::REGION_NAMES;
-use jonquil_types::{Height, NodePhase, Transaction};
 use tokio::sync::oneshot;
-use tokio::sync::oneshot::error::TryRecvError;
 
 use super::{Step, Validator};
 use crate::simulator::prediction::environment::Environment;
@@ -82,26 +81,6 @@ impl Validator {
         }))
     }
 
-    /// Returns the refusal of each transaction that does not reach the verification queue.
-    fn screen_transactions(
-        &mut self,
-        transactions: &[Transaction],
-        environment: &Environment,
-    ) -> Vec<Option<Refusal>> {
-        let error = match self.engine.get_phase() {
-            NodePhase::Active => {
-                let verdicts = self.verification.screen_transactions(transactions, self.now, environment);
-                return verdicts
-                    .into_iter()
-                    .map(|is_admitted| (!is_admitted).then_some(Refusal::Overloaded))
-                    .collect();
-            }
-            NodePhase::Syncing => SubmissionError::NodeBehind,
-            _ => SubmissionError::ChainStalled,
-        };
-        vec![Some(error.into()); transactions.len()]
-    }
-
     fn submit_transactions(
         &mut self,
         client: usize,
@@ -109,23 +88,18 @@ impl Validator {
         indexes: &[TransactionIndex],
         environment: &Environment,
     ) {
-        let transactions: Vec<_> =
-            indexes.iter().map(|index| environment.transactions[*index].clone().into_inner()).collect();
-        let refusals = self.screen_transactions(&transactions, environment);
         self.rpc.subscriptions.resize(environment.transactions.len(), 0);
         let (mut results, mut committed, mut admitted) = (Vec::new(), Vec::new(), Vec::new());
-        for ((&index, transaction), refusal) in indexes.iter().zip(transactions).zip(refusals) {
+        for &index in indexes {
             let subscription = &mut self.rpc.subscriptions[index];
             if *subscription == COMMITTED_FLAG {
                 committed.push(index);
                 results.push(Some(Ok(Inserted::AlreadyPending)));
                 continue;
             }
-            results.push(refusal.map(Err));
-            if refusal.is_none() {
-                *subscription |= 1 << client;
-                admitted.push(transaction);
-            }
+            results.push(None);
+            *subscription |= 1 << client;
+            admitted.push(environment.transactions[index].clone().into_inner());
         }
         self.send_response(client, Response::Confirmations(self.rpc.height, committed));
         if admitted.is_empty() {
@@ -133,18 +107,18 @@ impl Validator {
                 .send_response(client, Response::Admission(id, results.into_iter().flatten().collect()));
         }
         let (sender, reply) = oneshot::channel();
-        self.verification.admission.queue_submission(admitted, sender, environment.to_instant(self.now));
+        self.inbox
+            .push_inputs([(Lane::Admission, Input::Submission { transactions: admitted, reply: sender })]);
         self.rpc.pending_calls.push_back(PendingCall { client, id, results, reply });
     }
 
     /// Returns the answer to the oldest pending call, once the engine has decided.
     fn take_admission(&mut self) -> Option<(usize, Response)> {
-        let mut verdicts = match self.rpc.pending_calls.front_mut()?.reply.try_recv() {
-            Ok(admission) => admission.results.into_iter(),
-            Err(TryRecvError::Closed) => Vec::new().into_iter(),
-            Err(TryRecvError::Empty) => return None,
-        };
-        let PendingCall { client, id, results, .. } = self.rpc.pending_calls.pop_front()?;
+        let mut calls = self.rpc.pending_calls.iter_mut().enumerate();
+        let (index, admission) =
+            calls.find_map(|(index, call)| Some((index, call.reply.try_recv().ok()?)))?;
+        let PendingCall { client, id, results, .. } = self.rpc.pending_calls.remove(index)?;
+        let mut verdicts = admission.results.into_iter();
         let mut take_verdict = || match verdicts.next().unwrap_or(Err(Refusal::Overloaded)) {
             // The transaction committed after its subscription, so a notification confirms it.
             Err(refusal) if refusal == AdmissionError::NonceUsed.into() => Ok(Inserted::AlreadyPending),

@@ -1,35 +1,29 @@
-//! The verification threads, around the node's admission code. A validator pays for each signature that is new
+//! The verification threads. A validator pays for each signature that is new
 //! to it, but takes the verdict from the environment.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use foldhash::quality::SeedableRandomState;
 use jonquil_engine::{Event, Message, SyncResponse, TransactionSource};
-use jonquil_node::queues::{AdmissionState, BatchSummary, Input, Lane, SignatureCache};
+use jonquil_node::queues::REPAIR_BATCH_SIGNATURES;
 use jonquil_types::{
-    BlockId, Certificate, MonotonicTime, Signature, Transaction, TransactionId, VerifiedTransaction,
-    verify_transactions,
+    BlockId, Certificate, Signature, Transaction, TransactionId, VerifiedTransaction, verify_transactions,
 };
 
 use super::{Step, Validator};
 use crate::simulator::prediction::environment::Environment;
 
-/// The `verify-block` thread merges repair jobs up to this many signatures.
-const REPAIR_BATCH_SIGNATURES: usize = 256;
 /// Slots per validator in the direct-mapped cache of votes and proposals.
 const STATEMENT_SLOTS_PER_VALIDATOR: usize = 128;
 
+type Job = (TransactionSource, Vec<Transaction>);
+
+#[derive(Default)]
 pub(super) struct Verification {
-    pub admission: AdmissionState,
     pub certificates: VecDeque<(BlockId, Certificate)>,
-    pub repairs: VecDeque<(TransactionSource, Vec<Transaction>)>,
-    thread_count: u64,
-    wake_at: MonotonicTime,
-    taken_batch_count: u64,
-    delivered_batch_count: u64,
-    /// The batches that wait for their turn or for the engine, by number, with the times when they were taken.
-    verified_batches: BTreeMap<u64, (Vec<Input>, BatchSummary, MonotonicTime)>,
+    pub repairs: VecDeque<Job>,
+    pub submissions: VecDeque<Job>,
+    pub gossip: VecDeque<Job>,
     /// Whether this validator has verified each transaction of the load.
     verified_flags: Vec<bool>,
     signature_prefixes: Vec<u64>,
@@ -46,16 +40,6 @@ impl<'a> MeteredCache<'a> {
     fn new(verified_flags: &'a mut Vec<bool>, environment: &'a Environment) -> Self {
         verified_flags.resize(environment.transactions.len(), false);
         Self { environment, verified_flags: RefCell::new(verified_flags), cost: RefCell::new(0.0) }
-    }
-}
-
-impl SignatureCache for MeteredCache<'_> {
-    fn find_cached(&self, transactions: &[Transaction]) -> Vec<bool> {
-        let flags = self.verified_flags.borrow();
-        transactions
-            .iter()
-            .map(|item| self.environment.find_transaction(item).is_some_and(|index| flags[index]))
-            .collect()
     }
 
     fn verify_transactions(
@@ -81,39 +65,11 @@ impl SignatureCache for MeteredCache<'_> {
 }
 
 impl Verification {
-    pub fn new(thread_count: usize, environment: &Environment) -> Self {
-        let (validator_count, start) = (environment.regions.len(), environment.to_instant(MonotonicTime(0)));
+    pub fn new(environment: &Environment) -> Self {
         Self {
-            admission: AdmissionState::new(
-                validator_count,
-                thread_count,
-                SeedableRandomState::fixed(),
-                start,
-            ),
-            certificates: VecDeque::new(),
-            repairs: VecDeque::new(),
-            thread_count: thread_count as u64,
-            wake_at: MonotonicTime(0),
-            taken_batch_count: 0,
-            delivered_batch_count: 0,
-            verified_batches: BTreeMap::new(),
-            verified_flags: Vec::new(),
-            signature_prefixes: vec![0; STATEMENT_SLOTS_PER_VALIDATOR * validator_count],
+            signature_prefixes: vec![0; STATEMENT_SLOTS_PER_VALIDATOR * environment.regions.len()],
+            ..Self::default()
         }
-    }
-
-    pub fn get_wake_time(&self) -> MonotonicTime {
-        self.wake_at
-    }
-
-    pub fn screen_transactions(
-        &mut self,
-        transactions: &[Transaction],
-        now: MonotonicTime,
-        environment: &Environment,
-    ) -> Vec<bool> {
-        let cache = MeteredCache::new(&mut self.verified_flags, environment);
-        self.admission.screen_transactions(transactions, &cache, environment.to_instant(now))
     }
 
     /// Returns the number of vote and proposal signatures in `event` that were not cached.
@@ -146,34 +102,18 @@ impl Verification {
 }
 
 impl Validator {
-    pub(super) fn verify_mempool_batch(&mut self, environment: &Environment) -> Option<Step> {
-        let verification = &mut self.verification;
-        // A thread blocks until the engine's queue has accepted its batch.
-        if verification.taken_batch_count - verification.delivered_batch_count == verification.thread_count {
-            return None;
-        }
-        let batch = verification.admission.take_batch(environment.to_instant(self.now))?;
-        verification.taken_batch_count += 1;
-        verification.wake_at = environment.to_virtual_time(verification.admission.get_next_batch_time());
-        let (number, taken_at) = (batch.number, self.now);
-        let cache = MeteredCache::new(&mut verification.verified_flags, environment);
-        let (inputs, summary) = batch.verify_jobs(&cache);
-        Some(Step::new(cache.cost.take(), move |validator, _| {
-            validator.verification.verified_batches.insert(number, (inputs, summary, taken_at));
-            validator.deliver_verified_batches();
-        }))
+    pub(super) fn verify_gossip(&mut self, environment: &Environment) -> Option<Step> {
+        self.verification.gossip.pop_front().map(|job| self.verify_job(job, environment))
     }
 
-    pub(super) fn deliver_verified_batches(&mut self) {
-        let verification = &mut self.verification;
-        while self.inbox.has_admission_capacity()
-            && let Some((inputs, summary, taken_at)) =
-                verification.verified_batches.remove(&verification.delivered_batch_count)
-        {
-            self.inbox.push_inputs(inputs.into_iter().map(|input| (Lane::Admission, input)));
-            verification.admission.record_batch(summary, self.now - taken_at);
-            verification.delivered_batch_count += 1;
-        }
+    pub(super) fn verify_submissions(&mut self, environment: &Environment) -> Option<Step> {
+        self.verification.submissions.pop_front().map(|job| self.verify_job(job, environment))
+    }
+
+    fn verify_job(&mut self, (source, transactions): Job, environment: &Environment) -> Step {
+        let cache = MeteredCache::new(&mut self.verification.verified_flags, environment);
+        let results = cache.verify_transactions(transactions);
+        Step::with_event(cache.cost.take(), Event::TransactionsVerified { source, results })
     }
 
     pub(super) fn verify_block_data(&mut self, environment: &Environment) -> Option<Step> {

@@ -83,9 +83,9 @@ impl Validator {
             }
         };
         let (transaction_count, report) = match self.workers.fee_jobs.pop_front()? {
-            FeeJob::Submission { token, transactions } => (
+            FeeJob::Submission(transactions) => (
                 transactions.len(),
-                FeeReport::Submission { token, funding: build_funding(&transactions), transactions },
+                FeeReport::Submission { funding: build_funding(&transactions), transactions },
             ),
             FeeJob::Audit(transactions) => {
                 (transactions.len(), FeeReport::Audit(build_funding(&transactions)))

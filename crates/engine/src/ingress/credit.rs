@@ -1,0 +1,102 @@
+//! Bounds the work that this origin has admitted and the chain has not committed. Commits return the credit, so
+//! admission follows the chain's pace as a TCP sender follows its acknowledgements.
+
+use jonquil_mempool::Mempool;
+use jonquil_types::{MonotonicTime, TransactionId, ValidatorIndex};
+
+use crate::decaying_sum::DecayingSum;
+
+struct Publication {
+    id: TransactionId,
+    work: u64,
+    /// No commit returns the credit of a post-dated transaction, so it returns at this time.
+    release_at: Option<MonotonicTime>,
+}
+
+pub(super) struct Credit {
+    own_index: ValidatorIndex,
+    /// The work that each origin has recently gossiped.
+    demands: Vec<DecayingSum>,
+    publications: Vec<Publication>,
+    /// The work of `publications`, and of the submissions that are being verified.
+    outstanding_work: u64,
+}
+
+impl Credit {
+    pub(super) fn new(own_index: ValidatorIndex, validator_count: usize) -> Self {
+        let demands = vec![DecayingSum::default(); validator_count];
+        Self { own_index, demands, publications: Vec::new(), outstanding_work: 0 }
+    }
+
+    pub(super) fn enter_epoch(&mut self, own_index: ValidatorIndex, validator_count: usize) {
+        (self.own_index, self.demands) = (own_index, vec![DecayingSum::default(); validator_count]);
+    }
+
+    /// Returns the work per second that `origin` has recently gossiped.
+    pub(super) fn get_demand(&self, origin: ValidatorIndex, now: MonotonicTime) -> f64 {
+        self.demands[origin.to_usize()].get_rate(now)
+    }
+
+    pub(super) fn record_demand(&mut self, origin: ValidatorIndex, work: u64, now: MonotonicTime) {
+        self.demands[origin.to_usize()].add_amount(work, now);
+    }
+
+    /// Returns what is left of this origin's share of `total_window`. The shares follow the demands, but no
+    /// origin counts for more than this one. A flood therefore leaves at least an equal share, and the busiest
+    /// origins yield until all that want more are equal.
+    pub(super) fn compute_available_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
+        let own_demand = self.get_demand(self.own_index, now) + 1.0;
+        let total_demand: f64 = self.demands.iter().map(|demand| demand.get_rate(now).min(own_demand)).sum();
+        ((total_window * own_demand / (total_demand + 1.0)).ceil() as u64)
+            .saturating_sub(self.outstanding_work)
+    }
+
+    pub(super) fn charge_work(&mut self, work: u64, now: MonotonicTime) {
+        self.outstanding_work += work;
+        self.record_demand(self.own_index, work, now);
+    }
+
+    pub(super) fn refund_work(&mut self, work: u64) {
+        self.outstanding_work -= work;
+    }
+
+    /// Keeps charged `work` outstanding while `id` is pending, and at most until `release_at`.
+    pub(super) fn record_publication(
+        &mut self,
+        id: TransactionId,
+        work: u64,
+        release_at: Option<MonotonicTime>,
+    ) {
+        self.publications.push(Publication { id, work, release_at });
+    }
+
+    /// Refunds each transaction that has left the pool, through a commit or because none can include it.
+    pub(super) fn refund_finished(&mut self, mempool: &Mempool, now: MonotonicTime) {
+        let is_finished = |publication: &mut Publication| {
+            publication.release_at.is_some_and(|time| time <= now)
+                || mempool.get_arrival_time(&publication.id).is_none()
+        };
+        self.outstanding_work -= self.publications.extract_if(.., is_finished).map(|it| it.work).sum::<u64>();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_share(own_demand: u64, other_demands: impl IntoIterator<Item = u64>) -> u64 {
+        let (mut credit, now) = (Credit::new(ValidatorIndex(0), 100), MonotonicTime(0));
+        for (origin, demand) in (0..).zip([own_demand].into_iter().chain(other_demands)) {
+            credit.record_demand(ValidatorIndex(origin), demand, now);
+        }
+        credit.compute_available_work(999.9, now)
+    }
+
+    #[test]
+    fn shares_follow_demand_and_never_fall_below_an_equal_share() {
+        assert_eq!(compute_share(0, []), 1000);
+        assert_eq!(compute_share(85_000, [85_000; 2].into_iter().chain([464; 97])), 284);
+        assert_eq!(compute_share(1000, [u32::MAX.into(); 99]), 10);
+        assert_eq!(compute_share(0, [u32::MAX.into(); 99]), 10);
+    }
+}

@@ -1,0 +1,124 @@
+//! The submissions that wait for credit. Accounts take turns, and each account's own order is kept.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use jonquil_types::{Address, MonotonicTime, Priority, Transaction};
+
+/// Turns of accounts that wait with a `High` transaction per turn of another, so that neither kind starves.
+const HIGH_TURNS_PER_NORMAL: usize = 3;
+
+/// Identifies the result that a submission is waiting for, and what it is charged.
+#[derive(Clone, Copy)]
+pub(super) struct Ticket {
+    pub(super) call_number: u64,
+    pub(super) index: usize,
+    pub(super) work: u64,
+}
+
+pub(super) struct Submission {
+    pub(super) ticket: Ticket,
+    pub(super) transaction: Transaction,
+    pub(super) priority: Priority,
+    pub(super) arrived_at: MonotonicTime,
+}
+
+#[derive(Default)]
+struct AccountQueue {
+    submissions: VecDeque<Submission>,
+    high_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct SubmissionQueue {
+    /// In the order of arrival for each account.
+    submissions: Vec<Submission>,
+    work: u64,
+}
+
+impl SubmissionQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.submissions.is_empty()
+    }
+
+    pub(super) fn push_submission(&mut self, submission: Submission) {
+        self.work += submission.ticket.work;
+        self.submissions.push(submission);
+    }
+
+    /// Removes submissions until they have used `available_work`. The last one may exceed it.
+    pub(super) fn take_submissions(&mut self, available_work: u64) -> Vec<Submission> {
+        let Self { submissions, work } = std::mem::take(self);
+        if work <= available_work {
+            return submissions;
+        }
+        let mut lanes: [VecDeque<AccountQueue>; 2] = Default::default();
+        for queue in group_by_account(submissions) {
+            lanes[usize::from(queue.high_count == 0)].push_back(queue);
+        }
+        let (mut taken, mut taken_work) = (Vec::new(), 0);
+        while taken_work < available_work {
+            let lane_index = usize::from(taken.len() % (HIGH_TURNS_PER_NORMAL + 1) == HIGH_TURNS_PER_NORMAL);
+            let Some(mut queue) = lanes[lane_index].pop_front().or_else(|| lanes[1 - lane_index].pop_front())
+            else {
+                break;
+            };
+            let submission = queue.submissions.pop_front().expect("a lane holds no empty queue");
+            queue.high_count -= usize::from(submission.priority == Priority::High);
+            taken_work += submission.ticket.work;
+            taken.push(submission);
+            if !queue.submissions.is_empty() {
+                lanes[usize::from(queue.high_count == 0)].push_back(queue);
+            }
+        }
+        lanes
+            .into_iter()
+            .flatten()
+            .flat_map(|queue| queue.submissions)
+            .for_each(|it| self.push_submission(it));
+        taken
+    }
+
+    pub(super) fn remove_submissions(&mut self, is_removed: impl Fn(&Submission) -> bool) -> Vec<Ticket> {
+        let tickets: Vec<_> =
+            self.submissions.extract_if(.., |it| is_removed(it)).map(|it| it.ticket).collect();
+        self.work -= tickets.iter().map(|ticket| ticket.work).sum::<u64>();
+        tickets
+    }
+}
+
+/// Returns the accounts in the order of their first submissions.
+fn group_by_account(submissions: Vec<Submission>) -> Vec<AccountQueue> {
+    let (mut indexes, mut queues) = (BTreeMap::<Address, usize>::new(), Vec::<AccountQueue>::new());
+    for submission in submissions {
+        let index = *indexes.entry(submission.transaction.get_signer()).or_insert(queues.len());
+        queues.resize_with(queues.len().max(index + 1), AccountQueue::default);
+        queues[index].high_count += usize::from(submission.priority == Priority::High);
+        queues[index].submissions.push_back(submission);
+    }
+    queues
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::sign_transaction;
+    use jonquil_types::{ChainId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn accounts_with_a_cancel_go_first_and_each_keeps_its_order() {
+        use Priority::{High, Normal};
+        let mut queue = SubmissionQueue::default();
+        let arrivals = [(0, Normal), (0, Normal), (0, Normal), (1, Normal), (2, Normal), (2, High)];
+        for (index, (account, priority)) in arrivals.into_iter().enumerate() {
+            let transaction = sign_transaction(ChainId::default(), account, index as u64, Timestamp(0), b"");
+            let ticket = Ticket { call_number: 0, index, work: 1 };
+            queue.push_submission(Submission { ticket, transaction, priority, arrived_at: MonotonicTime(0) });
+        }
+        let mut take_indexes =
+            |work| Vec::from_iter(queue.take_submissions(work).iter().map(|it| it.ticket.index));
+        assert_eq!(take_indexes(3), [4, 5, 0]);
+        assert_eq!(take_indexes(2), [3, 1]);
+        assert_eq!(take_indexes(9), [2]);
+    }
+}

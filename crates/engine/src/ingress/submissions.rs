@@ -1,0 +1,186 @@
+//! The path of a client's transaction: credit, signature, fee, then the pool and gossip. Each stage keeps the order.
+
+use std::time::Duration;
+
+use jonquil_mempool::{FeeJob, FundingList, Inserted};
+use jonquil_types::{Priority, Transaction, TransactionId, VerifiedTransaction};
+
+use super::queue::{Submission, Ticket};
+use super::{Conditions, Ingress};
+use crate::context::Context;
+use crate::{Action, Refusal, TransactionSource};
+
+/// The longest wait for credit. It covers a failed round.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A call that finds this many undecided transactions is refused.
+const MAX_UNDECIDED_COUNT: usize = 32_768;
+const MAX_JOB_SIGNATURES: usize = 1024;
+/// Further transactions are not published again in the next epoch; their clients resend them.
+const MAX_REPUBLISHED_TRANSACTIONS: usize = 16_384;
+
+impl Ingress {
+    pub(crate) fn handle_submission(
+        &mut self,
+        token: u64,
+        transactions: Vec<Transaction>,
+        conditions: &Conditions,
+        context: &mut Context,
+    ) {
+        let is_full = self.calls.get_undecided_count() >= MAX_UNDECIDED_COUNT;
+        if conditions.refusal.is_some() || is_full || transactions.is_empty() {
+            context.metrics.verification_refused_txs += if is_full { transactions.len() as u64 } else { 0 };
+            let results = vec![Err(conditions.refusal.unwrap_or(Refusal::Overloaded)); transactions.len()];
+            return context.push_action(Action::Admitted { token, height: conditions.height, results });
+        }
+        let call_number = self.calls.open_call(token, transactions.len());
+        let is_waiting = !self.queue.is_empty();
+        for (index, transaction) in transactions.into_iter().enumerate() {
+            // A resend adds no work for the other validators, and must learn its status even in an overload.
+            let is_new = self.mempool.needs_verification(&transaction)
+                && self.mempool.get_unverified(&transaction.get_id()).is_none();
+            if is_new {
+                let ticket = Ticket { call_number, index, work: self.mempool.compute_work(&transaction) };
+                let (priority, arrived_at) =
+                    (self.mempool.classify_transaction(&transaction), context.now.monotonic);
+                self.queue.push_submission(Submission { ticket, transaction, priority, arrived_at });
+            } else {
+                self.granted.push_back((Ticket { call_number, index, work: 0 }, transaction));
+            }
+        }
+        // Otherwise the credit is used up until the next commit.
+        if !is_waiting {
+            self.grant_credit(conditions, context);
+        }
+        self.verify_granted(context);
+    }
+
+    fn grant_credit(&mut self, conditions: &Conditions, context: &Context) {
+        let now = context.now.monotonic;
+        // What this origin admits raises its demand, and so its share.
+        while !self.queue.is_empty()
+            && let available_work @ 1.. = self.credit.compute_available_work(conditions.total_window, now)
+        {
+            for Submission { ticket, transaction, .. } in self.queue.take_submissions(available_work) {
+                self.credit.charge_work(ticket.work, now);
+                self.granted.push_back((ticket, transaction));
+            }
+        }
+    }
+
+    /// Runs after each commit, and on each tick while none comes.
+    pub(super) fn serve_queue(
+        &mut self,
+        has_committed: bool,
+        conditions: &Conditions,
+        context: &mut Context,
+    ) {
+        let now = context.now.monotonic;
+        if has_committed {
+            self.credit.refund_finished(&self.mempool, now);
+            self.grant_credit(conditions, context);
+            self.verify_granted(context);
+            self.is_saturated &= !self.queue.is_empty();
+        }
+        // A queue that has not drained within its timeout absorbs no burst, and only adds latency.
+        let sheds_load = has_committed && self.is_saturated;
+        let tickets = self.queue.remove_submissions(|submission| {
+            conditions.refusal.is_some()
+                || now - submission.arrived_at >= QUEUE_TIMEOUT
+                || sheds_load && submission.priority == Priority::Normal
+        });
+        for ticket in tickets {
+            self.is_saturated = conditions.refusal.is_none();
+            self.calls.record_result(ticket, Err(conditions.refusal.unwrap_or(Refusal::Overloaded)), context);
+        }
+    }
+
+    /// One job at a time keeps the order, and the jobs grow with the load.
+    fn verify_granted(&mut self, context: &mut Context) {
+        if self.verifying.is_empty() && !self.granted.is_empty() {
+            let (tickets, transactions) =
+                self.granted.drain(..self.granted.len().min(MAX_JOB_SIGNATURES)).unzip();
+            self.verifying = tickets;
+            context.metrics.verification_batches += 1;
+            context.push_action(Action::VerifyTransactions {
+                source: TransactionSource::Submission,
+                transactions,
+            });
+        }
+    }
+
+    pub(crate) fn handle_verified_submissions(
+        &mut self,
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        conditions: &Conditions,
+        context: &mut Context,
+    ) {
+        let mut transactions = Vec::with_capacity(results.len());
+        for (ticket, result) in std::mem::take(&mut self.verifying).into_iter().zip(results) {
+            match result {
+                Ok(transaction) => {
+                    self.verified.push_back(ticket);
+                    transactions.push(transaction);
+                }
+                Err(_) => self.finish_unpublished(ticket, Err(Refusal::InvalidSignature), context),
+            }
+        }
+        self.verify_granted(context);
+        if self.mempool.has_fee() && !transactions.is_empty() {
+            context.push_action(Action::CheckFees(FeeJob::Submission(transactions)));
+        } else {
+            self.insert_submissions(transactions, None, conditions, context);
+        }
+    }
+
+    /// Takes the oldest verified submissions. `funding` is `None` on a chain without a fee.
+    pub(crate) fn insert_submissions(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        funding: Option<FundingList>,
+        conditions: &Conditions,
+        context: &mut Context,
+    ) {
+        self.calls.set_height(conditions.height);
+        let tickets: Vec<_> = self.verified.drain(..transactions.len()).collect();
+        if let Some(refusal) = conditions.refusal {
+            return tickets
+                .into_iter()
+                .for_each(|ticket| self.finish_unpublished(ticket, Err(refusal), context));
+        }
+        let (origin, now) = (context.get_own_index(), context.now);
+        let results = match funding {
+            Some(funding) => self.mempool.insert_funded(transactions.clone(), &funding, origin, now),
+            None => self.mempool.insert_transactions(transactions.clone(), origin, now),
+        };
+        for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
+            if result == Ok(Inserted::New) {
+                self.publish_transaction(transaction.into_inner(), ticket.work, context);
+                self.calls.record_result(ticket, Ok(Inserted::New), context);
+            } else {
+                self.finish_unpublished(ticket, result.map_err(Refusal::Refused), context);
+            }
+        }
+    }
+
+    fn finish_unpublished(
+        &mut self,
+        ticket: Ticket,
+        result: Result<Inserted, Refusal>,
+        context: &mut Context,
+    ) {
+        self.credit.refund_work(ticket.work);
+        self.calls.record_result(ticket, result, context);
+    }
+
+    fn publish_transaction(&mut self, transaction: Transaction, work: u64, context: &Context) {
+        let is_post_dated = transaction.get_window().valid_from > context.now.wall;
+        let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
+        self.credit.record_publication(transaction.get_id(), work, release_at);
+        if let Some(publications) = &mut self.late_publications
+            && publications.len() < MAX_REPUBLISHED_TRANSACTIONS
+        {
+            publications.push(transaction.clone());
+        }
+        self.gossip.publish_transaction(transaction, context.now);
+    }
+}

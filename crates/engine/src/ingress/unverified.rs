@@ -1,0 +1,155 @@
+//! Verifies gossip lazily, in large batches. Until then reconstruction finds it in the mempool's unverified
+//! store, so a slow verifier causes no repair, and what commits in the meantime is not verified twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use jonquil_gossip::Delivery;
+use jonquil_mempool::Mempool;
+use jonquil_types::{MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction};
+
+use crate::context::Context;
+use crate::{Action, Misbehavior, TransactionSource};
+
+/// A signature costs half as much in a batch of this size as in one of 90.
+const MIN_JOB_SIGNATURES: usize = 512;
+/// A job ends with the gossip batch that reaches this size.
+const MAX_JOB_SIGNATURES: usize = 1024;
+/// Under a light load, a smaller job starts after this long.
+const MAX_DELAY: Duration = Duration::from_millis(50);
+/// Enough to occupy the verification threads.
+const MAX_JOB_COUNT: usize = 4;
+const MAX_ORIGIN_BYTES: usize = 32 << 20;
+/// Beyond this total, only origins below `RESERVED_ORIGIN_BYTES` may add batches.
+const MAX_SHARED_BYTES: usize = 96 << 20;
+const RESERVED_ORIGIN_BYTES: usize = 256 << 10;
+
+struct HeldBatch {
+    delivery: Delivery,
+    /// The transactions of the batch that were new.
+    transactions: Vec<Transaction>,
+    received_at: MonotonicTime,
+}
+
+#[derive(Default)]
+struct OriginQueue {
+    batches: VecDeque<HeldBatch>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct UnverifiedGossip {
+    queues: BTreeMap<ValidatorIndex, OriginQueue>,
+    byte_count: usize,
+    transaction_count: usize,
+    due_at: Option<MonotonicTime>,
+    /// The batches of each job in progress, each with its number of transactions in the job.
+    jobs: BTreeMap<u64, Vec<(HeldBatch, usize)>>,
+    job_count: u64,
+}
+
+impl UnverifiedGossip {
+    pub(super) fn has_capacity(&self, origin: ValidatorIndex) -> bool {
+        let limit = if self.byte_count < MAX_SHARED_BYTES { MAX_ORIGIN_BYTES } else { RESERVED_ORIGIN_BYTES };
+        self.queues.get(&origin).is_none_or(|queue| queue.byte_count < limit)
+    }
+
+    pub(super) fn hold_batch(
+        &mut self,
+        delivery: Delivery,
+        mut transactions: Vec<Transaction>,
+        mempool: &mut Mempool,
+        now: MonotonicTime,
+    ) {
+        transactions.retain(|transaction| mempool.hold_unverified(transaction));
+        if transactions.is_empty() {
+            return;
+        }
+        let (queue, size) =
+            (self.queues.entry(delivery.batch.origin).or_default(), delivery.batch.get_size());
+        queue.byte_count += size;
+        self.byte_count += size;
+        self.transaction_count += transactions.len();
+        self.due_at.get_or_insert(now + MAX_DELAY);
+        queue.batches.push_back(HeldBatch { delivery, transactions, received_at: now });
+    }
+
+    pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.due_at.filter(|_| self.jobs.is_empty())
+    }
+
+    /// An upcoming proposer `is_eager`, because it can select only what it has verified.
+    pub(super) fn start_jobs(&mut self, is_eager: bool, mempool: &mut Mempool, context: &mut Context) {
+        while self.transaction_count >= MIN_JOB_SIGNATURES && self.jobs.len() < MAX_JOB_COUNT
+            || self.get_deadline().is_some_and(|deadline| is_eager || deadline <= context.now.monotonic)
+        {
+            let (mut batches, mut transactions) = (Vec::new(), Vec::new());
+            for mut batch in self.take_batches() {
+                let remaining = mempool.filter_unverified(std::mem::take(&mut batch.transactions));
+                batches.push((batch, remaining.len()));
+                transactions.extend(remaining);
+            }
+            if !transactions.is_empty() {
+                self.job_count += 1;
+                self.jobs.insert(self.job_count, batches);
+                context.metrics.verification_batches += 1;
+                let source = TransactionSource::Gossip { job_number: self.job_count };
+                context.push_action(Action::VerifyTransactions { source, transactions });
+            }
+        }
+    }
+
+    /// Serves the origins with the smallest backlogs first, so that a flood delays only itself.
+    fn take_batches(&mut self) -> Vec<HeldBatch> {
+        let mut queues: Vec<_> = self.queues.values_mut().collect();
+        queues.sort_by_key(|queue| queue.byte_count);
+        let (mut batches, mut taken_count) = (Vec::new(), 0);
+        for queue in queues {
+            while taken_count < MAX_JOB_SIGNATURES
+                && let Some(batch) = queue.batches.pop_front()
+            {
+                let size = batch.delivery.batch.get_size();
+                queue.byte_count -= size;
+                self.byte_count -= size;
+                taken_count += batch.transactions.len();
+                batches.push(batch);
+            }
+        }
+        self.queues.retain(|_, queue| !queue.batches.is_empty());
+        self.transaction_count -= taken_count;
+        self.due_at.take_if(|_| self.queues.is_empty());
+        batches
+    }
+
+    pub(super) fn finish_job(
+        &mut self,
+        job_number: u64,
+        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        mempool: &mut Mempool,
+        context: &mut Context,
+    ) {
+        for result in &results {
+            mempool.release_unverified(
+                &result.as_ref().map_or_else(|id| *id, |transaction| transaction.get_id()),
+            );
+        }
+        let mut results = results.into_iter();
+        for (HeldBatch { delivery, received_at, .. }, count) in
+            self.jobs.remove(&job_number).unwrap_or_default()
+        {
+            let transactions: Vec<_> = results.by_ref().take(count).flatten().collect();
+            if transactions.len() < count && delivery.batch.epoch == context.get_committee().epoch {
+                context.quarantine_peer(
+                    delivery.find_forger(context.get_committee()),
+                    Misbehavior::ForgedGossip,
+                );
+            }
+            // A refused transaction is repaired from peers if a block includes it.
+            mempool.insert_transactions(
+                transactions,
+                delivery.batch.origin,
+                Now { monotonic: received_at, ..context.now },
+            );
+        }
+    }
+}
