@@ -1,6 +1,6 @@
 //! What all machines of a run share.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use jonquil_engine::{BootState, Verifier};
@@ -34,8 +34,6 @@ pub(super) struct Environment {
     pub regions: Vec<usize>,
     /// The one-way delays between regions.
     pub delays: [[Duration; REGION_NAMES.len()]; REGION_NAMES.len()],
-    /// Stands for virtual time zero in code that takes an `Instant`.
-    origin: Instant,
 }
 
 pub(super) fn boot_empty_node(
@@ -70,7 +68,6 @@ impl Environment {
             regions: regions.collect(),
             delays: REGION_NAMES
                 .map(|from| REGION_NAMES.map(|to| get_reference_delay(from, to).unwrap_or_default())),
-            origin: Instant::now(),
             genesis,
             config,
             costs,
@@ -81,13 +78,5 @@ impl Environment {
     pub fn find_transaction(&self, transaction: &Transaction) -> Option<TransactionIndex> {
         let index = transaction.get_nonce() as usize;
         (**self.transactions.get(index)? == *transaction).then_some(index)
-    }
-
-    pub fn to_instant(&self, time: MonotonicTime) -> Instant {
-        self.origin + (time - MonotonicTime(0))
-    }
-
-    pub fn to_virtual_time(&self, instant: Instant) -> MonotonicTime {
-        MonotonicTime(0) + (instant - self.origin)
     }
 }

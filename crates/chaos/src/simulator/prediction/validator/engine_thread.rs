@@ -78,10 +78,6 @@ impl EngineThread {
         self.wake_at
     }
 
-    pub fn get_phase(&self) -> NodePhase {
-        self.published_phase
-    }
-
     pub fn get_counters(&self) -> Counters {
         self.protocol.get_status().counters
     }
