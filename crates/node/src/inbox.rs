@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use jonquil_engine::{Event, Message};
+use jonquil_engine::{Event, Message, Refusal};
 use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
 use jonquil_rpc::Admission;
@@ -16,9 +16,11 @@ use tokio::sync::oneshot;
 const MIN_INPUT_WEIGHT: usize = 8;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
 const BATCH_WEIGHTS: [usize; 4] = [2048, 128, 64, 512];
+/// A submission that finds this many bytes of earlier ones in the inbox is refused.
+const MAX_SUBMISSION_BYTES: usize = 16 << 20;
 
-/// Peer messages are bounded by their permits, submissions by the memory limits of RPC and the feed, and
-/// worker results by the jobs that the engine started.
+/// Peer messages are bounded by their permits, submissions by `MAX_SUBMISSION_BYTES`, and worker results by the
+/// jobs that the engine started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// The consensus channel, peer events and the results of workers.
@@ -51,6 +53,7 @@ pub(crate) struct Inbox {
 pub struct Lanes {
     queues: [VecDeque<Input>; 4],
     weights: [usize; 4],
+    submission_bytes: usize,
     is_closed: bool,
 }
 
@@ -76,6 +79,13 @@ impl Lane {
 }
 
 impl Input {
+    fn count_submission_bytes(&self) -> usize {
+        match self {
+            Self::Submission { transactions, .. } => transactions.iter().map(Transaction::get_size).sum(),
+            Self::Event(..) => 0,
+        }
+    }
+
     fn get_weight(&self) -> usize {
         match self {
             Self::Submission { transactions, .. } => transactions.len().max(MIN_INPUT_WEIGHT),
@@ -98,6 +108,14 @@ impl Lanes {
 
     pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
         for (lane, input) in inputs {
+            if self.submission_bytes >= MAX_SUBMISSION_BYTES
+                && let Input::Submission { transactions, reply } = input
+            {
+                // A dropped reply would close the client's connection.
+                _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
+                continue;
+            }
+            self.submission_bytes += input.count_submission_bytes();
             self.weights[lane as usize] += input.get_weight();
             self.queues[lane as usize].push_back(input);
         }
@@ -110,6 +128,7 @@ impl Lanes {
                 && let Some(input) = self.queues[lane as usize].pop_front()
             {
                 taken_weight += input.get_weight();
+                self.submission_bytes -= input.count_submission_bytes();
                 batch.push((lane, input));
             }
             self.weights[lane as usize] -= taken_weight;
@@ -150,7 +169,27 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use jonquil_types::testing::sign_transaction;
+    use jonquil_types::{ChainId, Timestamp};
+
     use super::*;
+
+    #[test]
+    fn full_inbox_refuses_a_submission_until_the_engine_takes_a_batch() {
+        let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b"");
+        let push_submission = |lanes: &mut Lanes, count| {
+            let ((reply, receiver), transactions) = (oneshot::channel(), vec![transaction.clone(); count]);
+            lanes.push_inputs([(Lane::Admission, Input::Submission { transactions, reply })]);
+            receiver
+        };
+        let mut lanes = Lanes::default();
+        push_submission(&mut lanes, MAX_SUBMISSION_BYTES.div_ceil(transaction.get_size()));
+        let admission = push_submission(&mut lanes, 2).try_recv().unwrap();
+        assert_eq!(admission.results, [Err(Refusal::Overloaded); 2]);
+        lanes.take_batch(&mut Vec::new());
+        let error = push_submission(&mut lanes, 2).try_recv().unwrap_err();
+        assert_eq!(error, oneshot::error::TryRecvError::Empty);
+    }
 
     #[test]
     fn batch_starts_with_consensus_and_serves_every_lane() {
