@@ -12,9 +12,10 @@ use crate::proxy::RawConnection;
 async fn a_refusal_for_the_fee_is_final_only_after_a_block_that_is_newer_than_the_call() {
     for expected in ["pending", "InvalidTransaction", "NodeBehind"] {
         let chain = Chain::new(4);
-        let node = chain.start_node().await;
         chain.set_block_time(Some(Timestamp(1)));
         chain.commit_block(Vec::new());
+        // A block that is dispatched during the call would cause one more submission.
+        let node = chain.start_node().await;
         node.backend.behavior.lock().drops_submissions = true;
         node.backend.behavior.lock().refusal = Some(AdmissionError::InsufficientFee.into());
         let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
