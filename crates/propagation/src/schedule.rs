@@ -117,6 +117,15 @@ impl FragmentSchedule {
         self.attempts.iter().any(|attempt| attempt.peer == peer && attempt.tier == tier)
     }
 
+    /// Returns the best-ranked member if it has answered one request and no member has promised the content. That
+    /// request has probably overtaken the announcement.
+    fn find_overtaken_member(&self) -> Option<ValidatorIndex> {
+        let mut attempts = self.attempts.iter().filter(|attempt| attempt.tier == Tier::GroupMember);
+        let first = attempts.next().filter(|first| first.can_defer && first.sent_at.is_none())?;
+        (self.group_deferred_until.is_none() && attempts.all(|attempt| attempt.peer != first.peer))
+            .then_some(first.peer)
+    }
+
     fn get_backoff_factor(&self) -> u32 {
         (self.pass_count + 1).min(MAX_BACKOFF_FACTOR)
     }
@@ -322,6 +331,9 @@ impl RepairSchedule {
         {
             let can_defer = has_better_rank && fragment.group_deferred_until.is_none();
             return Some(Step::Ask { peer, tier: Tier::GroupMember, can_defer });
+        }
+        if let Some(peer) = fragment.find_overtaken_member() {
+            return Some(Step::Ask { peer, tier: Tier::GroupMember, can_defer: true });
         }
         if is_in_future(fragment.group_deferred_until) {
             return Some(Step::Wait);

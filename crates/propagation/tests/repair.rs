@@ -186,17 +186,16 @@ fn crashed_validators_do_not_delay_the_others() {
 
 #[test]
 fn proposer_crash_during_the_shards_completes_from_peers() {
-    for validator_count in [4, 16, 100] {
-        let (mut network, block) = (Network::new(validator_count), build_block(get_transactions(500)));
-        network.fill_mempools(get_transactions(500), is_pending_under_lag);
+    // About 30% of the messages leave: one per validator for 8,000 transactions, and two per group for 500.
+    let cases = [(4, 500, 1), (16, 500, 2), (100, 500, 2), (16, 8000, 4), (100, 8000, 30)];
+    for (validator_count, transaction_count, max_sent_count) in cases {
+        let transactions = get_transactions(transaction_count);
+        let (mut network, block) = (Network::new(validator_count), build_block(transactions));
+        network.fill_mempools(transactions, is_pending_under_lag);
         let mut sent_count = 0;
         network.filter = Box::new(move |from, _, message| {
             sent_count += usize::from(from == 0);
-            if from == 0 && sent_count > validator_count * 3 / 10 {
-                Vec::new()
-            } else {
-                deliver_message(message)
-            }
+            if from == 0 && sent_count > max_sent_count { Vec::new() } else { deliver_message(message) }
         });
         let proposal = network.propose_block(0, &block);
         network.nodes[0].is_crashed = true;
