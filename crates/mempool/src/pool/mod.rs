@@ -297,8 +297,9 @@ impl Mempool {
         results
     }
 
-    /// Returns those of `transactions` for which [`Self::needs_verification`] holds.
-    pub fn filter_unverified(&self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
+    /// Returns those of `transactions` for which [`Self::needs_verification`] holds, and calls
+    /// [`Self::release_unverified`] for the others.
+    pub fn filter_unverified(&mut self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
         let mut verdicts = Vec::with_capacity(transactions.len());
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
@@ -306,7 +307,9 @@ impl Mempool {
             verdicts.extend(chunk.iter().map(|item| self.needs_verification(item)));
         }
         let mut verdicts = verdicts.into_iter();
-        transactions.retain(|_| verdicts.next() == Some(true));
+        for transaction in transactions.extract_if(.., |_| verdicts.next() == Some(false)) {
+            self.release_unverified(&transaction.get_id());
+        }
         transactions
     }
 
