@@ -37,8 +37,30 @@ The core counts include one second of signing ahead in a 6 s sample. On all 32 c
 1.69 cores.
 
 Niceness has a cost. At 150,000 tx/s and a load average of 100, the signing threads got 1.9 cores with it and 3.5
-without, and the send lag reached 12 s and 7.4 s. So it applies only on machines of at most 4 cores. That rate needs about
+without, and the send lag reached 12 s and 7.4 s. So it applies only on small machines. That rate needs about
 6 cores for signing and has not been sustained; four validators on that machine did not sustain it either.
+
+## 100,000 tx/s from one region
+
+A sharded trace got one client thread whatever its rate, and one endpoint never got more than one. Reading a trace twice to learn its
+rates would delay the start, and a fixed number of connections would cost every node more packets, so both counts now follow the observed rate.
+
+A trace of 10 s went with `--shard 0/4` to one of four validators on the same machine, whose load average was 18 to 61. The validators refused
+up to 90%. From the third row on the driver ran at nice -15 on 8 or 16 cores, where a sleep of 1 ms had a p99 of 5.8 ms in one such run.
+The rows did not alternate, except the last two, so small differences mean nothing.
+
+| Step | Send lag p99, ms | With the chain stalled for 5 s |
+|---|---|---|
+| Before | 41,000 | |
+| Threads by observed rate; one task for all submissions of a thread | 286 | |
+| The library's new router | 127 | 120 |
+| Requests start ahead of the library's tasks; signing yields on up to 8 cores | 48 | 63 |
+| A thread per 7,500 requests a second instead of 15,000 | 83, 71, 29, 44, 16, 22, 92 | 92, 115 |
+| `MIMALLOC_PURGE_DELAY=-1`, which `scripts/benchmark-host` sets | 33, 13, 13, 17 | |
+
+The built-in workload with all flow through that endpoint had 12 ms. The driver used 5 to 7 cores. **The goal of 10 ms is not shown,** and no run was
+on an idle machine. The allocator's purging was suspected because page zeroing was the second entry in the profile of the long busy periods. In a
+stall, single seconds have 100 to 200 ms, probably while the library moves or refuses a thread's whole backlog in one call.
 
 ## Histograms
 
