@@ -1,7 +1,9 @@
-//! Proposer election: a shuffled rotation that alternates regions and skips validators with a bad record.
+//! Proposer election: a shuffled rotation in which runs of validators from one region follow each other, so
+//! that a proposer has its parent at once. Validators with a bad record are skipped.
 //!
-//! Each block carries the records, updated from its parent's. The schedule of a height reads the
-//! records of its grandparent, so the next proposer is known before the parent is decided.
+//! Each block carries the records, updated from its parent's. The schedule of a height reads the records of the
+//! block one window below it, so the proposers of all heights in flight are known. Rounds are given as offsets
+//! from the first round of their height.
 
 use std::cmp::Reverse;
 
@@ -11,58 +13,86 @@ use jonquil_types::{
 
 use crate::FIRST_PLAIN_ROUND;
 
-/// Consecutive certificates that must lack a validator before it is skipped. They come from
-/// different proposers, so one liar cannot exclude anybody.
-const ABSENCE_THRESHOLD: u16 = 3;
-/// From this count on, a precommit only halves the absence, so rare precommits do not regain a turn.
-const LONG_ABSENCE_COUNT: u16 = 8;
-/// Rotations for which a first failed round suspends its proposer. Each further one doubles it.
-const SUSPENSION_ROTATIONS: u64 = 8;
+/// A Byzantine region proposes at most this many blocks in a row.
+const MAX_RUN_LENGTH: usize = 13;
+/// Consecutive certificates, beyond those of one run, that must lack a validator before it is skipped. The
+/// proposers of one region therefore cannot exclude anybody.
+const ABSENCE_MARGIN: u16 = 2;
+/// From this far above the threshold, a precommit only halves the absence, so rare precommits regain no turn.
+const LONG_ABSENCE_MARGIN: u16 = 5;
 const MAX_FAILURE_COUNT: u8 = 8;
-/// Ranks one failure above the short absence that a run of lying proposers can fabricate.
-const FAILURE_WEIGHT: u32 = 8;
-/// The `complaint_count` from which a validator is skipped. With a third of the turns, liars alone hold
-/// a count this high at about one height in 2^16.
-const COMPLAINT_THRESHOLD: u8 = 16;
-/// The distance to `COMPLAINT_THRESHOLD` keeps a run of lying proposers from ending a justified skip.
-const MAX_COMPLAINT_COUNT: u8 = 24;
+/// The `complaint_count`, beyond the length of a run, from which a validator is skipped. With a third of the
+/// turns, Byzantine proposers alone hold a count this high at about one height in 2^16.
+const COMPLAINT_MARGIN: u8 = 15;
+/// How far a count rises above that, which keeps a few Byzantine proposers from ending a justified skip.
+const COMPLAINT_HEADROOM: u8 = 8;
 
-/// All validators, with the members of each region spread evenly.
+/// Returns the rotations for which a first failure or complaint counts. More heights pass in the same time when
+/// more are in flight.
+pub fn compute_penalty_rotations(height_window: u64) -> u64 {
+    2 * height_window.max(4)
+}
+
+/// The limits of the records, which follow from the validator set and the window.
+#[derive(Clone, Copy, Debug)]
+struct Thresholds {
+    absence_count: u16,
+    complaint_count: u8,
+    suspension_heights: u64,
+}
+
+/// All validators, with the runs of each region spread evenly.
 #[derive(Clone, Debug)]
 pub struct Rotation {
     regions: Vec<Vec<ValidatorIndex>>,
-    /// Index into `regions` for each turn.
-    turn_regions: Vec<usize>,
+    /// The index into `regions` and the number of the run, for each turn.
+    turns: Vec<(usize, u16)>,
     /// Covers the validator set and no block, so a proposer cannot influence the order.
     seed: Hash,
     fault_tolerance: usize,
+    thresholds: Thresholds,
 }
 
 /// The proposer of every round of one height.
 #[derive(Clone, Debug)]
 pub struct Schedule {
     height: Height,
-    everyone: Vec<ValidatorIndex>,
+    order: Vec<ValidatorIndex>,
     /// By round, repeating, below `FIRST_PLAIN_ROUND`.
     early_proposers: Vec<ValidatorIndex>,
     /// By validator.
     is_skipped: Vec<bool>,
+    thresholds: Thresholds,
 }
 
 impl Rotation {
-    pub fn new(validators: &ValidatorSet) -> Self {
-        let regions = validators.group_by_region();
-        let mut turns = Vec::new();
+    pub fn new(validators: &ValidatorSet, height_window: u64) -> Self {
+        let (regions, mut runs) = (validators.group_by_region(), Vec::new());
+        let fault_tolerance = validators.get_fault_tolerance();
         for (region, members) in regions.iter().enumerate() {
-            turns.extend((0..members.len()).map(|rank| (((2 * rank + 1) << 20) / members.len(), region)));
+            let run_count = members.len().div_ceil(MAX_RUN_LENGTH.min(fault_tolerance.max(1)));
+            let build_run =
+                |rank| (((2 * rank + 1) << 20) / run_count, region, (members.len() + rank) / run_count);
+            runs.extend((0..run_count).map(build_run));
         }
-        turns.sort_unstable();
+        runs.sort_unstable();
+        let run_length = runs.iter().map(|(.., length)| *length).max().unwrap_or(1);
+        let turns = runs
+            .into_iter()
+            .zip(0..)
+            .flat_map(|((_, region, length), number)| vec![(region, number); length]);
         let keys: Vec<_> = validators.as_slice().iter().map(|validator| validator.public_key).collect();
+        let thresholds = Thresholds {
+            absence_count: run_length as u16 + ABSENCE_MARGIN,
+            complaint_count: run_length as u8 + COMPLAINT_MARGIN,
+            suspension_heights: compute_penalty_rotations(height_window) * keys.len() as u64,
+        };
         Self {
             regions,
-            turn_regions: turns.into_iter().map(|(_, region)| region).collect(),
+            turns: turns.collect(),
             seed: hash_value("rotation", &keys),
-            fault_tolerance: validators.get_fault_tolerance(),
+            fault_tolerance,
+            thresholds,
         }
     }
 
@@ -77,20 +107,23 @@ impl Rotation {
         for members in &mut regions {
             members.sort_by_cached_key(|member| self.derive_number("turn", (rotation_index, member.0)));
         }
-        self.turn_regions.iter().filter_map(|region| regions[*region].pop()).collect()
+        self.turns.iter().filter_map(|(region, _)| regions[*region].pop()).collect()
     }
 
     /// Returns whether each validator, by index, is among the at most `f` with the worst records.
     fn mark_skipped(&self, height: Height, reputation: &[ReputationEntry]) -> Vec<bool> {
         let get_penalty = |entry: &ReputationEntry| {
-            let absence = if entry.absence_count >= ABSENCE_THRESHOLD { entry.absence_count } else { 0 };
+            let absence =
+                if entry.absence_count >= self.thresholds.absence_count { entry.absence_count } else { 0 };
             let failures = if entry.suspended_until >= height { entry.failure_count } else { 0 };
-            let has_complaints = entry.complaint_count >= COMPLAINT_THRESHOLD;
-            u32::from(absence) + FAILURE_WEIGHT * (u32::from(failures) + u32::from(has_complaints))
+            let has_complaints = entry.complaint_count >= self.thresholds.complaint_count;
+            // One failure ranks above the short absence that consecutive Byzantine proposers can fabricate.
+            let weight = u32::from(self.thresholds.absence_count + LONG_ABSENCE_MARGIN);
+            u32::from(absence) + weight * (u32::from(failures) + u32::from(has_complaints))
         };
         let mut entries: Vec<_> = reputation.iter().filter(|entry| get_penalty(entry) > 0).collect();
         entries.sort_by_key(|entry| Reverse(get_penalty(entry)));
-        let mut is_skipped = vec![false; self.turn_regions.len()];
+        let mut is_skipped = vec![false; self.turns.len()];
         for entry in entries.into_iter().take(self.fault_tolerance) {
             if let Some(slot) = is_skipped.get_mut(entry.validator.to_usize()) {
                 *slot = true;
@@ -99,37 +132,44 @@ impl Rotation {
         is_skipped
     }
 
-    /// `reputation` is that of the block at `height - 2`, and is empty at heights 1 and 2.
+    /// `reputation` is that of the block one window below `height`, and is empty if that is not in the epoch.
     pub fn build_schedule(&self, height: Height, reputation: &[ReputationEntry]) -> Schedule {
-        let count = self.turn_regions.len();
-        let everyone = self.shuffle_order(height.0 / count as u64);
-        let (turn, is_skipped) = ((height.0 % count as u64) as usize, self.mark_skipped(height, reputation));
-        // Backward from the grandparent's turn: these have just proposed without being suspended, so a
-        // failed round is seldom followed by another.
-        let mut eligible: Vec<_> = (2..count + 2)
-            .map(|distance| everyone[(turn + 2 * count - distance) % count])
-            .filter(|validator| !is_skipped[validator.to_usize()])
-            .collect();
-        let first_index =
-            eligible.iter().position(|validator| *validator == everyone[turn]).unwrap_or_else(|| {
-                (self.derive_number("substitute", (height.0, 0)) % eligible.len() as u64) as usize
-            });
-        eligible[..=first_index].rotate_right(1);
-        eligible.truncate(FIRST_PLAIN_ROUND.0 as usize);
-        Schedule { height, everyone, early_proposers: eligible, is_skipped }
+        let count = self.turns.len();
+        let (order, is_skipped) =
+            (self.shuffle_order(height.0 / count as u64), self.mark_skipped(height, reputation));
+        let turn = (height.0 % count as u64) as usize;
+        // Backward from this turn: these have just proposed, so a failed round is seldom followed by another.
+        let mut turns: Vec<_> = (0..count).map(|distance| (turn + count - distance) % count).collect();
+        turns.retain(|turn| !is_skipped[order[*turn].to_usize()]);
+        if turns[0] != turn {
+            let index = self.choose_substitute(height, &turns);
+            turns[..=index].rotate_right(1);
+        }
+        // Each round goes to another region while there is one, because a whole region may have failed.
+        let mut region_counts = vec![0; self.regions.len()];
+        turns.sort_by_cached_key(|turn| {
+            region_counts[self.turns[*turn].0] += 1;
+            region_counts[self.turns[*turn].0]
+        });
+        let early_proposers =
+            turns.into_iter().take(FIRST_PLAIN_ROUND.0 as usize).map(|turn| order[turn]).collect();
+        Schedule { height, order, early_proposers, is_skipped, thresholds: self.thresholds }
+    }
+
+    /// Returns an index into the eligible `turns`. A run stays in its region, or else moves to another as a whole.
+    fn choose_substitute(&self, height: Height, turns: &[usize]) -> usize {
+        let (count, get_region) = (self.turns.len() as u64, |turn: usize| self.turns[turn].0);
+        let (mut region, run_number) = self.turns[(height.0 % count) as usize];
+        if turns.iter().all(|turn| get_region(*turn) != region) {
+            let number = self.derive_number("substitute region", (height.0 / count, run_number));
+            region = get_region(turns[(number % turns.len() as u64) as usize]);
+        }
+        let indexes: Vec<_> = (0..turns.len()).filter(|index| get_region(turns[*index]) == region).collect();
+        indexes[(self.derive_number("substitute", (height.0, 0)) % indexes.len() as u64) as usize]
     }
 }
 
 impl Schedule {
-    /// Gives round 1 to `proposer`, who built the grandparent. The validators before this turn may have
-    /// been skipped at their own turn, and so have proven nothing.
-    pub fn set_fallback_proposer(&mut self, proposer: ValidatorIndex) {
-        if self.is_skipped.get(proposer.to_usize()) == Some(&false) && self.early_proposers[0] != proposer {
-            self.early_proposers.retain(|validator| *validator != proposer);
-            self.early_proposers.insert(1, proposer);
-        }
-    }
-
     pub fn is_skipped(&self, validator: ValidatorIndex) -> bool {
         self.is_skipped[validator.to_usize()]
     }
@@ -138,12 +178,13 @@ impl Schedule {
         if round < FIRST_PLAIN_ROUND {
             return self.early_proposers[round.0 as usize % self.early_proposers.len()];
         }
-        self.everyone[(self.height.0.wrapping_add(round.0.into()) % self.everyone.len() as u64) as usize]
+        self.order[(self.height.0.wrapping_add(round.0.into()) % self.order.len() as u64) as usize]
     }
 }
 
 /// Returns whether the proposer of a block with `reputation` complained about `validator`.
 pub fn has_complaint(
+    schedule: &Schedule,
     parent_reputation: &[ReputationEntry],
     reputation: &[ReputationEntry],
     validator: ValidatorIndex,
@@ -152,7 +193,8 @@ pub fn has_complaint(
         let index = entries.binary_search_by_key(&validator, |entry| entry.validator);
         index.map_or(0, |index| entries[index].complaint_count)
     };
-    get_count(reputation) > get_count(parent_reputation).min(MAX_COMPLAINT_COUNT - 1)
+    get_count(reputation)
+        > get_count(parent_reputation).min(schedule.thresholds.complaint_count + COMPLAINT_HEADROOM - 1)
 }
 
 /// Returns the records of a block that is built in `round` of `schedule` and includes `certificate`.
@@ -164,7 +206,7 @@ pub fn update_reputation(
     certificate: Option<&Certificate>,
     has_complaint: impl Fn(ValidatorIndex) -> bool,
 ) -> Vec<ReputationEntry> {
-    let validator_count = schedule.everyone.len();
+    let validator_count = schedule.order.len();
     let build_clean_entry = |validator| ReputationEntry { validator, ..ReputationEntry::default() };
     let mut entries: Vec<_> =
         (0..validator_count as u16).map(ValidatorIndex).map(build_clean_entry).collect();
@@ -179,17 +221,20 @@ pub fn update_reputation(
             let is_present = signers.next_if_eq(&entry.validator).is_some();
             entry.absence_count = match entry.absence_count {
                 count if !is_present => count.saturating_add(1),
-                count if count >= LONG_ABSENCE_COUNT => count / 2,
+                count if count >= schedule.thresholds.absence_count + LONG_ABSENCE_MARGIN => count / 2,
                 _ => 0,
             };
         }
     }
     for entry in &mut entries {
         let step = if has_complaint(entry.validator) { 1 } else { -1 };
-        entry.complaint_count = entry.complaint_count.saturating_add_signed(step).min(MAX_COMPLAINT_COUNT);
+        entry.complaint_count = entry
+            .complaint_count
+            .saturating_add_signed(step)
+            .min(schedule.thresholds.complaint_count + COMPLAINT_HEADROOM);
     }
     let get_suspension = |entry: &ReputationEntry| {
-        (SUSPENSION_ROTATIONS * validator_count as u64) << entry.failure_count.min(MAX_FAILURE_COUNT)
+        schedule.thresholds.suspension_heights << entry.failure_count.min(MAX_FAILURE_COUNT)
     };
     // Beyond the early rounds the network is the likelier cause of a failure than the proposer.
     for failed_round in 0..round.min(FIRST_PLAIN_ROUND).0 {

@@ -6,7 +6,7 @@ mod election;
 mod machine;
 mod tally;
 
-pub use election::{Rotation, Schedule, has_complaint, update_reputation};
+pub use election::{Rotation, Schedule, compute_penalty_rotations, has_complaint, update_reputation};
 pub use machine::{BlockStatus, Input, Output, RoundMachine, Step};
 
 use jonquil_types::Round;

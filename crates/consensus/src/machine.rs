@@ -35,6 +35,8 @@ pub enum BlockStatus {
 pub enum Input {
     /// Enables the rules. Until then the machine only collects votes and reports certificates.
     Start,
+    /// Before the start: the parent that is now likely to commit makes this the first round.
+    ExpectRound(Round),
     Proposal {
         round: Round,
         block_id: BlockId,
@@ -69,6 +71,7 @@ pub struct RoundMachine {
     height: Height,
     fault_tolerance: usize,
     is_started: bool,
+    first_round: Round,
     round: Round,
     step: Step,
     lock: Option<(Round, BlockId)>,
@@ -95,35 +98,52 @@ enum Transition {
 }
 
 impl RoundMachine {
-    /// Resumes at the round, step and lock that `signing_state` records for `height`, if any.
-    pub fn new(height: Height, validators: &ValidatorSet, signing_state: &SigningState) -> Self {
-        let last_vote =
-            signing_state.votes.last().map(|signed| signed.vote).filter(|vote| vote.height == height);
-        let (round, step) = match last_vote {
-            Some(Vote { round, ballot: Ballot::Prevote(_), .. }) => (round, Step::Prevote),
-            Some(Vote { round, ballot: Ballot::Precommit(_), .. }) => (round, Step::Precommit),
-            None => (Round(0), Step::Propose),
-        };
-        let lock_vote =
-            signing_state.lock.as_ref().map(|lock| lock.vote).filter(|vote| vote.height == height);
-        let mut tally = Tally::new(validators.get_quorum());
-        tally.enter_round(round);
+    pub fn new(height: Height, validators: &ValidatorSet) -> Self {
         Self {
             height,
             fault_tolerance: validators.get_fault_tolerance(),
             is_started: false,
-            round,
-            step,
-            lock: lock_vote.and_then(|vote| Some((vote.round, vote.ballot.get_block_id()?))),
+            first_round: Round(0),
+            round: Round(0),
+            step: Step::Propose,
+            lock: None,
             valid_certificate: None,
             commit_certificate: None,
             proposals: BTreeMap::new(),
             blocks: BTreeMap::new(),
             prevote_quorums: BTreeMap::new(),
             certified_round: Round(0),
-            tally,
+            tally: Tally::new(validators.get_quorum()),
             scheduled_timeouts: BTreeSet::new(),
             expired_timeouts: BTreeSet::new(),
+        }
+    }
+
+    /// Precedes `Input::Start`, once the parent is committed. Takes the position and the lock that `signing_state`
+    /// records for this height, from an earlier process or from voting while the parent was undecided.
+    pub fn resume_voting(&mut self, first_round: Round, signing_state: &SigningState) -> Vec<Output> {
+        let position =
+            signing_state.iter_votes(self.height).next_back().map(|signed| match signed.vote.ballot {
+                Ballot::Prevote(_) => (signed.vote.round, Step::Prevote),
+                Ballot::Precommit(_) => (signed.vote.round, Step::Precommit),
+            });
+        let (round, step) =
+            position.filter(|(round, _)| *round >= first_round).unwrap_or((first_round, Step::Propose));
+        self.lock = signing_state
+            .get_lock(self.height)
+            .map(|lock| (lock.certificate.vote.round, lock.decision.block_id));
+        self.release_outdated_lock();
+        let outputs = self.handle_input(Input::ExpectRound(round));
+        (self.first_round, self.step) = (first_round, step);
+        outputs
+    }
+
+    /// A later quorum for another block proves that the locked one was not decided.
+    fn release_outdated_lock(&mut self) {
+        if let Some(Certificate { vote, .. }) = &self.valid_certificate {
+            self.lock.take_if(|(round, block_id)| {
+                *round < vote.round && Some(*block_id) != vote.ballot.get_block_id()
+            });
         }
     }
 
@@ -137,6 +157,11 @@ impl RoundMachine {
             Input::Proposal { round, block_id, valid_round } if round >= self.round => {
                 self.proposals.entry(round).or_insert((block_id, valid_round));
             }
+            Input::ExpectRound(round) if !self.is_started => {
+                (self.first_round, self.round) = (round, round);
+                let events = self.tally.enter_round(round);
+                self.record_tally_events(events, &mut outputs);
+            }
             Input::Block(block_id, status) => drop(self.blocks.insert(block_id, status)),
             Input::Vote(vote) => {
                 let event = self.tally.add_vote(vote);
@@ -144,7 +169,7 @@ impl RoundMachine {
             }
             Input::Certificate(certificate) => self.record_certificate(certificate, &mut outputs),
             Input::Timeout(step, round) if round == self.round => drop(self.expired_timeouts.insert(step)),
-            Input::Start | Input::Proposal { .. } | Input::Timeout(..) => {}
+            Input::Start | Input::ExpectRound(_) | Input::Proposal { .. } | Input::Timeout(..) => {}
         }
         while let Some(transition) = self.find_transition() {
             self.apply_transition(transition, &mut outputs);
@@ -194,7 +219,9 @@ impl RoundMachine {
             }
             _ if !is_undecided => return None,
             // A nil prevote quorum proves that nobody locks in this round, so there is nothing to wait for.
-            (Step::Precommit, _) if prevote_quorum == Some(None) && self.round < FIRST_PLAIN_ROUND => {
+            (Step::Precommit, _)
+                if prevote_quorum == Some(None) && self.get_round_offset() < FIRST_PLAIN_ROUND =>
+            {
                 Transition::StartRound(self.round + 1)
             }
             // Line 65.
@@ -293,10 +320,8 @@ impl RoundMachine {
                 self.prevote_quorums.insert(round, block_id);
                 // Lines 42 and 43, for a quorum of any round.
                 if block_id.is_some() && Some(round) > self.get_valid_round() {
-                    // A later quorum for another block proves that the locked one was not decided.
-                    self.lock
-                        .take_if(|(locked_round, locked)| *locked_round < round && Some(*locked) != block_id);
                     self.valid_certificate = Some(certificate.clone());
+                    self.release_outdated_lock();
                     outputs.push(Output::ValidBlock(certificate));
                 }
             }
@@ -328,6 +353,15 @@ impl RoundMachine {
 
     pub fn get_round(&self) -> Round {
         self.round
+    }
+
+    pub fn get_first_round(&self) -> Round {
+        self.first_round
+    }
+
+    /// Returns the number of failed rounds, on which the proposer and the timeouts depend.
+    pub fn get_round_offset(&self) -> Round {
+        self.round - self.first_round.0
     }
 
     pub fn get_step(&self) -> Step {

@@ -1,13 +1,13 @@
 //! The newest committed blocks, and the rules that they set for the next ones. Each epoch starts as the
-//! chain does, with no reputation and no grandparent certificate, because both name validators by index.
+//! chain does, with no reputation and no included certificate, because both name validators by index.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_consensus::{Rotation, Schedule, has_complaint, update_reputation};
 use jonquil_types::{
-    Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Header, Height, ReputationEntry,
-    Round, RulesVersion, SignedVote, Timestamp, ValidatorIndex,
+    Block, BlockId, BlockMetadata, Certificate, CertifiedBlock, Committee, Height, ReputationEntry, Round,
+    RulesVersion, SignedVote, Timestamp, ValidatorIndex,
 };
 
 /// Largest accepted difference between a new block's time and the local clock, in round 0.
@@ -21,37 +21,47 @@ pub(crate) struct Chain {
     genesis_id: BlockId,
     /// Of the latest epoch, which the chain may not have reached.
     first_height: Height,
-    /// The last two committed blocks, ascending. Their certificates gain late precommits.
+    height_window: u64,
+    /// The last window of committed blocks, ascending. Their certificates gain late precommits.
     recent_blocks: Vec<CertifiedBlock>,
-    /// For the next height of the latest epoch and the one after it.
-    schedules: [Schedule; 2],
+    /// One for each height of the latest epoch's next window.
+    schedules: Vec<Schedule>,
+}
+
+fn get_block_time(block: Option<&Block>) -> Timestamp {
+    block.map_or(Timestamp(0), |block| block.get_header().time)
 }
 
 impl Chain {
-    pub(crate) fn new(committee: &Committee, recent_blocks: Vec<CertifiedBlock>) -> Self {
-        let rotation = Rotation::new(&committee.validators);
+    pub(crate) fn new(committee: &Committee, height_window: u64, recent_blocks: Vec<CertifiedBlock>) -> Self {
+        let rotation = Rotation::new(&committee.validators, height_window);
         let (genesis_id, first_height) = (committee.chain_id.to_genesis_block_id(), committee.first_height);
-        let schedules = [0, 1].map(|offset| rotation.build_schedule(first_height + offset, &[]));
-        let mut chain = Self { rotation, genesis_id, first_height, recent_blocks: Vec::new(), schedules };
+        let schedules =
+            (0..height_window).map(|offset| rotation.build_schedule(first_height + offset, &[])).collect();
+        let mut chain =
+            Self { rotation, genesis_id, first_height, height_window, recent_blocks: Vec::new(), schedules };
         recent_blocks.into_iter().for_each(|certified| chain.append_block(certified));
         chain
     }
 
     pub(crate) fn enter_epoch(&mut self, committee: &Committee) {
-        *self = Self::new(committee, std::mem::take(&mut self.recent_blocks));
+        *self = Self::new(committee, self.height_window, std::mem::take(&mut self.recent_blocks));
     }
 
-    /// After a jump in height, the schedules are right again once two blocks are appended.
+    /// After a jump in height, the schedules are right again once a window of blocks is appended.
     pub(crate) fn append_block(&mut self, certified: CertifiedBlock) {
         let block = &certified.block;
         if block.get_height() >= self.first_height {
-            self.schedules.swap(0, 1);
-            self.schedules[1] =
-                self.rotation.build_schedule(block.get_height() + 2, &block.get_metadata().reputation);
-            self.schedules[1].set_fallback_proposer(block.get_header().proposer);
+            self.schedules.remove(0);
+            self.schedules.push(
+                self.rotation.build_schedule(
+                    block.get_height() + self.height_window,
+                    &block.get_metadata().reputation,
+                ),
+            );
         }
         self.recent_blocks.push(certified);
-        self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(2));
+        self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(self.height_window as usize));
     }
 
     pub(crate) fn get_tip(&self) -> Option<&Block> {
@@ -75,7 +85,7 @@ impl Chain {
         self.get_committed_height() + 1
     }
 
-    /// Returns `None` unless `height` is the next height or the one after it, and the chain has reached
+    /// Returns `None` unless `height` is in the next window, and the chain has reached
     /// the latest epoch.
     pub(crate) fn get_schedule(&self, height: Height) -> Option<&Schedule> {
         let next_height = Some(self.get_next_height()).filter(|next| *next >= self.first_height)?;
@@ -86,9 +96,18 @@ impl Chain {
         &self.schedules[0]
     }
 
-    fn get_grandparent_certificate(&self, height: Height) -> Option<&Certificate> {
-        let mut certificates = self.recent_blocks.iter().map(|certified| &certified.certificate);
-        certificates.find(|it| it.vote.height + 2 == height && it.vote.height >= self.first_height)
+    pub(crate) fn get_certificate(&self, height: Height) -> Option<&Certificate> {
+        self.recent_blocks.iter().map(|certified| &certified.certificate).find(|it| it.vote.height == height)
+    }
+
+    /// Returns the certificate that a block at `height` includes.
+    fn get_included_certificate(&self, height: Height) -> Option<&Certificate> {
+        self.get_certificate(height - self.height_window).filter(|it| it.vote.height >= self.first_height)
+    }
+
+    /// Returns the round in which the height after `parent` starts.
+    pub(crate) fn get_first_round(&self, parent: Option<&Block>) -> Round {
+        parent.map_or(Round(0), Block::get_child_round)
     }
 
     /// Adds a precommit that came after the quorum, so that the election sees its signer as present.
@@ -113,7 +132,7 @@ impl Chain {
         })
     }
 
-    /// Builds the metadata of a child of `parent`, which is the tip or an undecided child of the tip.
+    /// Builds the metadata of a child of `parent`, which is the tip or an undecided descendant of the tip.
     pub(crate) fn build_metadata(
         &self,
         parent: Option<&Block>,
@@ -121,11 +140,11 @@ impl Chain {
         has_complaint: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<BlockMetadata> {
         let height = parent.map_or(Height(0), Block::get_height) + 1;
-        let certificate = self.get_grandparent_certificate(height);
+        let certificate = self.get_included_certificate(height);
         let reputation = update_reputation(
             self.get_reputation(parent),
             self.get_schedule(height)?,
-            round,
+            round - self.get_first_round(parent).0,
             certificate,
             has_complaint,
         );
@@ -137,44 +156,44 @@ impl Chain {
         })
     }
 
-    /// Whether the header and metadata of `block` follow from the tip. The signatures of the included
+    /// Whether the header and metadata of `block` follow from its `parent`. The signatures of the included
     /// certificate and validator change are verified separately.
-    pub(crate) fn is_valid_child(&self, block: &Block) -> bool {
-        let (header, metadata, schedule) =
-            (block.get_header(), block.get_metadata(), self.get_next_schedule());
+    pub(crate) fn is_valid_child(&self, block: &Block, parent: Option<&Block>, schedule: &Schedule) -> bool {
+        let (header, metadata, first_round) =
+            (block.get_header(), block.get_metadata(), self.get_first_round(parent));
         let get_subject = |certificate: &Certificate| (certificate.vote.height, certificate.get_decision());
-        let (certificate, parent_reputation) =
-            (metadata.certificate.as_ref(), self.get_reputation(self.get_tip()));
-        let is_accused = |validator| has_complaint(parent_reputation, &metadata.reputation, validator);
-        let tip_version = self.get_tip().map_or(RulesVersion::V1, Block::get_rules_version);
-        header.height == self.get_next_height()
-            && (tip_version..=RulesVersion::LATEST).contains(&metadata.rules_version)
-            && header.parent_id == self.get_tip_id()
-            && header.time > self.get_tip_time()
-            && header.proposer == schedule.get_proposer(header.round)
-            && certificate.map(get_subject)
-                == self.get_grandparent_certificate(header.height).map(get_subject)
-            && metadata.reputation
-                == update_reputation(parent_reputation, schedule, header.round, certificate, is_accused)
-    }
+        let (certificate, parent_reputation) = (metadata.certificate.as_ref(), self.get_reputation(parent));
+        let is_accused =
+            |validator| has_complaint(schedule, parent_reputation, &metadata.reputation, validator);
+        let (parent_version, round_offset) =
+            (parent.map_or(RulesVersion::V1, Block::get_rules_version), header.round - first_round.0);
+let follows_election = || header.round >= first_round && header.proposer == schedule.get_proposer(round_offset)
+&& certificate.map(get_subject) == self.get_included_certificate(header.height).map(get_subject)
+&& metadata.reputation == update_reputation(parent_reputation, schedule, round_offset, certificate, is_accused);
+// A block of version 1 had another election, and gets a prevote only with the quorum that checked it.
+(parent_version..=RulesVersion::LATEST).contains(&metadata.rules_version) && header.time > get_block_time(parent)
+&& (metadata.rules_version == RulesVersion::V1 || follows_election())
+}
 
-    /// Whether a valid child of the tip may be prevoted without an earlier prevote quorum. A block with older
-    /// rules is valid but not fresh, because validators may have locked on it before an upgrade.
-    pub(crate) fn is_fresh_child(&self, block: &Block, arrived_at: Timestamp) -> bool {
+    /// Whether a valid child of `parent` may be prevoted without an earlier prevote quorum. A block with older
+    /// rules is valid but not fresh, because validators may have locked on it before an upgrade. The smallest possible
+    /// time is always plausible, so that a step back of all clocks does not halt the chain.
+    pub(crate) fn is_fresh_child(
+        &self,
+        block: &Block,
+        parent: Option<&Block>,
+        arrived_at: Timestamp,
+    ) -> bool {
+        let header = block.get_header();
+        let tolerance =
+            CLOCK_TOLERANCE + CLOCK_TOLERANCE_PER_ROUND * (header.round - self.get_first_round(parent).0).0;
+        let latest_time = (arrived_at + tolerance).max(get_block_time(parent) + MIN_BLOCK_TIME_STEP);
         block.get_rules_version() == RulesVersion::LATEST
-            && self.is_timely_child(block.get_header(), arrived_at)
-    }
-
-    /// Whether the time of a child of the tip is plausible for a block that arrived at `arrived_at`.
-    /// The smallest possible time always is, so that a step back of all clocks does not halt the chain.
-    fn is_timely_child(&self, header: &Header, arrived_at: Timestamp) -> bool {
-        let tolerance = CLOCK_TOLERANCE + CLOCK_TOLERANCE_PER_ROUND * header.round.0;
-        let latest_time = (arrived_at + tolerance).max(self.get_tip_time() + MIN_BLOCK_TIME_STEP);
-        (arrived_at - tolerance..=latest_time).contains(&header.time)
+            && (arrived_at - tolerance..=latest_time).contains(&header.time)
     }
 
     pub(crate) fn get_tip_time(&self) -> Timestamp {
-        self.get_tip().map_or(Timestamp(0), |tip| tip.get_header().time)
+        get_block_time(self.get_tip())
     }
 
     fn get_reputation<'a>(&self, block: Option<&'a Block>) -> &'a [ReputationEntry] {

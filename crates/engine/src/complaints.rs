@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use jonquil_consensus::compute_penalty_rotations;
 use jonquil_mempool::Mempool;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex};
@@ -23,8 +24,7 @@ const MIN_OMITTED_COUNT: usize = 8;
 const WINDOW_BLOCK_COUNT: usize = 32;
 /// Transactions of a block that are looked up in the mempool.
 const SAMPLE_COUNT: usize = 64;
-/// A first complaint lasts this many rotations, of at least `MIN_ROTATION_HEIGHTS` each.
-const COMPLAINT_ROTATIONS: u64 = 8;
+/// In the duration of a complaint, a rotation counts as at least this many heights.
 const MIN_ROTATION_HEIGHTS: u64 = 100;
 /// The duration doubles if the next complaint follows within this many durations.
 const REPETITION_DURATIONS: u64 = 4;
@@ -104,9 +104,10 @@ impl Sample {
 
 impl Complaints {
     /// `min_age` is that of the mempool's configuration.
-    pub(crate) fn new(validator_count: usize, min_age: Duration, seed: u64) -> Self {
+    pub(crate) fn new(validator_count: usize, height_window: u64, min_age: Duration, seed: u64) -> Self {
         let (delays, partial_blocks, complaints) = Default::default();
-        let base_duration = COMPLAINT_ROTATIONS * MIN_ROTATION_HEIGHTS.max(validator_count as u64);
+        let base_duration =
+            compute_penalty_rotations(height_window) * MIN_ROTATION_HEIGHTS.max(validator_count as u64);
         Self { base_duration, overdue_age: OVERDUE_AGE + min_age, seed, delays, partial_blocks, complaints }
     }
 

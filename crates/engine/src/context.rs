@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{Certificate, Committee, Height, Now, Topology, ValidatorHistory, ValidatorIndex};
+use jonquil_types::{
+    Certificate, Committee, Genesis, Height, Now, Topology, ValidatorHistory, ValidatorIndex,
+};
 
 use crate::metrics::EngineMetrics;
 use crate::peer_table::needs_removed_peers;
@@ -15,6 +17,8 @@ pub(crate) struct Context {
     pub(crate) now: Now,
     pub(crate) config: EngineConfig,
     pub(crate) block_interval: Duration,
+    /// How many heights above the committed one may be in flight.
+    pub(crate) height_window: u64,
     pub(crate) peers: Peers,
     pub(crate) metrics: EngineMetrics,
     pub(crate) actions: Vec<Action>,
@@ -26,22 +30,28 @@ pub(crate) struct Context {
     is_halted: bool,
 }
 
-fn build_peers(table: &PeerTable) -> Peers {
-    Peers::new(table.get_peer_count(), table.get_committee().validators.get_count(), table.get_own_index())
+fn build_peers(table: &PeerTable, height_window: u64) -> Peers {
+    Peers::new(
+        table.get_peer_count(),
+        table.get_committee().validators.get_count(),
+        table.get_own_index(),
+        height_window,
+    )
 }
 
 impl Context {
     pub(crate) fn new(
         config: EngineConfig,
-        block_interval: Duration,
+        genesis: &Genesis,
         peer_table: PeerTable,
         seed: u64,
         now: Now,
     ) -> Self {
         Self {
             now,
-            block_interval,
-            peers: build_peers(&peer_table),
+            block_interval: genesis.block_interval,
+            height_window: genesis.get_height_window(),
+            peers: build_peers(&peer_table, genesis.get_height_window()),
             metrics: EngineMetrics::default(),
             seed,
             topology: Arc::new(Topology::new(&peer_table.get_committee().validators)),
@@ -103,6 +113,12 @@ impl Context {
         self.highest_certificate.as_ref().map_or(Height(0), |certificate| certificate.vote.height)
     }
 
+    /// Returns the height up to which every height provably has a certificate. Above it, a certificate fixes the
+    /// ancestors of its block, but their own certificates may still need this validator's votes.
+    pub(crate) fn get_proven_height(&self) -> Height {
+        (self.get_certified_height() - self.height_window).max(self.get_committee().first_height - 1)
+    }
+
     /// Returns whether `certificate` is a commit certificate above all earlier ones.
     pub(crate) fn record_commit_certificate(&mut self, certificate: &Certificate) -> bool {
         let is_new =
@@ -146,7 +162,8 @@ impl Context {
         let own_key = self.peer_table.get_own_peer().public_key;
         let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
         table.quarantined_peers = self.peer_table.quarantined_peers.clone();
-        let connected_peers = std::mem::replace(&mut self.peers, build_peers(&table)).list_all_connected();
+        let connected_peers =
+            std::mem::replace(&mut self.peers, build_peers(&table, self.height_window)).list_all_connected();
         for peer in connected_peers.into_iter().filter_map(|peer| table.convert_index(&self.peer_table, peer))
         {
             self.peers.set_connected(peer, true, self.now.monotonic);

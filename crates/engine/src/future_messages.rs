@@ -1,4 +1,4 @@
-//! Messages that arrived before their height began, with a quota per sender.
+//! Messages that arrived before their height entered the window, with a quota per sender.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -6,6 +6,8 @@ use jonquil_types::{Height, ValidatorIndex};
 
 use crate::Message;
 
+/// Messages are kept for heights within this many windows of the highest certificate. Sync covers older ones.
+pub(crate) const MAX_DEFERRED_WINDOWS: u64 = 3;
 /// Beyond either limit a sender's oldest message is dropped; certificates and pulls make up for it.
 const MAX_MESSAGES_PER_SENDER: usize = 32;
 const MAX_BYTES_PER_SENDER: usize = 2 << 20;

@@ -20,9 +20,9 @@ pub struct BootState {
     pub history: Arc<ValidatorHistory>,
     /// `None` if the vote log is missing, or damaged before its tail.
     pub signing_state: Option<SigningState>,
-    /// The last two committed blocks in ascending order; fewer only below height 2.
+    /// The last `MAX_HEIGHT_WINDOW` committed blocks in ascending order; fewer only below that height.
     pub recent_blocks: Vec<CertifiedBlock>,
-    /// The bodies stored for the next height.
+    /// The stored bodies that `signing_state` has votes or locks for.
     pub undecided_blocks: Vec<Arc<Block>>,
     /// Empty of transactions, with the replay set of the committed chain.
     pub mempool: Mempool,
@@ -189,10 +189,11 @@ pub enum TransactionSource {
 
 #[derive(Clone, Debug)]
 pub enum ExecutionJob {
-    /// Executes a child of the committed block into an overlay, and answers with `Event::Executed`.
+    /// Executes a child of the committed block or of an overlay into an overlay, and answers with `Event::Executed`.
     Execute(Arc<Block>),
+    /// Drops the overlays of this block and its descendants.
     Discard(BlockId),
-    /// Applies the overlay of this block, which exists, and drops all others.
+    /// Applies the overlay of this block, which exists, and drops all but those of its descendants.
     Commit(CertifiedBlock),
     /// Set while the node is far behind: checkpoints would then take CPU time and disk bandwidth from sync.
     DeferCheckpoints(bool),

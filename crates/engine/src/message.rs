@@ -33,6 +33,8 @@ pub enum Message {
     ValidatorChange(Arc<SignedChange>),
     /// The sender is far behind, and counts as unreachable until its next `Status` or new vote.
     CatchingUp,
+    /// No relay of the sender's group has returned the sender's own vote.
+    RelayFailure,
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates.
@@ -51,8 +53,8 @@ pub struct ChallengeAnswer {
     pub challenge: Hash,
     /// The sender's highest commit certificate.
     pub certificate: Option<Certificate>,
-    /// The newest vote that the sender holds from the challenger.
-    pub vote: Option<SignedVote>,
+    /// The newest vote that the sender holds from the challenger, for each height of the challenger's last window.
+    pub votes: Vec<SignedVote>,
     /// The newest proposal that the sender holds from the challenger.
     pub proposal: Option<SignedProposal>,
 }
@@ -119,8 +121,8 @@ pub struct PagePart {
 pub struct SnapshotManifest {
     pub checkpoint: CertifiedHeader,
     pub chunk_count: u32,
-    /// The first block of the history: the block at height 1, or one that is below the checkpoint and
-    /// at least `MAX_VALIDITY_WINDOW` older.
+    /// The first block of the history: the block at height 1, or one that is at least
+    /// `MAX_VALIDITY_WINDOW` older than the checkpoint and makes the history `MAX_HEIGHT_WINDOW` blocks long.
     pub history_header: Header,
     pub history_certificate: Certificate,
 }

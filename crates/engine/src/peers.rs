@@ -41,7 +41,8 @@ pub(crate) struct Peer {
     last_heard_at: MonotonicTime,
     pub(crate) progress: Progress,
     /// Returned to the peer in its start-up handshake, where they reveal a rollback.
-    pub(crate) newest_vote: Option<SignedVote>,
+    /// It has the newest vote of each height in the window that ends with the highest one.
+    pub(crate) newest_votes: Vec<SignedVote>,
     pub(crate) newest_proposal: Option<SignedProposal>,
     /// For the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
@@ -49,21 +50,22 @@ pub(crate) struct Peer {
     pub(crate) proof_limiter: RateLimiter,
     /// For the requests of blocks for which `has_committed` is true.
     pub(crate) redundant_sync_limiter: RateLimiter,
-    /// When `newest_vote` arrived, if that was during the current connection.
-    voted_at: Option<MonotonicTime>,
+    /// When the highest vote arrived, if during the current connection, and the commit that it implies.
+    voted_at: Option<(MonotonicTime, Height)>,
 }
 
 impl Peer {
-    /// Returns whether the peer has recently voted above `height`, for which it needed that block.
+    /// Returns whether the peer has recently voted a window above `height`, for which it needed that block.
     pub(crate) fn has_committed(&self, height: Height, now: MonotonicTime) -> bool {
-        self.voted_at.is_some_and(|time| now - time < VOTE_EVIDENCE_DURATION)
-            && self.newest_vote.is_some_and(|signed| signed.vote.height > height)
+        self.voted_at
+            .is_some_and(|(time, committed)| now - time < VOTE_EVIDENCE_DURATION && committed >= height)
     }
 }
 
 pub(crate) struct Peers {
     own_index: ValidatorIndex,
     validator_count: usize,
+    height_window: u64,
     peers: Vec<Peer>,
     /// By validator index: connected, recently heard and not catching up. True for this validator.
     reachable: Vec<bool>,
@@ -76,14 +78,19 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(peer_count: usize, validator_count: usize, own_index: ValidatorIndex) -> Self {
+    pub(crate) fn new(
+        peer_count: usize,
+        validator_count: usize,
+        own_index: ValidatorIndex,
+        height_window: u64,
+    ) -> Self {
         let cursor = own_index.to_usize();
         let reachable = (0..peer_count).map(|index| index == cursor).collect();
         let (peers, reachable_count) =
             (vec![Peer::default(); peer_count], usize::from(cursor < validator_count));
         let mut order: Vec<_> = (0..peer_count as u16).map(ValidatorIndex).collect();
         order.sort_by_key(|index| index.0.reverse_bits());
-        Self { own_index, validator_count, peers, reachable, reachable_count, order, cursor }
+        Self { own_index, validator_count, height_window, peers, reachable, reachable_count, order, cursor }
     }
 
     pub(crate) fn get_peer_mut(&mut self, index: ValidatorIndex) -> &mut Peer {
@@ -151,16 +158,28 @@ impl Peers {
 
     /// A new vote shows that its signer is alive, also when a relay delivered it.
     pub(crate) fn record_vote(&mut self, signed: SignedVote, now: MonotonicTime) {
-        let (newest_vote, vote) = (&mut self.get_peer_mut(signed.signer).newest_vote, signed.vote);
-        if newest_vote.is_none_or(|newest| newest.vote.get_position() < vote.get_position()) {
-            *newest_vote = Some(signed);
-            self.get_peer_mut(signed.signer).voted_at = Some(now);
+        let (vote, height_window) = (signed.vote, self.height_window);
+        let votes = &mut self.get_peer_mut(signed.signer).newest_votes;
+        let highest_height = votes.iter().map(|old| old.vote.height).fold(vote.height, Height::max);
+        let is_in_window = |height: Height| height > highest_height - height_window;
+        let supersedes = |old: &SignedVote| {
+            old.vote.height != vote.height || old.vote.get_position() < vote.get_position()
+        };
+        if is_in_window(vote.height) && votes.iter().all(supersedes) {
+            votes.retain(|old| old.vote.height != vote.height && is_in_window(old.vote.height));
+            votes.push(signed);
+            self.get_peer_mut(signed.signer).voted_at = Some((now, highest_height - height_window));
             self.set_catching_up(signed.signer, false, now);
         }
+        // A nil vote is cast only at the signer's next height.
+        let height = if vote.ballot.get_block_id().is_some() {
+            vote.height - (height_window - 1)
+        } else {
+            vote.height
+        };
         let peer = self.get_peer_mut(signed.signer);
-        if vote.height > peer.progress.height {
-            peer.progress =
-                Progress { epoch: peer.progress.epoch, height: vote.height, ..Progress::default() };
+        if height > peer.progress.height {
+            peer.progress = Progress { epoch: peer.progress.epoch, height, ..Progress::default() };
         }
         if vote.height == peer.progress.height {
             peer.progress.round = peer.progress.round.max(vote.round);
@@ -214,8 +233,8 @@ mod tests {
     #[test]
     fn vote_shows_committed_blocks_until_it_is_old_or_the_peer_reconnects() {
         let (mut peers, signer, now) =
-            (Peers::new(2, 2, ValidatorIndex(0)), ValidatorIndex(1), MonotonicTime(0));
-        let vote = Vote { height: Height(5), round: Round(0), ballot: Ballot::Prevote(None) };
+            (Peers::new(2, 2, ValidatorIndex(0), 3), ValidatorIndex(1), MonotonicTime(0));
+        let vote = Vote { height: Height(7), round: Round(0), ballot: Ballot::Prevote(None) };
         let signed = SignedVote { vote, signer, signature: Signature([0; 64]) };
         peers.record_vote(signed, now);
         let peer = peers.get_peer_mut(signer);

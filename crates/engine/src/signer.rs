@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use jonquil_propagation::EncodedAnnouncement;
 use jonquil_types::{
-    Ballot, Block, BlockId, Certificate, ChainId, Committee, Epoch, Height, Proposal, Round, SignedProposal,
-    SignedVote, SigningKey, SigningState, ValidatorHistory, ValidatorIndex, Vote,
+    Ballot, Block, BlockId, ChainId, Committee, Epoch, Height, Lock, Proposal, Round, SignedProposal,
+    SignedVote, SigningKey, SigningState, ValidatorHistory, ValidatorIndex, Vote, replace_vote,
 };
 
 use crate::Action;
@@ -44,15 +44,12 @@ pub(crate) struct Signer {
     is_rollback_logged: bool,
     awaiting_block_log: VecDeque<WaitingWrite>,
     awaiting_vote_log: VecDeque<(u64, SignedMessage)>,
+    /// The block log write that must be durable before `state` is. The state is cumulative, so it never falls.
+    block_log_sequence: u64,
     vote_log_sequence: u64,
     synced_vote_log_sequence: u64,
-    /// The newest durable prevote and precommit.
+    /// The newest durable prevote and precommit of each undecided height.
     released_votes: Vec<SignedVote>,
-}
-
-fn replace_newest_vote(votes: &mut Vec<SignedVote>, signed: SignedVote) {
-    votes.retain(|old| old.vote.ballot.get_kind() != signed.vote.ballot.get_kind());
-    votes.push(signed);
 }
 
 impl Signer {
@@ -74,6 +71,7 @@ impl Signer {
             is_rollback_logged: false,
             awaiting_block_log: VecDeque::new(),
             awaiting_vote_log: VecDeque::new(),
+            block_log_sequence: 0,
             vote_log_sequence: 0,
             synced_vote_log_sequence: 0,
         };
@@ -96,27 +94,37 @@ impl Signer {
         &self.state
     }
 
-    pub(crate) fn get_released_votes(&self, height: Height) -> Vec<SignedVote> {
-        self.released_votes.iter().filter(|signed| signed.vote.height == height).copied().collect()
+    pub(crate) fn get_released_votes(&self) -> &[SignedVote] {
+        &self.released_votes
+    }
+
+    /// `block_log_sequence` is that of the commit record, for which all later messages wait.
+    pub(crate) fn record_commit(&mut self, block: &Block, block_log_sequence: u64) {
+        self.state.record_commit(block.get_height(), block.get_id());
+        self.released_votes.retain(|signed| signed.vote.height > block.get_height());
+        self.block_log_sequence = self.block_log_sequence.max(block_log_sequence);
     }
 
     fn is_new_vote(&self, vote: &Vote) -> bool {
         let is_after = |signed: &SignedVote| vote.get_position() > signed.vote.get_position();
-        vote.height > self.state.vote_bound && self.state.votes.iter().all(is_after)
+        vote.height > self.state.vote_bound.max(self.state.committed_height)
+            && self.state.iter_votes(vote.height).all(is_after)
+    }
+
+    /// A restart executes a locked block again. If that is not deterministic, a second result could be certified in a
+    /// later round.
+    pub(crate) fn can_vote(&self, vote: &Vote) -> bool {
+        let has_other_result = matches!((vote.ballot, self.state.get_lock(vote.height)),
+    (Ballot::Precommit(Some(new)), Some(Lock { decision, .. })) if decision.block_id == new.block_id && *decision != new);
+        !self.is_stopped && self.is_new_vote(vote) && !has_other_result
     }
 
     fn is_new_proposal(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
-        let mut proposals = self.state.proposals.iter().map(|signed| signed.proposal);
-        let same_round_count =
-            proposals.clone().filter(|old| (old.height, old.round) == (height, round)).count();
-        let forbids = |old: Proposal| {
-            old.height > height + 1
-                || old.height == height
-                    && (old.round > round || old.round == round && old.parent_id == parent_id)
-        };
-        height > self.state.proposal_bound
-            && same_round_count < MAX_PROPOSALS_PER_ROUND
-            && !proposals.any(forbids)
+        let mut proposals =
+            self.state.proposals.iter().map(|signed| signed.proposal).filter(|old| old.height == height);
+        height > self.state.proposal_bound.max(self.state.committed_height)
+            && proposals.clone().filter(|old| old.round == round).count() < MAX_PROPOSALS_PER_ROUND
+            && !proposals.any(|old| old.round > round || old.round == round && old.parent_id == parent_id)
     }
 
     pub(crate) fn can_propose(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
@@ -135,8 +143,7 @@ impl Signer {
 
     pub(crate) fn import_vote(&mut self, signed: SignedVote) {
         if self.is_unrecorded_vote(&signed) {
-            replace_newest_vote(&mut self.state.votes, signed);
-            self.state.votes.sort_by_key(|signed| signed.vote.get_position());
+            replace_vote(&mut self.state.votes, signed);
         }
     }
 
@@ -146,24 +153,19 @@ impl Signer {
         signed.signer == self.own_index && self.is_new_proposal(height, round, parent_id)
     }
 
-    /// Does nothing if `vote` could contradict an earlier one.
-    pub(crate) fn sign_vote(&mut self, vote: Vote, lock: Option<Certificate>, block_log_sequence: u64) {
-        if self.is_stopped || !self.is_new_vote(&vote) {
+    /// Does nothing unless `can_vote` holds. A precommit for a block comes with its lock, and with the sequence
+    /// number of the block log write that holds the body.
+    pub(crate) fn sign_vote(&mut self, vote: Vote, lock: Option<(Lock, u64)>) {
+        if !self.can_vote(&vote) {
             return;
         }
-        if let Ballot::Precommit(Some(decision)) = vote.ballot {
-            // A restart executes the locked block again. If that is not deterministic, a second result
-            // could be certified in a later round.
-            let locked = self.state.locked_decision;
-            if locked.is_some_and(|locked| locked.block_id == decision.block_id && locked != decision) {
-                return;
-            }
-            self.state.locked_decision = Some(decision);
+        if let Some((lock, body_sequence)) = lock {
+            self.state.set_lock(lock);
+            self.block_log_sequence = self.block_log_sequence.max(body_sequence);
         }
         let signed = vote.sign_as(self.own_index, &self.key, self.epoch_id);
-        replace_newest_vote(&mut self.state.votes, signed);
-        self.state.lock = lock.or(self.state.lock.take()).filter(|lock| lock.vote.height == vote.height);
-        self.queue_write(block_log_sequence, Some(SignedMessage::Vote(signed)));
+        replace_vote(&mut self.state.votes, signed);
+        self.queue_write(Some(SignedMessage::Vote(signed)));
     }
 
     /// Does nothing unless `can_propose` holds.
@@ -172,42 +174,38 @@ impl Signer {
         proposal: Proposal,
         encoded: EncodedAnnouncement,
         block: Arc<Block>,
-        block_log_sequence: u64,
     ) {
         let Proposal { height, round, parent_id, .. } = proposal;
         if !self.can_propose(height, round, parent_id) {
             return;
         }
         let signed = proposal.sign_as(self.own_index, &self.key, self.epoch_id);
-        let is_superseded =
-            |old: &Proposal| old.height + 1 < height || old.height == height && old.round < round;
-        self.state.proposals.retain(|old| !is_superseded(&old.proposal));
+        self.state.proposals.retain(|old| old.proposal.height != height || old.proposal.round == round);
         self.state.proposals.push(signed);
-        self.queue_write(block_log_sequence, Some(SignedMessage::Proposal(signed, Box::new(encoded), block)));
+        self.queue_write(Some(SignedMessage::Proposal(signed, Box::new(encoded), block)));
     }
 
-    /// Gives up every height at which this key may have signed, given that no quorum of peers knows a
-    /// certificate above `certified_height`. `docs/protocol.md` derives the offsets.
-    pub(crate) fn raise_bounds(&mut self, certified_height: Height) {
-        self.state.vote_bound = self.state.vote_bound.max(certified_height + 2);
-        self.state.proposal_bound = self.state.proposal_bound.max(certified_height + 3);
+    /// Gives up every height up to `bound`, at which this key may have signed.
+    pub(crate) fn raise_bounds(&mut self, bound: Height) {
+        self.state.vote_bound = self.state.vote_bound.max(bound);
+        self.state.proposal_bound = self.state.proposal_bound.max(bound);
         (self.state.is_rolled_back, self.state.bound_epoch) = (false, self.epoch);
         self.is_rollback_logged = false;
-        self.queue_write(0, None);
+        self.queue_write(None);
     }
 
     /// Makes the knowledge of a rollback durable, since the peer that revealed it may not do so again.
     pub(crate) fn record_rollback(&mut self) {
         self.state.is_rolled_back = true;
         if !std::mem::replace(&mut self.is_rollback_logged, true) {
-            self.queue_write(0, None);
+            self.queue_write(None);
         }
     }
 
     /// Whether this key may have voted above `height`.
     pub(crate) fn may_have_voted_above(&self, height: Height) -> bool {
         self.state.is_rolled_back
-            || self.state.vote_bound > height
+            || self.state.vote_bound.max(self.state.committed_height) > height
             || self.state.votes.iter().any(|signed| signed.vote.height > height)
     }
 
@@ -222,10 +220,8 @@ impl Signer {
         self.is_stopped
     }
 
-    fn queue_write(&mut self, block_log_sequence: u64, message: Option<SignedMessage>) {
-        // The state is cumulative, so a write also needs the prerequisites of all earlier ones.
-        let earlier_sequence = self.awaiting_block_log.back().map_or(0, |write| write.block_log_sequence);
-        let block_log_sequence = block_log_sequence.max(earlier_sequence);
+    fn queue_write(&mut self, message: Option<SignedMessage>) {
+        let block_log_sequence = self.block_log_sequence;
         push_bounded(
             &mut self.awaiting_block_log,
             WaitingWrite { block_log_sequence, state: self.state.clone(), message },
@@ -253,7 +249,7 @@ impl Signer {
         let (_, message) =
             self.awaiting_vote_log.pop_front_if(|(sequence, _)| *sequence <= synced_sequence)?;
         if let SignedMessage::Vote(signed) = message {
-            replace_newest_vote(&mut self.released_votes, signed);
+            replace_vote(&mut self.released_votes, signed);
         }
         Some(message)
     }

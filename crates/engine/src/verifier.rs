@@ -5,7 +5,9 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use jonquil_types::limits::{MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW};
+use jonquil_types::limits::{
+    MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW,
+};
 use jonquil_types::{
     Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, SignatureCheck, SignedChange,
     SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex, verify_signatures,
@@ -272,8 +274,9 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             statements.extend(message.get_votes().iter().copied().map(Signed::Vote))
         }
         Message::Certificate(certificate) => certificates.push(certificate),
+        Message::ChallengeAnswer(answer) if answer.votes.len() > MAX_HEIGHT_WINDOW as usize => return None,
         Message::ChallengeAnswer(answer) => {
-            statements.extend(answer.vote.map(Signed::Vote));
+            statements.extend(answer.votes.iter().copied().map(Signed::Vote));
             statements.extend(answer.proposal.map(Signed::Proposal));
             certificates.extend(&answer.certificate);
         }
@@ -293,6 +296,7 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         Message::Status(_)
         | Message::CatchUpRequest(_)
         | Message::CatchingUp
+        | Message::RelayFailure
         | Message::Challenge(_)
         | Message::SyncRequest(_)
         | Message::SyncResponse(_)
@@ -312,15 +316,18 @@ fn check_commit(header: &Header, certificate: &Certificate, history: &ValidatorH
     history.check_epoch_end(header, certificate.get_decision()?.result_hash).ok()
 }
 
-/// A batch has at most a prevote and a precommit of each validator.
+/// A batch has at most a prevote and a precommit of each validator, or of each height in flight.
 fn is_plausible_batch(votes: &[SignedVote], history: &ValidatorHistory) -> bool {
     let committee = votes.first().and_then(|signed| history.get_committee(signed.vote.height));
-    votes.len() <= committee.map_or(0, |committee| 2 * committee.validators.get_count())
+    votes.len()
+        <= committee
+            .map_or(0, |committee| 2 * committee.validators.get_count().max(MAX_HEIGHT_WINDOW as usize))
 }
 
 fn is_consistent_manifest(manifest: &SnapshotManifest) -> bool {
     let (first, last) = (&manifest.history_header, &manifest.checkpoint.header);
-    let covers_window = first.height < last.height && first.time + MAX_VALIDITY_WINDOW <= last.time;
+    let covers_window =
+        first.height + MAX_HEIGHT_WINDOW <= last.height + 1 && first.time + MAX_VALIDITY_WINDOW <= last.time;
     (covers_window || first.height == Height(1))
         && (1..=MAX_CHUNK_COUNT).contains(&manifest.chunk_count)
         && manifest.checkpoint.check_subject().is_ok()

@@ -62,7 +62,7 @@ pub fn run_message(input: &[u8]) -> bool {
         Message::Certificate(certificate) => certificate.verify_quorum(&committee).unwrap(),
         Message::ChallengeAnswer(answer) => {
             answer.certificate.iter().for_each(|certificate| certificate.verify_quorum(&committee).unwrap());
-            checks.extend(answer.vote.map(|vote| vote.build_signature_check(&committee)));
+            checks.extend(answer.votes.iter().map(|vote| vote.build_signature_check(&committee)));
             checks.extend(answer.proposal.map(|proposal| proposal.build_signature_check(&committee)));
         }
         Message::SyncResponse(SyncResponse::Block(certified)) => {

@@ -9,7 +9,7 @@ use crate::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
 use crate::{Context, Membership};
 
 /// How long a relay waits for the other batches of the same tick.
-const COMBINE_DELAY: Duration = Duration::from_millis(4);
+const COMBINE_DELAY: Duration = Duration::from_millis(5);
 /// Limit on a relay's mean rate, just below one message per tick to a full group.
 const MAX_FRAMES_PER_TICK: u32 = 21;
 /// Messages that a relay may send in a burst before `MAX_FRAMES_PER_TICK` applies.
@@ -27,6 +27,9 @@ pub(crate) struct Relay {
     /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
     message_interval: Duration,
     message_limiter: TokenBucket,
+/// The late batches of a tick share one more message, after this interval.
+late_interval: Duration,
+forwarded_at: Option<MonotonicTime>,
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
@@ -38,7 +41,7 @@ impl Relay {
         let recipient_count = topology.get_group(*own_index).len() - 1;
         Self {
             message_interval: tick * recipient_count as u32 / MAX_FRAMES_PER_TICK,
-            message_limiter: TokenBucket::default(),
+            message_limiter: TokenBucket::default(), late_interval: tick * 3 / 4, forwarded_at: None,
             origin_limiters: vec![TokenBucket::default(); topology.get_validator_count()],
             queue: Vec::new(),
             queue_bytes: 0,
@@ -59,7 +62,8 @@ impl Relay {
         self.queue_bytes += size;
         let debt =
             self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
-        self.deadline.get_or_insert(now + debt.min(self.message_interval).max(COMBINE_DELAY));
+        let earliest_time = self.forwarded_at.map_or(now, |time| time + self.late_interval);
+self.deadline.get_or_insert(earliest_time.max(now + debt.min(self.message_interval).max(COMBINE_DELAY)));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
             self.forward_queue(context);
         }
@@ -74,7 +78,7 @@ impl Relay {
 
     fn forward_queue(&mut self, context: &mut Context) {
         let Membership { committee, topology, own_index } = context.membership;
-        (self.queue_bytes, self.deadline) = (0, None);
+        (self.queue_bytes, self.deadline, self.forwarded_at) = (0, None, Some(context.now));
         let checks: Vec<_> = self.queue.iter().map(|batch| batch.build_signature_check(committee)).collect();
         let mut batches = Vec::new();
         for (batch, is_valid) in self.queue.drain(..).zip(verify_signatures(&checks)) {

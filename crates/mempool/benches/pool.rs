@@ -62,7 +62,7 @@ impl Workload {
             max_count: BLOCK_LENGTH,
             max_bytes: usize::MAX,
             max_work: u64::MAX,
-            uncommitted_parent: None,
+            ancestors: &[],
         };
         let transactions = self.mempool.select_transactions(request, NOW);
         assert_eq!(transactions.len(), BLOCK_LENGTH);

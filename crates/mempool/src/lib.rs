@@ -5,6 +5,6 @@
 mod pool;
 
 pub use pool::{
-    AdmissionError, BlockValidityError, FeeJob, FeeReport, FundingList, Inserted, MAX_PREFIX_CANDIDATES,
-    Mempool, MempoolConfig, MissReport, ProposalDraft, SelectionRequest,
+    AdmissionError, BlockValidityError, CheckedBlock, FeeJob, FeeReport, FundingList, Inserted,
+    MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, MissReport, ProposalDraft, SelectionRequest,
 };

@@ -144,6 +144,10 @@ impl BlockKey {
         Some(Self { height: vote.height, block_id: vote.ballot.get_block_id()? })
     }
 
+    pub fn from_parent_of(block: &Block) -> Self {
+        Self { height: block.get_height() - 1, block_id: block.get_header().parent_id }
+    }
+
     pub fn from_block(block: &Block) -> Self {
         Self { height: block.get_height(), block_id: block.get_id() }
     }

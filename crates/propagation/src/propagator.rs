@@ -57,11 +57,12 @@ impl Propagator {
     }
 
     /// Sends the shards now and the fragments behind them. Admits `proposal` and holds its block,
-    /// without a `BlockReady`.
+    /// without a `BlockReady`. `round_offset` counts the failed rounds of its height.
     pub fn send_proposal(
         &mut self,
         proposal: SignedProposal,
         encoded: EncodedAnnouncement,
+        round_offset: Round,
         context: &mut Context,
     ) {
         let now = context.now.monotonic;
@@ -70,7 +71,7 @@ impl Propagator {
         self.insert_block(encoded.block);
         self.admit_proposal(&proposal, context);
         if let Some(held) = self.store.get_held_block(BlockKey::from_proposal(&proposal)) {
-            held.budget = Some(ProposerBudget::new(proposal.proposal.round, now));
+            held.budget = Some(ProposerBudget::new(round_offset, now));
         }
         // A quorum prevoted for a re-proposed block, so it has enough holders.
         let needs_broadcast =

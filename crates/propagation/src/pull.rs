@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{MonotonicTime, Round, ValidatorIndex};
 
 use crate::environment::Environment;
 use crate::{BlockKey, Context, PropagationMessage};
 
 /// A holder takes part in this many pulls for votes. Another vote removes it from its oldest.
-const MAX_PULLS_PER_HOLDER: usize = 4;
+const MAX_PULLS_PER_HOLDER: usize = MAX_HEIGHT_WINDOW as usize;
 /// Votes race with forwarded shards, which normally decode within this time.
 const PULL_DELAY: Duration = Duration::from_millis(30);
 /// Lets other validators vote before the proposer is asked.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{Block, Height, Proposal, Round, SignedProposal};
 
 use crate::BlockKey;
@@ -14,7 +15,7 @@ use crate::serving::HeldBlock;
 /// A backstop behind the engine's own limits. Admitting one more drops the proposal of the lowest round.
 const MAX_PROPOSALS: usize = 64;
 /// Committed heights that are still served. A peer that is further behind uses block sync.
-const SERVED_COMMIT_COUNT: u64 = 4;
+const SERVED_COMMIT_COUNT: u64 = MAX_HEIGHT_WINDOW;
 
 pub(crate) enum BlockState {
     Reconstructing(Box<Reconstruction>),

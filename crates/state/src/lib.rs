@@ -14,6 +14,7 @@ mod execution;
 mod index;
 mod key_order;
 mod leaves;
+mod overlay_tree;
 mod pages;
 mod parallel;
 mod proof;
@@ -26,6 +27,7 @@ mod tree;
 
 pub use builder::{OverlayBuilder, Write};
 pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
+pub use overlay_tree::{OverlayTree, PreparedCommit};
 pub use parallel::start_helper_threads;
 pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};

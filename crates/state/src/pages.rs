@@ -148,6 +148,16 @@ impl RecordArray {
         self.pages[page_index].replace_records(slots.start as usize % PAGE_SLOTS, slots.len(), encoded);
     }
 
+    pub fn truncate_slots(&mut self, slot_count: u32) {
+        self.slot_count = slot_count;
+        self.pages.truncate((slot_count as usize).div_ceil(PAGE_SLOTS));
+        if let Some(page) = self.pages.get_mut(slot_count as usize / PAGE_SLOTS) {
+            let offsets = &mut page.offsets[slot_count as usize % PAGE_SLOTS..];
+            page.bytes.truncate(offsets[0].into());
+            offsets.fill(offsets[0]);
+        }
+    }
+
     pub fn push_encoded(&mut self, encoded: &[u8]) {
         self.set_encoded_run(self.slot_count..self.slot_count + 1, encoded);
     }

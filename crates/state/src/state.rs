@@ -1,5 +1,6 @@
 //! The committed state. [`State::apply_overlay`] is the only operation that changes it.
 
+use std::borrow::Borrow;
 use std::fmt;
 
 use jonquil_types::{BlockId, Certificate, Hash, Height};
@@ -151,10 +152,10 @@ impl State {
     /// result. The caller has verified the signatures. An error leaves the state unchanged.
     pub fn apply_overlay(
         &mut self,
-        overlay: Overlay,
+        overlay: impl Borrow<Overlay>,
         certificate: &Certificate,
     ) -> Result<CommittedOutput, ApplyError> {
-        let Overlay { height, parent_id, parent_root, decision, delta, committed_output } = overlay;
+        let overlay @ &Overlay { height, parent_id, parent_root, decision, .. } = overlay.borrow();
         self.check_parent(height, parent_id)?;
         if parent_root != self.root {
             return Err(ParentMismatch { height, parent_id, state_height: self.height }.into());
@@ -167,9 +168,46 @@ impl State {
         if certified != decision.result_hash {
             return Err(ApplyError::ResultMismatch { height, local: decision.result_hash, certified });
         }
-        self.write_delta(&delta);
-        (self.height, self.block_id) = (height, Some(decision.block_id));
-        Ok(committed_output)
+        self.write_overlay(overlay);
+        Ok(overlay.committed_output.clone())
+    }
+
+    pub(crate) fn write_overlay(&mut self, overlay: &Overlay) {
+        self.write_delta(&overlay.delta);
+        (self.height, self.block_id) = (overlay.height, Some(overlay.get_block_id()));
+    }
+
+    /// Makes this state equal to `base` again, from which `deltas` have led to it, in time proportional to them.
+    pub(crate) fn revert_deltas<'a>(
+        &mut self,
+        deltas: impl DoubleEndedIterator<Item = &'a Delta> + Clone,
+        base: &Self,
+    ) {
+        let Self { records, index: KeyIndex { tables, samples, previous_slots }, tree, .. } = self;
+        let keys = deltas.clone().flat_map(|delta| delta.inserted_keys.iter().chain(&delta.deleted_keys));
+        let list_present_keys = |records: &RecordArray| -> Vec<_> {
+            let slots = keys.clone().map(|(_, slot)| *slot).filter(|slot| *slot < records.get_slot_count());
+            let keys = slots.map(|slot| (records.get_record(slot).key, slot));
+            keys.filter(|(key, _)| !key.is_empty()).map(|(key, slot)| (hash_key(key), slot)).collect()
+        };
+        samples.remove_keys(records, &list_present_keys(records));
+        records.truncate_slots(base.layout.slot_count);
+        for delta in deltas.clone().rev() {
+            tables.update_keys(&delta.inserted_keys, SlotTable::remove_slot);
+            tables.update_keys(&delta.deleted_keys, SlotTable::insert_slot);
+            let changed_slots = delta.leaf_batches.iter().flat_map(|batch| &batch.changed_slots);
+            for &slot in changed_slots.filter(|slot| **slot < base.layout.slot_count) {
+                records.set_encoded_run(slot..slot + 1, base.records.get_encoded(slot));
+            }
+            for link in &delta.links {
+                *previous_slots.get_element_mut(link.next) =
+                    base.index.previous_slots.get_element(link.next).copied().unwrap_or_default();
+            }
+            tree.copy_nodes(&delta.nodes, &base.tree);
+        }
+        samples.insert_keys(records, &list_present_keys(records));
+        (self.height, self.block_id, self.layout, self.root) =
+            (base.height, base.block_id, base.layout, base.root);
     }
 
     fn write_delta(&mut self, delta: &Delta) {

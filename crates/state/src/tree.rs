@@ -208,6 +208,17 @@ impl Tree {
         }
     }
 
+    /// Gives the nodes at the indexes of `levels` their hashes in `source`, and zeros past its end.
+    pub fn copy_nodes(&mut self, levels: &[Vec<Node>], source: &Self) {
+        let read_node = |level, index: u32| {
+            let children = source.get_children(level, index / ARITY).copied().unwrap_or_default();
+            (index, Hash(children.0[(index % ARITY) as usize]))
+        };
+        let read_level =
+            |(level, nodes): (usize, &Vec<Node>)| nodes.iter().map(|node| read_node(level, node.0)).collect();
+        self.write_nodes(&Vec::from_iter(levels.iter().enumerate().map(read_level)));
+    }
+
     /// Copies the nodes at `CHUNK_LEVEL` and above; the lower levels of the copy are empty.
     pub fn clone_upper_levels(&self) -> Self {
         let mut levels = vec![PagedArray::default(); CHUNK_LEVEL];

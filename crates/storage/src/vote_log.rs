@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::SigningState;
+use jonquil_types::{Certificate, Decision, Epoch, Height, Lock, SignedProposal, SignedVote, SigningState};
 
 use crate::disk::{Disk, FileIdentity};
 use crate::error::{IoContext, StorageError, StorageResult};
@@ -35,6 +35,50 @@ pub enum VoteLogContent {
 struct MarkerReference {
     identity: Option<FileIdentity>,
     sequence: u64,
+}
+
+/// A frame of version 1, whose writer voted at a height only after durably committing its parent.
+#[derive(BorshDeserialize)]
+struct SigningStateV1 {
+    votes: Vec<SignedVote>,
+    proposals: Vec<SignedProposal>,
+    lock: Option<Certificate>,
+    locked_decision: Option<Decision>,
+    is_rolled_back: bool,
+    vote_bound: Height,
+    proposal_bound: Height,
+    bound_epoch: Epoch,
+}
+
+impl From<SigningStateV1> for SigningState {
+    fn from(old: SigningStateV1) -> Self {
+        let SigningStateV1 {
+            votes,
+            proposals,
+            lock,
+            locked_decision,
+            is_rolled_back,
+            vote_bound,
+            proposal_bound,
+            bound_epoch,
+        } = old;
+        let committed_height = votes.last().map_or(Height(0), |signed| signed.vote.height - 1);
+        let lock = lock.zip(locked_decision).map(|(certificate, decision)| Lock {
+            certificate,
+            decision,
+            undecided_parent_id: None,
+        });
+        Self {
+            committed_height,
+            votes,
+            proposals,
+            locks: Vec::from_iter(lock),
+            is_rolled_back,
+            vote_bound,
+            proposal_bound,
+            bound_epoch,
+        }
+    }
 }
 
 pub struct VoteLog {
@@ -155,7 +199,7 @@ fn read_last_frame(disk: &dyn Disk) -> StorageResult<(MarkerReference, SigningSt
     }
     // The first frame is created atomically and cannot tear, so a log without a valid frame fails here.
     match reader.get_version() {
-        1 => Ok((MarkerReference::default(), reader.read_value(last_offset)?)),
+        1 => Ok((MarkerReference::default(), reader.read_value::<SigningStateV1>(last_offset)?.into())),
         _ => reader.read_value(last_offset),
     }
 }

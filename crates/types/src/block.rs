@@ -190,6 +190,14 @@ impl Block {
         &self.header
     }
 
+    /// Returns the round in which the next height starts. A block that replaces another after a failed round so
+    /// gives its descendants rounds in which nobody has voted.
+    pub fn get_child_round(&self) -> Round {
+        let is_inherited =
+            self.metadata.validator_change.is_none() && self.get_rules_version() >= RulesVersion::V2;
+        if is_inherited { self.header.round } else { Round(0) }
+    }
+
     pub fn get_metadata(&self) -> &BlockMetadata {
         &self.metadata
     }

@@ -6,9 +6,12 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_HEIGHT_WINDOW;
 use crate::{BlockId, ChainId, Epoch, Hash, Height, ValidatorSet, hash_value};
 
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
+/// About twice the time from a proposal to its commit across the longest links.
+const WINDOW_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -65,6 +68,12 @@ impl Genesis {
         labels
             .try_for_each(|(field, value)| crate::check_label(field, value))
             .map_err(|error| error.to_string())
+    }
+
+    /// Returns how many heights above the committed one may be in flight. It decides validity.
+    pub fn get_height_window(&self) -> u64 {
+        (WINDOW_DURATION.as_micros().div_ceil(self.block_interval.as_micros().max(1)) as u64)
+            .clamp(2, MAX_HEIGHT_WINDOW)
     }
 
     pub fn compute_chain_id(&self) -> ChainId {

@@ -16,6 +16,8 @@ pub const MAX_BLOCK_COST: u32 = 65_536;
 pub const FRAGMENT_TRANSACTIONS: usize = 64;
 /// Size limit of one peer message: a full block with its length prefixes and certificates.
 pub const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (1 << 20);
+/// The most heights that are ever in flight at once.
+pub const MAX_HEIGHT_WINDOW: u64 = 12;
 /// Largest gossip and shard relay group.
 pub const MAX_GROUP_SIZE: usize = 25;
 /// Added and removed keys of one validator set change.

@@ -49,7 +49,7 @@ pub struct EngineStatus {
     pub phase: NodePhase,
     /// Highest committed height.
     pub height: Height,
-    /// Round in progress at the next height.
+    /// The rounds of the next height that have failed.
     pub round: Round,
     /// Highest height at which this validator has sent a vote since it started.
     pub last_vote_height: Height,
@@ -68,7 +68,7 @@ pub struct EngineStatus {
 #[serde(rename_all = "camelCase")]
 pub struct BlockTimeline {
     pub height: Height,
-    /// Round of the commit certificate.
+    /// The rounds of this height that failed.
     pub round: Round,
     pub proposer: ValidatorIndex,
     pub transaction_count: u32,
@@ -103,11 +103,16 @@ pub const BLOCK_STAGES: [(&str, StageAccessor); 9] = [
 
 impl BlockTimeline {
     /// Adds the fields that describe `certified` and its commit to the times of the earlier stages.
-    pub fn with_commit(self, certified: &CertifiedBlock, committed_at: Timestamp) -> Self {
+    pub fn with_commit(
+        self,
+        certified: &CertifiedBlock,
+        first_round: Round,
+        committed_at: Timestamp,
+    ) -> Self {
         let header = certified.block.get_header();
         Self {
             height: header.height,
-            round: certified.certificate.vote.round,
+            round: certified.certificate.vote.round - first_round.0,
             proposer: header.proposer,
             transaction_count: header.transaction_count,
             body_bytes: header.body_bytes,

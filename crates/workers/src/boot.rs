@@ -17,6 +17,7 @@ use jonquil_storage::{
     BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult,
     VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files,
 };
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState, ValidatorHistory,
 };
@@ -28,9 +29,7 @@ use crate::{
 };
 
 /// The length of `BootState::recent_blocks`.
-const RECENT_BLOCK_COUNT: usize = 2;
-/// The locked body and the newest others are loaded; older ones come from peers if they are needed.
-const MAX_UNDECIDED_BLOCKS: usize = 8;
+const RECENT_BLOCK_COUNT: usize = MAX_HEIGHT_WINDOW as usize;
 
 /// Blocks that are read ahead of the replay.
 const READ_AHEAD_BLOCK_COUNT: usize = 4;
@@ -320,14 +319,16 @@ fn read_undecided_blocks(
     cursor: &ChainCursor,
     signing_state: Option<&SigningState>,
 ) -> StorageResult<Vec<Arc<Block>>> {
-    let locked_id = signing_state.and_then(|state| state.lock.as_ref()?.vote.ballot.get_block_id());
+    let Some(SigningState { votes, locks, .. }) = signing_state else { return Ok(Vec::new()) };
+    let votes = votes.iter().map(|signed| signed.vote).chain(locks.iter().map(|lock| lock.certificate.vote));
     let mut stored = block_log.list_undecided_blocks();
-    stored.retain(|(height, _)| *height == cursor.next_height);
-    stored.sort_by_key(|(_, block_id)| Some(*block_id) == locked_id);
+    stored.retain(|(height, block_id)| {
+        *height >= cursor.next_height
+            && votes.clone().any(|vote| vote.ballot.get_block_id() == Some(*block_id))
+    });
     let mut blocks = Vec::new();
-    for (_, block_id) in &stored[stored.len().saturating_sub(MAX_UNDECIDED_BLOCKS)..] {
-        let block = discard_damage(block_log.read_undecided_block(*block_id))?.flatten();
-        blocks.extend(block.filter(|block| cursor.is_next_header(block.get_header())));
+    for (_, block_id) in stored {
+        blocks.extend(discard_damage(block_log.read_undecided_block(block_id))?.flatten());
     }
     Ok(blocks)
 }

@@ -8,7 +8,7 @@ use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
     BlockReader, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult, discard_damage,
 };
-use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
 
 use crate::{SharedState, StorageConfig, WorkerError};
@@ -115,7 +115,7 @@ impl CheckpointWorker {
     /// Finds the newest block below `header` that is a whole validity window older. An unreadable
     /// header counts as too new, which only lengthens the history.
     fn find_history_start(&self, header: &Header) -> StorageResult<Height> {
-        let (mut old_enough, mut too_new) = (self.history_start, header.height);
+        let (mut old_enough, mut too_new) = (self.history_start, header.height + 2 - MAX_HEIGHT_WINDOW);
         while old_enough + 1 < too_new {
             let middle = Height(old_enough.0.midpoint(too_new.0));
             match discard_damage(self.blocks.read_commit(middle))?.flatten() {

@@ -1,20 +1,17 @@
 //! The worker for `Action::Execute`: it owns the overlays and is the only writer of the committed state.
 
-use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
-use jonquil_state::{Application, Overlay, SnapshotChunk, SnapshotRestorer, State, execute_block};
+use jonquil_state::{Application, OverlayTree, SnapshotChunk, SnapshotRestorer, State};
 use jonquil_types::merkle::MerkleTree;
-use jonquil_types::{Block, BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, RulesVersion};
+use jonquil_types::{Block, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, RulesVersion};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::{CheckpointJob, WorkerError};
 
-/// Beyond it the oldest overlay is dropped, and its block is executed again if it commits.
-const MAX_OVERLAYS: usize = 16;
 /// Checkpoints are deferred for at most this many intervals, which bounds the replay of the next start.
 const MAX_DEFERRED_INTERVALS: u64 = 8;
 
@@ -59,8 +56,7 @@ struct Restore {
 
 pub struct ExecutionWorker<A> {
     committed: SharedState,
-    /// Oldest first.
-    overlays: VecDeque<(Overlay, Arc<ExecutionOutput>)>,
+    overlays: OverlayTree,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
     /// Of the state that was last loaded or given to the checkpoint worker.
@@ -92,7 +88,7 @@ impl<A: Application> ExecutionWorker<A> {
             checkpoint_height: committed.state.get_height(),
             defers_checkpoints: false,
             committed: SharedState(Arc::new(RwLock::new(committed))),
-            overlays: VecDeque::new(),
+            overlays: OverlayTree::default(),
             restore: None,
             checkpoint_interval,
             application: PhantomData,
@@ -107,14 +103,11 @@ impl<A: Application> ExecutionWorker<A> {
         let mut outcomes = Vec::new();
         match job {
             ExecutionJob::Execute(block) => {
-                let (overlay, output) = self.take_or_execute(&block)?;
-                if self.overlays.len() == MAX_OVERLAYS {
-                    self.overlays.pop_front();
-                }
-                self.overlays.push_back((overlay, output.clone()));
+                let output =
+                    self.execute_block(&block)?;
                 outcomes.push(ExecutionOutcome::Event(Event::Executed { block_id: block.get_id(), output }));
             }
-            ExecutionJob::Discard(block_id) => drop(self.take_overlay(block_id)),
+            ExecutionJob::Discard(block_id) => self.overlays.discard_block(block_id),
             ExecutionJob::Commit(certified) => {
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
@@ -168,40 +161,30 @@ impl<A: Application> ExecutionWorker<A> {
     /// Fails, leaving the state unchanged, if the local result differs from the certified one.
     pub(crate) fn commit_block(&mut self, certified: CertifiedBlock) -> Result<CommittedBlock, WorkerError> {
         let CertifiedBlock { block, certificate } = certified;
-        let (overlay, output) = self.take_or_execute(&block)?;
-        self.overlays.clear();
+        let output = self.execute_block(&block)?;
+        let commit = self.overlays.prepare_commit::<A>(&block, &self.committed.read_committed().state)?;
         let certified = Arc::new(CertifiedHeader {
             header: block.get_header().clone(),
             result: output.result,
             certificate,
         });
         let mut committed = self.committed.0.write();
-        let receipt_tree = committed.state.apply_overlay(overlay, &certified.certificate)?.receipt_tree;
+        let receipt_tree = commit.apply_to(&mut committed.state, &certified.certificate)?.receipt_tree;
         committed.certified = Some(certified.clone());
         Ok(CommittedBlock { block, certified, output, receipt_tree })
     }
 
-    fn take_overlay(&mut self, block_id: BlockId) -> Option<(Overlay, Arc<ExecutionOutput>)> {
-        let index = self.overlays.iter().position(|(overlay, _)| overlay.get_block_id() == block_id)?;
-        self.overlays.remove(index)
-    }
-
-    fn take_or_execute(&mut self, block: &Block) -> Result<(Overlay, Arc<ExecutionOutput>), WorkerError> {
-        let version = block.get_rules_version();
-        if version > RulesVersion::LATEST {
-            return Err(WorkerError::UnsupportedRules { height: block.get_height(), version });
-        }
-        match self.take_overlay(block.get_id()) {
-            Some(executed) => Ok(executed),
-            None => Ok(execute_block::<A>(&self.committed.read_committed().state, block)?),
-        }
-    }
+fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
+let version = block.get_rules_version();
+if version > RulesVersion::LATEST { return Err(WorkerError::UnsupportedRules { height: block.get_height(), version }); }
+Ok(self.overlays.execute_block::<A>(block, &self.committed.read_committed().state)?)
+}
 
     fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {
         let Restore { manifest, restorer } = self.restore.take().ok_or(WorkerError::NoRestore)?;
         let state = restorer.finish_restore()?;
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
-        self.overlays.clear();
+        self.overlays = OverlayTree::default();
         self.checkpoint_height = state.get_height();
         let restored = CommittedState { state, certified: Some(certified.clone()) };
         // The old state is freed after the lock is released.

@@ -27,7 +27,7 @@ impl LyingEngine {
         draft.metadata.reputation = update_reputation(
             &parent.get_metadata().reputation,
             schedule,
-            draft.position.round,
+            draft.position.round - parent.get_child_round().0,
             draft.metadata.certificate.as_ref(),
             |validator| self.is_honest(validator),
         );

@@ -12,7 +12,7 @@ use jonquil_propagation::{
     Announcement, BlockKey, Context, EncodedAnnouncement, ErasureCode, PropagationAction, PropagationConfig,
     PropagationMessage, Propagator,
 };
-use jonquil_types::{
+use jonquil_types::{Round, 
     Block, BlockMetadata, BlockPosition, Height, Now, Priority, Proposal, SignedProposal, SignedVote,
     Timestamp, Topology, Transaction, ValidatorIndex, ValidityWindow, Vote, encode_value,
 };
@@ -196,7 +196,7 @@ impl LyingEngine {
         let mut reachable = vec![false; self.topology.get_validator_count()];
         recipients.iter().for_each(|recipient| reachable[recipient.to_usize()] = true);
         let mut messages = self.forger.collect_messages(self.now, &reachable, |propagator, context| {
-            propagator.send_proposal(signed, encoded, context);
+            propagator.send_proposal(signed, encoded, Round(0), context);
             // The broadcast is due only once, so it also runs for withheld bodies, toward nobody.
             let reachable = if bodies == Bodies::Broadcast { context.reachable } else { &[] };
             let now = Now { monotonic: context.now.monotonic + FRAGMENT_LEAD, ..context.now };
@@ -252,7 +252,7 @@ impl LyingEngine {
             }
             Message::ChallengeAnswer(answer) => {
                 let mut answer = answer.clone();
-                (answer.vote, answer.proposal) = (None, None);
+                (answer.votes, answer.proposal) = (Vec::new(), None);
                 Message::ChallengeAnswer(answer)
             }
             _ => return Some(event),

@@ -214,8 +214,8 @@ impl LyingEngine {
         match (behavior, vote.ballot) {
             (Behavior::LateRival, Ballot::Precommit(_)) if draft.position.proposer == self.own_index => {}
             (Behavior::OrphanProposal, Ballot::Prevote(_)) => {
-                let (height, round) = (vote.height + 1, Round(0));
-                let proposer = self.engine.get_schedule(height)?.get_proposer(round);
+                let (height, round) = (vote.height + 1, draft.position.round);
+                let proposer = self.engine.get_schedule(height)?.get_proposer(Round(0));
                 (proposer == self.own_index).then_some(())?;
                 let parent_id = BlockId(self.rng.random());
                 draft.position = BlockPosition { height, round, proposer, parent_id, time: self.now.wall };

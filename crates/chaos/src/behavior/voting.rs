@@ -86,7 +86,8 @@ impl LyingEngine {
             (ReplayedVote, Message::ChallengeAnswer(answer)) if answer.certificate.is_some() => {
                 // Conceals a rollback, which the replayed votes reveal after the handshake.
                 let oldest_vote = self.voting.recorded_votes.get(&outgoing.to[0]).and_then(VecDeque::front);
-                (answer.certificate, answer.vote, answer.proposal) = (None, oldest_vote.copied(), None);
+                (answer.certificate, answer.votes, answer.proposal) =
+                    (None, Vec::from_iter(oldest_vote.copied()), None);
                 self.record_fault();
             }
             (_, Message::Votes(votes)) => match votes[..] {

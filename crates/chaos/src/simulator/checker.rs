@@ -38,6 +38,8 @@ pub(super) struct Checker {
     /// By the mesh index of the signer.
     votes: Vec<BTreeMap<VotePosition, Ballot>>,
     proposals: BTreeMap<(ValidatorIndex, Height, Round, BlockId), Proposal>,
+    /// The parent of each block that some node has stored.
+    parent_ids: BTreeMap<BlockId, BlockId>,
     /// The validators that count toward `f`. They may sign anything.
     pub faulty: BTreeSet<ValidatorIndex>,
 }
@@ -55,6 +57,7 @@ impl Checker {
             nonce_expiries: BTreeMap::new(),
             votes: vec![BTreeMap::new(); key_count],
             proposals: BTreeMap::new(),
+            parent_ids: BTreeMap::new(),
             faulty,
         }
     }
@@ -228,6 +231,19 @@ impl Checker {
         Ok(())
     }
 
+    pub fn record_body(&mut self, block: &Block) {
+        self.parent_ids.insert(block.get_id(), block.get_header().parent_id);
+    }
+
+    /// Whether another block has committed in place of an ancestor of `block_id`.
+    fn is_orphaned(&self, height: Height, block_id: BlockId) -> bool {
+        let Some(&parent_id) = self.parent_ids.get(&block_id).filter(|_| height > Height(1)) else {
+            return false;
+        };
+        self.get_block(height - 1)
+            .map_or_else(|| self.is_orphaned(height - 1, parent_id), |it| it.block.get_id() != parent_id)
+    }
+
     fn check_lock(&self, signer: ValidatorIndex, vote: &Vote) -> Checked {
         let Vote { height, round, ballot: Ballot::Prevote(Some(block_id)) } = *vote else { return Ok(()) };
         let earlier_votes =
@@ -236,7 +252,9 @@ impl Checker {
             Ballot::Precommit(Some(decision)) => Some((round, decision.block_id)),
             _ => None,
         });
-        let Some((locked_round, locked_id)) = lock.filter(|(_, locked_id)| *locked_id != block_id) else {
+        let Some((locked_round, locked_id)) =
+            lock.filter(|(_, locked_id)| *locked_id != block_id && !self.is_orphaned(height, *locked_id))
+        else {
             return Ok(());
         };
         let committee =

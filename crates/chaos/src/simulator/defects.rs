@@ -127,7 +127,7 @@ impl DefectiveEngine {
                 self.answer_own_challenge(ChallengeAnswer {
                     challenge,
                     certificate: None,
-                    vote: None,
+                    votes: Vec::new(),
                     proposal: None,
                 });
             }

@@ -147,7 +147,7 @@ impl Simulation<'_> {
             }
             Action::WriteBlockLog { sequence, record } => {
                 match &record {
-                    BlockRecord::Body(_) => {}
+                    BlockRecord::Body(block) => self.checker.record_body(block),
                     BlockRecord::Commit { certified, .. } => {
                         self.checker.check_commit(certified, &self.verifier)?
                     }
@@ -271,12 +271,20 @@ impl Simulation<'_> {
 
     fn check_new_vote(&mut self, node: NodeIndex, signed: &SignedVote) -> Checked {
         let vote = signed.vote;
+        let height_window = self.genesis.get_height_window();
         let durable = &self.get_process_mut(node).durable;
-        let is_logged =
-            durable.signing_state.votes.iter().any(|it| it.vote.get_position() >= vote.get_position());
+        let is_logged = durable.signing_state.committed_height >= vote.height
+            || durable
+                .signing_state
+                .iter_votes(vote.height)
+                .any(|it| it.vote.get_position() >= vote.get_position());
         require!(is_logged, NotDurable, "node {node} sent {vote:?} before the fsync of its vote log");
-        let has_parent = durable.commit_height + 1 >= vote.height;
-        require!(has_parent, NotDurable, "node {node} sent {vote:?} before the fsync of the previous commit");
+        let is_in_window = durable.commit_height + height_window >= vote.height;
+        require!(
+            is_in_window,
+            NotDurable,
+            "node {node} sent {vote:?} before the fsync of the commit below its window"
+        );
         if let Ballot::Precommit(Some(decision)) = vote.ballot {
             let has_body = durable.bodies.contains(&decision.block_id)
                 || durable.commit_height >= vote.height
@@ -291,10 +299,12 @@ impl Simulation<'_> {
         let proposal = signed.proposal;
         self.update_damage(node, proposal.height, false);
         if self.checker.check_proposal(signed)? {
-            let logged = &self.get_process_mut(node).durable.signing_state.proposals;
-            let is_logged = logged
-                .iter()
-                .any(|it| (it.proposal.height, it.proposal.round) >= (proposal.height, proposal.round));
+            let logged = &self.get_process_mut(node).durable.signing_state;
+            let is_logged = logged.committed_height >= proposal.height
+                || logged
+                    .proposals
+                    .iter()
+                    .any(|it| it.proposal.height == proposal.height && it.proposal.round >= proposal.round);
             require!(is_logged, NotDurable, "node {node} sent {proposal:?} before the fsync of its vote log");
         }
         Ok(())

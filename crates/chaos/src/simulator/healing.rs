@@ -24,7 +24,7 @@ const BACKFILL_TIMEOUT: Duration = Duration::from_secs(180);
 const SAFETY_ONLY_DURATION: Duration = Duration::from_secs(6);
 /// By then every healed node has restarted and connected.
 const IMPORT_DELAY: Duration = Duration::from_secs(5);
-/// Heights to commit after the healing. Fewer could all have been voted on before it.
+/// Heights to commit after the healing, beyond the window that may have been voted on before it.
 const REQUIRED_HEIGHT_COUNT: u64 = 5;
 /// The skew that the clocks of the healed quorum keep.
 const MAX_HEALED_SKEW_MICROS: i64 = 500_000;
@@ -133,7 +133,9 @@ impl Simulation<'_> {
         }
         let healed_height = healing.height;
         let target_height = self.clients.get_recovery_height(&self.checker);
-        let target_height = target_height.map(|height| height.max(healed_height + REQUIRED_HEIGHT_COUNT));
+        let target_height = target_height.map(|height| {
+            height.max(healed_height + REQUIRED_HEIGHT_COUNT + self.genesis.get_height_window())
+        });
         let has_recovered = |node: &Node| {
             node.get_running_process().is_some_and(|process| {
                 let height = process.workers.committed_state.read_committed().state.get_height();

@@ -10,6 +10,7 @@ use jonquil_consensus::Rotation;
 use jonquil_engine::EngineConfig;
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::testing::{REGION_NAMES, build_genesis, sign_transaction};
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
     Block, Counters, Genesis, Hash, Height, MonotonicTime, Round, Timestamp, Transaction, TransactionId,
 };
@@ -179,7 +180,7 @@ impl MeasureArguments {
     pub(super) fn build_plan(&self, rng: &mut ChaCha8Rng) -> Plan {
         let count = usize::from(self.validators);
         let validators = build_genesis(self.seed, count, self.block_interval, Hash::default()).validators;
-        let rotation = Rotation::new(&validators);
+        let rotation = Rotation::new(&validators, MAX_HEIGHT_WINDOW);
         let get_proposer = |offset| {
             let height = Height((FIRST_LOADED_HEIGHT + offset) % count as u64);
             rotation.build_schedule(height, &[]).get_proposer(Round(0)).to_usize()

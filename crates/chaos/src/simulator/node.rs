@@ -286,21 +286,21 @@ impl Simulation<'_> {
         } else {
             let has_votes = signing_state.is_some() && stored_vote >= sent_vote;
             require!(has_votes, NotDurable, "node {index} sent {sent_vote:?}, but stored {stored_vote:?}");
+let height_window = self.genesis.get_height_window();
             require!(
-                height + 1 >= vote_height,
+                height + height_window >= vote_height,
                 NotDurable,
                 "node {index} voted at {vote_height}, but starts at {height}"
             );
             // `DurableRecords::bodies` trusts what a start reads, so a later power loss must not remove it.
             // The history of a restore supersedes it, also if the start discarded that unfinished history.
-            // Its last certificate proves only that a quorum has stored the commits below that height.
-            let decided_height = height.max(Height(self.nodes[index].history_height.0.saturating_sub(1)));
-            let locked_id = signing_state.as_ref().and_then(|state| {
-                state.lock.as_ref().filter(|lock| lock.vote.height > decided_height)?;
-                Some(state.locked_decision?.block_id)
-            });
-            let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
-            require!(locked_id.is_none_or(is_stored), NotDurable, "node {index} lost the body {locked_id:?}");
+            // Its last certificate proves only that a quorum has stored the commits a window below that height.
+let decided_height = height.max(self.nodes[index].history_height - height_window);
+let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
+let locks = signing_state.iter().flat_map(|state| &state.locks);
+for locked_id in locks.filter(|lock| lock.get_height() > decided_height).map(|lock| lock.decision.block_id) {
+require!(is_stored(locked_id), NotDurable, "node {index} lost the body {locked_id:?}");
+}
         }
         Ok(())
     }
@@ -332,8 +332,8 @@ impl Simulation<'_> {
         let witness_count = damage.witnesses.as_ref().map(|list| list.iter().filter(is_running).count());
         let is_hidden =
             witness_count.is_some_and(|count| count + validators.get_quorum() <= validators.get_count());
-        // The lost messages may include an early proposal, two heights above the last vote.
-        let is_beyond_loss = height > damage.vote_height + 2;
+        // The lost messages may include an early proposal, a window above the last vote.
+        let is_beyond_loss = height > damage.vote_height + self.genesis.get_height_window();
         if is_hidden && !is_beyond_loss {
             self.checker.faulty.insert(*validator);
         } else if is_beyond_loss && is_vote && damage.has_booted && !self.checker.faulty.contains(validator) {

@@ -1,9 +1,9 @@
 //! Adopts a moved vote log, or rebuilds a lost one from the logs that remain. `journal/lost-vote-logs.md`
 //! has the argument for the rebuild.
 //!
-//! The exporters intersect every quorum. So no certificate exists above their newest height and round,
-//! and their highest lock is for the block that may have committed at that height. If that block changes
-//! the validators, the exporters must also intersect every quorum of the next set.
+//! The exporters intersect every quorum. So at each height above their commits no certificate exists above their
+//! newest round, and their highest lock is for the block that may have committed. If such a block changes the
+//! validators, the exporters must also intersect every quorum of the next set.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -13,8 +13,9 @@ use anyhow::{Context, Result, bail, ensure};
 use jonquil_api::Encoded;
 use jonquil_node::{KEY_FILE_NAME, read_key_file};
 use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, VoteLog, VoteLogContent};
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Ballot, ChainId, ChangeProof, Committee, Height, PublicKey, Round, SigningKey, SigningState,
+    Ballot, ChainId, ChangeProof, Committee, Height, Lock, PublicKey, SigningKey, SigningState,
     ValidatorChange, ValidatorHistory, Vote, read_json_file,
 };
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,8 @@ struct VoteExport {
     public_key: PublicKey,
     signing_state: Encoded<SigningState>,
     validator_changes: Encoded<Vec<ChangeProof>>,
-    /// Of the locked block, unless the exporter has committed that height.
+    /// The change in the block of the lowest lock, unless the exporter has committed that height. No other locked
+    /// block can have one.
     locked_change: Option<ValidatorChange>,
 }
 
@@ -44,14 +46,14 @@ struct VerifiedExport {
 /// Returns the state if it accounts for the newest vote of its key.
 fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
     let VoteLogContent::Intact(state) = content else { return None };
-    let has_passed_bound = state.vote_bound == Height(0)
-        || state.votes.iter().any(|signed| signed.vote.height > state.vote_bound);
+    let has_passed_bound = state.vote_bound == Height(0) || state.committed_height >= state.vote_bound;
     (!state.is_rolled_back && has_passed_bound).then_some(state)
 }
 
 fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Option<ValidatorChange>> {
-    let get_subject = |vote: Vote| Some((vote.height, vote.ballot.get_block_id()?));
-    let Some((height, block_id)) = state.lock.as_ref().and_then(|lock| get_subject(lock.vote)) else {
+    let Some((height, block_id)) =
+        state.locks.first().map(|lock| (lock.get_height(), lock.decision.block_id))
+    else {
         return Ok(None);
     };
     let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES)?;
@@ -72,7 +74,7 @@ pub fn adopt_vote_log(home: &Path, is_json: bool) -> Result<()> {
         ),
     };
     log.append_state(&state)?;
-    let height = state.votes.last().map_or(Height(0), |signed| signed.vote.height);
+    let height = state.votes.last().map_or(state.committed_height, |signed| signed.vote.height);
     let text = format!("adopted the vote log, whose last vote is at height {height}");
     print_output(is_json, &json!({"lastVoteHeight": height}), text)
 }
@@ -103,7 +105,7 @@ fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<VerifiedEx
         .iter()
         .try_for_each(|proof| history.add_proof(proof).map(drop))?;
     let state = export.signing_state.decode_value()?;
-    state.lock.iter().try_for_each(|lock| history.verify_certificate(lock))?;
+    state.locks.iter().try_for_each(|lock| history.verify_certificate(&lock.certificate))?;
     for signed in &state.votes {
         let check = history.get_committee(signed.vote.height).and_then(|it| signed.build_signature_check(it));
         let is_valid = check.is_some_and(|check| check.public_key == export.public_key && check.is_valid());
@@ -124,8 +126,14 @@ fn check_coverage(exports: &[VerifiedExport], committee: &Committee) -> Result<(
     Ok(())
 }
 
-fn get_lock_round(state: &SigningState, height: Height) -> Option<Round> {
-    state.lock.as_ref().filter(|lock| lock.vote.height == height).map(|lock| lock.vote.round)
+/// Takes each lock of `other` above the bound of `state`, unless `state` has one of a later round.
+fn adopt_locks(state: &mut SigningState, other: &SigningState) {
+    for lock in &other.locks {
+        let is_higher = |old: &Lock| old.certificate.vote.round < lock.certificate.vote.round;
+        if lock.get_height() > state.vote_bound && state.get_lock(lock.get_height()).is_none_or(is_higher) {
+            state.set_lock(lock.clone());
+        }
+    }
 }
 
 /// Returns the state, and the first vote that it holds.
@@ -134,40 +142,41 @@ fn derive_state(
     history: &ValidatorHistory,
     key: &SigningKey,
 ) -> Result<(SigningState, Vote)> {
-    let votes = exports.iter().flat_map(|export| &export.state.votes);
-    let (height, round) =
-        votes.map(|signed| (signed.vote.height, signed.vote.round)).max().unwrap_or((Height(1), Round(0)));
-    let committee = history.get_committee(height).context("the validator history has no such height")?;
+    let committed_height =
+        exports.iter().map(|export| export.state.committed_height).max().unwrap_or_default();
+    let (first_height, votes) = (committed_height + 1, exports.iter().flat_map(|export| &export.state.votes));
+    let last_height = votes.clone().map(|signed| signed.vote.height).fold(first_height, Height::max);
+    let committee =
+        history.get_committee(first_height).context("the validator history has no such height")?;
     for later in history.get_committees().iter().filter(|later| later.epoch >= committee.epoch) {
         check_coverage(exports, later)?;
     }
-    let locks = exports.iter().filter_map(|export| Some((get_lock_round(&export.state, height)?, export)));
-    let locked = locks.max_by_key(|(round, _)| *round).map(|(_, export)| export);
-    // The block may have committed without any exporter, and the next set may then have committed others.
-    if let Some(change) = locked.and_then(|export| export.locked_change.as_ref()) {
-        check_coverage(exports, &change.build_next_committee(committee, height)?)?;
-    }
-    // The signer refuses every position before its newest vote.
-    let vote = Vote { height, round: round + 1, ballot: Ballot::Prevote(None) };
+    // The signer refuses every position of a height before its newest vote there.
+    let build_vote = |height| {
+        let rounds =
+            votes.clone().filter(|signed| signed.vote.height == height).map(|signed| signed.vote.round);
+        Vote { height, round: rounds.max().unwrap_or_default() + 1, ballot: Ballot::Prevote(None) }
+    };
     let own_index = committee.validators.find_index(key.get_public_key());
-    let state = SigningState {
-        votes: own_index.map(|index| vote.sign_as(index, key, committee.epoch_id)).into_iter().collect(),
-        lock: locked.and_then(|export| export.state.lock.clone()),
-        locked_decision: locked.and_then(|export| export.state.locked_decision),
-        vote_bound: height - 1,
-        proposal_bound: height + 1,
+    let sign_vote = |height| Some(build_vote(Height(height)).sign_as(own_index?, key, committee.epoch_id));
+    let mut state = SigningState {
+        votes: (first_height.0..=last_height.0).filter_map(sign_vote).collect(),
+        vote_bound: committed_height,
+        proposal_bound: last_height + MAX_HEIGHT_WINDOW,
         // The exports cover this set and all later ones, so the end of the epoch needs no new bounds.
         bound_epoch: committee.epoch,
         ..SigningState::default()
     };
-    Ok((state, vote))
-}
-
-/// Keeps the lock of a rolled-back log if it is at `height`, and no export has one of a later round.
-fn keep_own_lock(state: &mut SigningState, old_state: SigningState, height: Height) {
-    if get_lock_round(&old_state, height) > get_lock_round(state, height) {
-        (state.lock, state.locked_decision) = (old_state.lock, old_state.locked_decision);
+    exports.iter().for_each(|export| adopt_locks(&mut state, &export.state));
+    // A block may have committed without any exporter, and the next set may then have committed others.
+    for (lock, change) in
+        exports.iter().filter_map(|it| it.state.locks.first().zip(it.locked_change.as_ref()))
+    {
+        if state.get_lock(lock.get_height()).is_some_and(|adopted| adopted.decision == lock.decision) {
+            check_coverage(exports, &change.build_next_committee(committee, lock.get_height())?)?;
+        }
     }
+    Ok((state, build_vote(first_height)))
 }
 
 pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) -> Result<()> {
@@ -184,9 +193,9 @@ pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) ->
     let is_own = |export: &VerifiedExport| export.public_key == key.get_public_key();
     ensure!(!exports.iter().any(is_own), "an export of this validator predates the loss of its log");
     let (mut state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
-    keep_own_lock(&mut state, content.into_signing_state().unwrap_or_default(), height);
+    adopt_locks(&mut state, &content.into_signing_state().unwrap_or_default());
     log.append_state(&state)?;
-    let locked_id = state.lock.and_then(|lock| lock.vote.ballot.get_block_id());
+    let locked_id = state.get_lock(height).map(|lock| lock.decision.block_id);
     let lock_text = locked_id.map_or("with no lock".into(), |block_id| format!("locked on block {block_id}"));
     let text = format!("the validator resumes at height {height}, round {round}, {lock_text}");
     print_output(is_json, &json!({"height": height, "round": round, "lockedBlockId": locked_id}), text)
@@ -199,7 +208,7 @@ mod tests {
     use jonquil_types::testing::{
         build_added_validator, build_genesis, certify_empty_block, derive_validator_key, sign_certificate,
     };
-    use jonquil_types::{BlockId, Hash, ValidatorIndex};
+    use jonquil_types::{BlockId, Decision, Hash, Round, ValidatorIndex};
 
     use super::*;
 
@@ -213,7 +222,17 @@ mod tests {
             let build_vote = |round| Vote { height: Height(height), round: Round(round), ballot };
             let state = SigningState {
                 votes: vec![build_vote(vote_round).sign_as(ValidatorIndex(index), &get_key(index), chain_id)],
-                lock: Some(sign_certificate(0, chain_id, build_vote(lock_round), (0..5).map(ValidatorIndex))),
+                committed_height: Height(height) - 1,
+                locks: vec![Lock {
+                    certificate: sign_certificate(
+                        0,
+                        chain_id,
+                        build_vote(lock_round),
+                        (0..5).map(ValidatorIndex),
+                    ),
+                    decision: Decision { block_id: BlockId([index as u8; 32]), result_hash: Hash::default() },
+                    undecided_parent_id: None,
+                }],
                 ..SigningState::default()
             };
             VerifiedExport { public_key: get_key(index).get_public_key(), state, locked_change: None }
@@ -221,11 +240,14 @@ mod tests {
         let exports = [build_export(0, 9, 4, 1), build_export(1, 9, 2, 2), build_export(2, 8, 7, 7)];
         let (state, vote) = derive_state(&exports, &history, &get_key(6)).unwrap();
         assert_eq!((vote.height, vote.round, state.vote_bound), (Height(9), Round(5), Height(8)));
-        assert_eq!((&state.lock, state.votes[0].vote), (&exports[1].state.lock, vote));
+        assert_eq!((&state.locks, state.votes[0].vote), (&exports[1].state.locks, vote));
         for (height, lock_round, expected_round) in [(9, 3, 3), (9, 1, 2), (8, 7, 2)] {
             let mut state = state.clone();
-            keep_own_lock(&mut state, build_export(6, height, lock_round, lock_round).state, vote.height);
-            assert_eq!(get_lock_round(&state, vote.height), Some(Round(expected_round)));
+            adopt_locks(&mut state, &build_export(6, height, lock_round, lock_round).state);
+            assert_eq!(
+                Vec::from_iter(state.locks.iter().map(|lock| lock.certificate.vote.round)),
+                [Round(expected_round)]
+            );
         }
 
         let repeated = [exports[0].clone(), exports[1].clone(), exports[1].clone()];

@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use jonquil_types::{Ballot, Certificate, Height, MonotonicTime, Round, SignedVote, ValidatorIndex};
+use jonquil_types::{Ballot, Certificate, MonotonicTime, Round, SignedVote, ValidatorIndex, Vote};
 
 use super::{Consensus, Parts};
 use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
 use crate::peers::{Peer, RateLimit};
+use crate::pipeline::BlockPipeline;
 use crate::{Message, Progress};
 
 /// Longest silence of a live validator; well below `ConsensusConfig::silence_timeout`.
@@ -32,17 +33,16 @@ pub(super) struct Liveness {
     last_broadcast_at: MonotonicTime,
     last_rebroadcast_at: MonotonicTime,
     last_request_at: MonotonicTime,
-    /// The height and time of the newest own vote, if it went through relays.
-    relayed_vote: Option<(Height, MonotonicTime)>,
     /// The own progress at the last tick. A node that advanced since then needs no help.
     last_progress: Progress,
 }
 
-impl Liveness {
-    /// Returns the time by which `bypass_silent_relays` acts on the newest own vote.
-    pub(super) fn get_relay_deadline(&self) -> Option<MonotonicTime> {
-        self.relayed_vote.map(|(_, sent_at)| sent_at + RELAY_TIMEOUT + TICK_INTERVAL)
-    }
+#[derive(Clone, Copy)]
+pub(super) struct RelayedVote {
+    vote: Vote,
+    sent_at: MonotonicTime,
+    /// Whether a relay of the own group has forwarded it.
+    has_returned: bool,
 }
 
 impl Progress {
@@ -73,7 +73,10 @@ pub(super) fn send_commit_to_next_proposer(
 
 impl Consensus {
     pub(crate) fn get_progress(&self, context: &Context) -> Progress {
-        let (epoch, height) = (context.get_committee().epoch, context.get_certified_height() + 1);
+        let decided_count =
+            self.iter_heights().take_while(|state| state.machine.get_commit_certificate().is_some()).count();
+        let height = (self.current.height + decided_count as u64).max(context.get_proven_height() + 1);
+        let epoch = context.get_committee().epoch;
         let machine = &self.current.machine;
         if height == self.current.height {
             Progress { epoch, height, round: machine.get_round(), valid_round: machine.get_valid_round() }
@@ -88,9 +91,22 @@ impl Consensus {
         let peers = (0..).map(ValidatorIndex).zip(context.peers.get_reachable());
         let is_usable: Vec<_> =
             peers.map(|(peer, reachable)| *reachable && !schedule.is_skipped(peer)).collect();
-        let mut route = self.vote_relay.route_vote(&signed.vote, &is_usable);
+        // Any other vote follows a fault, and goes directly.
+        let is_common_case = signed.vote.ballot.get_block_id().is_some()
+            && (signed.vote.height != self.current.height
+                || signed.vote.round == self.current.machine.get_first_round());
+        let mut route = self.vote_relay.route_vote(&signed.vote, is_common_case, &is_usable);
         self.liveness.last_broadcast_at = now;
-        self.liveness.relayed_vote = (!route.relays.is_empty()).then_some((signed.vote.height, now));
+        let own_group = context.get_topology().get_group(context.get_topology_index());
+        let has_returned = route.relays.contains(&context.get_own_index())
+            || !route.relays.iter().any(|relay| own_group.contains(relay));
+        if let Some(state) = self.get_height_mut(signed.vote.height) {
+            state.relayed_vote = (!route.relays.is_empty()).then_some(RelayedVote {
+                vote: signed.vote,
+                sent_at: now,
+                has_returned,
+            });
+        }
         if route.relays.contains(&context.get_own_index()) {
             self.relay_vote(signed, context);
         }
@@ -110,24 +126,47 @@ impl Consensus {
         }
     }
 
-    /// The relays may have withheld this validator's vote from others, or the others' votes from it.
-    fn bypass_silent_relays(&mut self, progress: Progress, context: &mut Context) {
-        let (now, is_split) = (context.now.monotonic, self.has_split_proposal());
-        let overdue =
-            self.liveness.relayed_vote.take_if(|(_, sent_at)| is_split || now - *sent_at >= RELAY_TIMEOUT);
-        if overdue.is_some_and(|(height, _)| height == progress.height) {
-            context.metrics.vote_relay_fallbacks += 1;
-            self.vote_relay.record_fallback(progress.height);
-            self.resend_own_votes(context.peers.list_connected(), context);
-            let peers = context.peers.select_peers(CATCH_UP_PEER_COUNT, |_| true);
-            context.send_message(peers, Message::CatchUpRequest(progress));
+    pub(super) fn record_returned_vote(&mut self, from: ValidatorIndex, signed: SignedVote) {
+        if let Some(relayed) =
+            self.get_height_mut(signed.vote.height).and_then(|state| state.relayed_vote.as_mut())
+        {
+            relayed.has_returned |= from != signed.signer && relayed.vote == signed.vote;
         }
     }
 
+    pub(crate) fn handle_relay_failure(&mut self, reporter: ValidatorIndex) {
+        self.vote_relay.record_failure(reporter, self.current.height);
+    }
+
+    /// Returns the time by which `bypass_silent_relays` acts on the newest own vote of the next height. While earlier
+    /// heights commit, the relays are not what delays this one.
+    pub(super) fn get_relay_deadline(&self) -> Option<MonotonicTime> {
+        Some(self.current.relayed_vote?.sent_at.max(self.current.started_at) + RELAY_TIMEOUT + TICK_INTERVAL)
+    }
+
+    /// The relays may have withheld this validator's vote from others, or the others' votes from it.
+    fn bypass_silent_relays(&mut self, progress: Progress, context: &mut Context) {
+        let is_due = self.has_split_proposal()
+            || self.get_relay_deadline() <= Some(context.now.monotonic + TICK_INTERVAL);
+        let Some(relayed) =
+            self.current.relayed_vote.take_if(|it| is_due && it.vote.height == progress.height)
+        else {
+            return;
+        };
+        context.metrics.vote_relay_fallbacks += 1;
+        self.resend_own_votes(context.peers.list_connected(), context);
+        if !relayed.has_returned && !self.has_split_proposal() {
+            self.handle_relay_failure(context.get_own_index());
+            context.send_message(context.peers.list_connected(), Message::RelayFailure);
+        }
+        let peers = context.peers.select_peers(CATCH_UP_PEER_COUNT, |_| true);
+        context.send_message(peers, Message::CatchUpRequest(progress));
+    }
+
     pub(crate) fn resend_own_votes(&self, to: Vec<ValidatorIndex>, context: &mut Context) {
-        let votes = self.signer.get_released_votes(self.current.height);
+        let votes = self.signer.get_released_votes();
         if self.current.machine.is_started() && !votes.is_empty() {
-            context.send_message(to, Message::Votes(votes));
+            context.send_message(to, Message::Votes(votes.to_vec()));
         }
     }
 
@@ -149,7 +188,9 @@ impl Consensus {
         self.bypass_silent_relays(progress, context);
         let has_advanced = std::mem::replace(&mut self.liveness.last_progress, progress) != progress;
         if !has_advanced && now - self.liveness.last_request_at >= CATCH_UP_INTERVAL {
-            let is_ahead = |peer: &Peer| peer.progress.is_ahead_of(&progress);
+            let has_gap =
+                progress.height == self.current.height && context.get_certified_height() > progress.height;
+            let is_ahead = |peer: &Peer| has_gap || peer.progress.is_ahead_of(&progress);
             let peers = context.peers.select_peers(CATCH_UP_PEER_COUNT, is_ahead);
             if !peers.is_empty() {
                 self.liveness.last_request_at = now;
@@ -162,6 +203,7 @@ impl Consensus {
         &self,
         from: ValidatorIndex,
         theirs: Progress,
+        pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
         let ours = self.get_progress(context);
@@ -173,7 +215,14 @@ impl Consensus {
             return;
         }
         if ours.height > theirs.height {
-            if let Some(certificate) = context.get_highest_certificate().cloned() {
+            let decided = self.iter_heights().filter_map(|state| state.machine.get_commit_certificate());
+            let missing = decided
+                .chain(pipeline.get_chain().get_certificate(theirs.height))
+                .find(|it| it.vote.height == theirs.height);
+            let highest = context
+                .get_highest_certificate()
+                .filter(|it| missing.is_none() || it.vote.height > theirs.height);
+            for certificate in Vec::from_iter(missing.into_iter().chain(highest).cloned()) {
                 context.send_message(vec![from], Message::Certificate(certificate));
             }
             return;
@@ -222,8 +271,8 @@ impl Consensus {
     }
 
     /// Covers a proposer that skipped the round of the certificate, and so never precommitted in it.
-    pub(super) fn send_valid_certificate_to_proposer(&self, round: Round, parts: &mut Parts) {
-        let proposer = parts.pipeline.get_chain().get_next_schedule().get_proposer(round);
+    pub(super) fn send_valid_certificate_to_proposer(&self, parts: &mut Parts) {
+        let proposer = parts.pipeline.get_chain().get_next_schedule().get_proposer(self.get_round_offset());
         let machine = &self.current.machine;
         let Some(valid_round) = machine.get_valid_round() else { return };
         if machine.iter_precommits(valid_round).all(|signed| signed.signer != proposer) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jonquil_consensus::Step;
 use jonquil_types::{
-    Ballot, BlockId, Certificate, Epoch, Evidence, Height, MonotonicTime, SignedVote, ValidatorIndex,
+    Ballot, BlockId, Certificate, Epoch, Evidence, Height, MonotonicTime, Round, SignedVote, ValidatorIndex,
 };
 
 use super::{Consensus, Parts};
@@ -70,7 +70,10 @@ impl Consensus {
     }
 
     pub(super) fn handle_equivocation(&mut self, evidence: Evidence, context: &mut Context) {
-        if self.current.equivocators.insert(evidence.first.signer) {
+        if self
+            .get_height_mut(evidence.first.vote.height)
+            .is_some_and(|it| it.equivocators.insert(evidence.first.signer))
+        {
             context.metrics.equivocations += 1;
             context.push_action(Action::StoreEvidence(evidence));
         }
@@ -80,13 +83,12 @@ impl Consensus {
     }
 
     /// Validators that show different votes to different peers are exposed by the certificate that they
-    /// complete. `certificate` is of the current height.
+    /// complete.
     pub(super) fn check_certified_votes(&mut self, certificate: &Certificate, context: &mut Context) {
-        for signed in certificate.iter_votes() {
-            if let Some(evidence) = self.current.machine.find_conflict(signed) {
-                self.handle_equivocation(evidence, context);
-            }
-        }
+        let Some(state) = self.get_height_mut(certificate.vote.height) else { return };
+        let conflicts: Vec<_> =
+            certificate.iter_votes().filter_map(|signed| state.machine.find_conflict(signed)).collect();
+        conflicts.into_iter().for_each(|evidence| self.handle_equivocation(evidence, context));
     }
 
     /// `block_id` is an invalid block of the current height. An honest validator checks a block before it
@@ -136,12 +138,17 @@ impl Consensus {
             && header.proposer != context.get_own_index()
             && machine.is_started()
             && machine.get_round() == commit_round;
-        let due_at =
-            self.current.propose_deadline - context.config.consensus.get_timeout(Step::Propose, commit_round);
+        let due_at = match machine.get_round_offset() {
+            Round(0) => self.current.opened_at.max(self.current.parent_arrived_at + context.block_interval),
+            round_offset => {
+                self.current.propose_deadline
+                    - context.config.consensus.get_timeout(Step::Propose, round_offset)
+            }
+        };
         is_observed.then(|| Observation {
             completed_at,
             delay: (header.round == commit_round).then(|| completed_at.monotonic - due_at),
-            work_limit: pipeline.get_budget().get_work_limit(header.round),
+            work_limit: pipeline.get_budget().get_work_limit(header.round - machine.get_first_round().0),
         })
     }
 

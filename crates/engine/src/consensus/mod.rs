@@ -1,10 +1,11 @@
-//! Voting: the round machine of the height in progress, with its proposals, its timeouts and the signer.
+//! Voting: a round machine for each height in the window, with the proposals, the timeouts and the signer.
 
 mod liveness;
 mod misbehavior;
 mod proposals;
 mod proposing;
 mod rollback;
+mod streaming;
 mod timeouts;
 mod voting;
 
@@ -19,7 +20,7 @@ use jonquil_types::{
     SigningState, ValidatorIndex,
 };
 
-use self::liveness::Liveness;
+use self::liveness::{Liveness, RelayedVote};
 use self::misbehavior::Suspicions;
 use crate::Message;
 use crate::complaints::Complaints;
@@ -43,6 +44,9 @@ struct HeightState {
     height: Height,
     machine: RoundMachine,
     inputs: VecDeque<Input>,
+    /// When the height entered the window.
+    opened_at: MonotonicTime,
+    /// When its parent committed.
     started_at: MonotonicTime,
     /// When the parent's proposal arrived. Pacing counts from it.
     parent_arrived_at: MonotonicTime,
@@ -52,15 +56,18 @@ struct HeightState {
     propose_deadline: MonotonicTime,
     /// When this validator next considers proposing.
     proposal_due_at: Option<MonotonicTime>,
-    /// The first block that this validator precommitted: the parent of its early proposal.
-    precommitted_block_id: Option<BlockId>,
+    /// The newest own vote, if it went through relays.
+    relayed_vote: Option<RelayedVote>,
     /// One piece of evidence per validator and height is enough.
     equivocators: BTreeSet<ValidatorIndex>,
 }
 
 pub(crate) struct Consensus {
+    /// The height after the tip, the only one in which rounds can fail.
     current: HeightState,
-    /// The admitted proposals of this height and the next, in order of arrival.
+    /// The other heights of the window, in ascending order.
+    later: VecDeque<HeightState>,
+    /// The admitted proposals of the window, in order of arrival.
     proposals: Vec<SignedProposal>,
     /// An authorized change that the next own block includes.
     pending_change: Option<Arc<SignedChange>>,
@@ -75,22 +82,18 @@ pub(crate) struct Consensus {
 }
 
 impl HeightState {
-    fn new(
-        height: Height,
-        state: &SigningState,
-        parent_arrived_at: MonotonicTime,
-        context: &Context,
-    ) -> Self {
+    fn new(height: Height, context: &Context) -> Self {
         Self {
             height,
-            machine: RoundMachine::new(height, &context.get_committee().validators, state),
+            machine: RoundMachine::new(height, &context.get_committee().validators),
             inputs: VecDeque::new(),
             started_at: context.now.monotonic,
-            parent_arrived_at,
+            opened_at: context.now.monotonic,
+            parent_arrived_at: context.now.monotonic,
             deadlines: BTreeMap::new(),
             propose_deadline: context.now.monotonic,
             proposal_due_at: None,
-            precommitted_block_id: None,
+            relayed_vote: None,
             equivocators: BTreeSet::new(),
         }
     }
@@ -105,8 +108,19 @@ fn build_epoch_components(context: &Context) -> (Complaints, VoteRelay) {
     let (config, validators) = (&context.config, &context.get_committee().validators);
     let (topology, relay_count) = (context.get_topology().clone(), config.consensus.vote_relay_count.into());
     (
-        Complaints::new(validators.get_count(), config.mempool.min_age, context.get_seed()),
-        VoteRelay::new(topology, context.get_topology_index(), relay_count, validators.get_quorum()),
+        Complaints::new(
+            validators.get_count(),
+            context.height_window,
+            config.mempool.min_age,
+            context.get_seed(),
+        ),
+        VoteRelay::new(
+            topology,
+            context.get_topology_index(),
+            relay_count,
+            validators.get_quorum(),
+            context.height_window,
+        ),
     )
 }
 
@@ -115,15 +129,17 @@ impl Consensus {
     pub(crate) fn new(
         key: SigningKey,
         signing_state: Option<SigningState>,
-        height: Height,
+        pipeline: &BlockPipeline,
         context: &Context,
     ) -> Self {
         let signing_state =
             signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });
-        let signer = Signer::new(key, context.get_own_index(), context.get_history(), signing_state);
+        let mut signer = Signer::new(key, context.get_own_index(), context.get_history(), signing_state);
+        pipeline.get_chain().get_tip().inspect(|tip| signer.record_commit(tip, 0));
         let (complaints, vote_relay) = build_epoch_components(context);
         Self {
-            current: HeightState::new(height, signer.get_state(), context.now.monotonic, context),
+            current: HeightState::new(pipeline.get_next_height(), context),
+            later: VecDeque::new(),
             proposals: Vec::new(),
             pending_change: None,
             draft: ProposalDraft::Missing,
@@ -154,28 +170,64 @@ impl Consensus {
         parent_arrived_at: MonotonicTime,
         parts: &mut Parts,
     ) -> Vec<(ValidatorIndex, Message)> {
-        let height = parts.pipeline.get_next_height();
-        self.current = HeightState::new(height, self.signer.get_state(), parent_arrived_at, parts.context);
-        self.resume_height(parts);
+        let (height, commit_sequence) =
+            (parts.pipeline.get_next_height(), parts.pipeline.get_block_log().get_commit_sequence());
+        parts.pipeline.get_chain().get_tip().inspect(|tip| self.signer.record_commit(tip, commit_sequence));
+        let state = self.later.pop_front().unwrap_or_else(|| HeightState::new(height, parts.context));
+        self.current = HeightState { started_at: parts.context.now.monotonic, parent_arrived_at, ..state };
         self.adopt_early_proposals(parts);
+        self.resume_height(parts);
+        parts.pipeline.advance_height(height, parts.mempool, parts.context);
         self.future_messages.take_due_messages(height)
     }
 
-    /// Tells a new machine what is already known about its height.
+    /// Gives the machine of the next height its first round and the own position, and fills the window.
     pub(crate) fn resume_height(&mut self, parts: &mut Parts) {
-        let height = self.current.height;
-        let certificates = self.signer.get_state().lock.iter().chain(parts.context.get_highest_certificate());
-        let certificates = certificates.filter(|certificate| certificate.vote.height == height);
-        self.current.inputs.extend(certificates.cloned().map(Input::Certificate));
-        if parts.pipeline.is_participating(parts.context) {
-            self.current.inputs.extend(self.signer.get_released_votes(height).into_iter().map(Input::Vote));
+        let chain = parts.pipeline.get_chain();
+        let outputs = self
+            .current
+            .machine
+            .resume_voting(chain.get_first_round(chain.get_tip()), self.signer.get_state());
+        outputs.into_iter().for_each(|output| self.handle_output(output, parts));
+        let inputs = self.list_known_inputs(self.current.height, parts);
+        self.current.inputs.extend(inputs);
+        while parts.pipeline.is_participating(parts.context)
+            && self.later.len() + 1 < parts.context.height_window as usize
+        {
+            let last = self.later.back().unwrap_or(&self.current);
+            let (height, round) = (last.height + 1, last.machine.get_round());
+            self.later.push_back(HeightState::new(height, parts.context));
+            for input in
+                std::iter::once(Input::ExpectRound(round)).chain(self.list_known_inputs(height, parts))
+            {
+                self.apply_later_input(height, input, parts);
+            }
         }
     }
 
-    /// Replaces the round machine with one that knows nothing. The height must be decided.
+    /// Returns what a new machine for `height` would not hear of again.
+    fn list_known_inputs(&self, height: Height, parts: &Parts) -> Vec<Input> {
+        let lock = self.signer.get_state().get_lock(height).map(|lock| &lock.certificate);
+        let commit =
+            parts.context.get_highest_certificate().filter(|certificate| certificate.vote.height == height);
+        let is_participating = parts.pipeline.is_participating(parts.context);
+        let votes = self
+            .signer
+            .get_released_votes()
+            .iter()
+            .filter(|signed| is_participating && signed.vote.height == height);
+        lock.into_iter()
+            .chain(commit)
+            .cloned()
+            .map(Input::Certificate)
+            .chain(votes.copied().map(Input::Vote))
+            .collect()
+    }
+
+    /// Replaces the window with one machine that knows nothing. The next height must be decided.
     fn stop_height(&mut self, context: &Context) {
-        self.current =
-            HeightState::new(self.current.height, &SigningState::default(), context.now.monotonic, context);
+        self.current = HeightState::new(self.current.height, context);
+        self.later.clear();
     }
 
     /// Stops all work on the height in progress, which a snapshot skips.
@@ -199,7 +251,7 @@ impl Consensus {
         } else if let Some(message) = self.signer.pop_durable_message() {
             self.send_signed_message(message, parts);
         } else {
-            return false;
+            return self.advance_later_heights(parts);
         }
         true
     }
@@ -221,13 +273,31 @@ impl Consensus {
         self.signer.import_vote(signed);
     }
 
-    /// Whether the block is proposed, locked, valid or decided.
+    /// Whether the block is proposed, locked, valid or decided, or has the newest own vote of its height.
     pub(crate) fn needs_block(&self, key: BlockKey) -> bool {
-        key.height == self.current.height && self.current.machine.needs_block(key.block_id)
+        self.iter_heights().any(|state| state.height == key.height && state.machine.needs_block(key.block_id))
+            || self
+                .signer
+                .get_state()
+                .iter_votes(key.height)
+                .next_back()
+                .is_some_and(|it| BlockKey::from_vote(&it.vote) == Some(key))
             || self.proposals.iter().any(|signed| BlockKey::from_proposal(signed) == key)
     }
 
-    pub(crate) fn get_round(&self) -> Round {
+    fn iter_heights(&self) -> impl Iterator<Item = &HeightState> {
+        std::iter::once(&self.current).chain(&self.later)
+    }
+
+    fn get_height_mut(&mut self, height: Height) -> Option<&mut HeightState> {
+        std::iter::once(&mut self.current).chain(&mut self.later).find(|state| state.height == height)
+    }
+
+    pub(crate) fn get_round_offset(&self) -> Round {
+        self.current.machine.get_round_offset()
+    }
+
+    fn get_round(&self) -> Round {
         self.current.machine.get_round()
     }
 

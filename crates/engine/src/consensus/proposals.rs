@@ -1,31 +1,47 @@
 //! Admits proposals to the pipeline, and drops them with all that they hold when their round ends.
 
+use std::ops::RangeInclusive;
+
 use jonquil_consensus::Input;
 use jonquil_propagation::{BlockKey, PropagationMessage};
 use jonquil_types::{Height, Proposal, Round, SignedProposal, ValidatorIndex};
 
 use super::{Consensus, Parts};
-use crate::context::Context;
+use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::{Message, Misbehavior};
 
 /// An honest proposer signs at most two for one round; further ones are ignored.
 const MAX_PROPOSALS_PER_ROUND: usize = 3;
-/// Messages are kept for heights up to this far above the highest certificate.
-const MAX_FUTURE_HEIGHTS: u64 = 4;
+/// Rounds with admitted proposals at one later height. A proposal for a higher round displaces the lowest.
+const MAX_EARLY_ROUND_COUNT: u32 = 2;
 
 impl Consensus {
-    /// Keeps `message` until `height` begins, unless sync will cover that height or it is implausible.
+    /// Returns whether `height` is above the window. The message is then kept until the window reaches it, unless
+    /// sync will cover that height or it is implausible.
     pub(super) fn defer_message(
         &mut self,
         from: ValidatorIndex,
         height: Height,
-        message: Message,
-        context: &Context,
-    ) {
-        let certified_height = context.get_certified_height();
-        if (certified_height..=certified_height + MAX_FUTURE_HEIGHTS).contains(&height) {
-            self.future_messages.push_message(from, height, message);
+        build_message: impl FnOnce() -> Message,
+        Parts { context, pipeline, .. }: &Parts,
+    ) -> bool {
+        let due_height = context.get_committee().first_height.max(height - (context.height_window - 1));
+        let is_deferred = due_height > pipeline.get_next_height();
+        if is_deferred
+            && height.0.abs_diff(context.get_certified_height().0)
+                <= MAX_DEFERRED_WINDOWS * context.height_window
+        {
+            self.future_messages.push_message(from, due_height, build_message());
         }
+        is_deferred
+    }
+
+    /// Returns the rounds in which an honest validator may now propose or vote for a block at `height`. A later
+    /// height inherits the round in which the block of the next height was built.
+    pub(super) fn get_plausible_rounds(&self, height: Height) -> RangeInclusive<Round> {
+        let machine = &self.current.machine;
+        (if height > self.current.height { machine.get_first_round() } else { machine.get_round() })
+            ..=machine.get_round() + 1
     }
 
     pub(crate) fn handle_propagation_message(
@@ -41,9 +57,8 @@ impl Consensus {
         if let Some(signed) = proposal {
             self.record_proposal(signed, parts);
         }
-        let due_height = parts.context.get_committee().first_height.max(height - 1);
-        if due_height > parts.pipeline.get_next_height() {
-            return self.defer_message(from, due_height, Message::Propagation(message), parts.context);
+        if self.defer_message(from, height, || Message::Propagation(message.clone()), parts) {
+            return;
         }
         if let Some(signed) = proposal.filter(|signed| self.register_proposal(signed, parts)) {
             parts.pipeline.admit_proposal(signed, parts.mempool, parts.context);
@@ -51,21 +66,25 @@ impl Consensus {
         parts.pipeline.handle_propagation_message(from, message, parts.mempool, parts.context);
     }
 
-    /// Accepts a proposal of the elected proposer for this round, the next round or the next height.
-    /// Returns whether it is accepted and new.
+    /// Accepts a proposal of the elected proposer for a plausible round. Returns whether it is accepted and new.
     pub(super) fn register_proposal(&mut self, signed: &SignedProposal, parts: &mut Parts) -> bool {
         let (Proposal { height, round, parent_id, .. }, chain) =
             (signed.proposal, parts.pipeline.get_chain());
         let Some(schedule) = chain.get_schedule(height) else { return false };
         let is_early = height > chain.get_next_height();
-        let is_current =
-            parent_id == chain.get_tip_id() && (self.get_round()..=self.get_round() + 1).contains(&round);
-        let proposals = self.proposals.iter().map(|old| &old.proposal);
-        let mut same_round = proposals.filter(|old| (old.height, old.round) == (height, round));
-        let is_admissible = (if is_early { round == Round(0) } else { is_current })
-            && signed.signer == schedule.get_proposer(round)
+        let round_offset = if is_early { Round(0) } else { round - self.current.machine.get_first_round().0 };
+        let mut same_height =
+            self.proposals.iter().map(|old| &old.proposal).filter(|old| old.height == height);
+        let mut same_round = same_height.clone().filter(|old| old.round == round);
+        let is_admissible = self.get_plausible_rounds(height).contains(&round)
+            && if is_early {
+                same_height.all(|old| old.round < round + MAX_EARLY_ROUND_COUNT)
+            } else {
+                parent_id == chain.get_tip_id()
+            }
+            && signed.signer == schedule.get_proposer(round_offset)
             && same_round.clone().all(|old| *old != signed.proposal)
-            && same_round.clone().count() < MAX_PROPOSALS_PER_ROUND;
+            && same_round.clone().count() < MAX_PROPOSALS_PER_ROUND - usize::from(is_early);
         if !is_admissible || parts.pipeline.is_state_stale() {
             return false;
         }
@@ -74,7 +93,12 @@ impl Consensus {
             parts.context.quarantine_peer(signed.signer, Misbehavior::ConflictingProposals);
         }
         self.proposals.push(*signed);
-        if !is_early {
+        if is_early {
+            self.retain_proposals(
+                |old| old.height != height || old.round + MAX_EARLY_ROUND_COUNT > round,
+                parts,
+            );
+        } else {
             self.report_proposal(signed.proposal);
         }
         true
@@ -84,13 +108,18 @@ impl Consensus {
         self.current.inputs.push_back(Input::Proposal { round, block_id, valid_round });
     }
 
-    /// At the start of a height, keeps the early proposals whose parent won and voids the others.
+    /// At the start of a height, reports its early proposals whose parent won, and voids the others.
     pub(super) fn adopt_early_proposals(&mut self, parts: &mut Parts) {
         let (height, parent_id) = (self.current.height, parts.pipeline.get_chain().get_tip_id());
-        self.retain_proposals(|proposal| proposal.height == height && proposal.parent_id == parent_id, parts);
-        for signed in self.proposals.clone() {
+        let first_round = parts.pipeline.get_chain().get_first_round(parts.pipeline.get_chain().get_tip());
+        self.retain_proposals(
+            |it| {
+                it.height > height || (it.height, it.round, it.parent_id) == (height, first_round, parent_id)
+            },
+            parts,
+        );
+        for signed in self.proposals.clone().into_iter().filter(|signed| signed.proposal.height == height) {
             self.report_proposal(signed.proposal);
-            parts.pipeline.advance_candidate(BlockKey::from_proposal(&signed), parts.mempool, parts.context);
         }
     }
 

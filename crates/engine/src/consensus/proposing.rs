@@ -6,13 +6,18 @@ use jonquil_consensus::Step;
 use jonquil_mempool::{FeeJob, ProposalDraft, SelectionRequest};
 use jonquil_propagation::{BlockKey, EncodedAnnouncement};
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal};
+use jonquil_types::{
+    Block, BlockId, BlockPosition, Height, MonotonicTime, Proposal, Round, SignedProposal, Vote,
+};
 
-use super::{Consensus, Parts};
+use super::{Consensus, HeightState, Parts};
 use crate::Action;
 use crate::chain::MIN_BLOCK_TIME_STEP;
 use crate::context::Context;
 use crate::pipeline::BlockPipeline;
+
+/// A validator verifies gossip eagerly from this many heights before its turn.
+const EAGER_HEIGHT_COUNT: u64 = 2;
 
 /// A proposal that this validator is elected for and has not signed.
 struct ProposalSlot {
@@ -20,15 +25,23 @@ struct ProposalSlot {
     round: Round,
     parent_id: BlockId,
     parent_arrived_at: MonotonicTime,
-    /// The parent of an early proposal.
-    undecided_parent: Option<Arc<Block>>,
+    /// The number of failed rounds at this height.
+    round_offset: Round,
+    /// The undecided ancestors in ascending order.
+    branch: Vec<Arc<Block>>,
+}
+
+impl ProposalSlot {
+    fn get_parent<'a>(&'a self, pipeline: &'a BlockPipeline) -> Option<&'a Block> {
+        self.branch.last().map(Arc::as_ref).or(pipeline.get_chain().get_tip())
+    }
 }
 
 /// One interval after the parent's time, and no later than one interval after the parent's
 /// arrival, so that a false block time cannot delay the proposal.
 fn compute_due_time(slot: &ProposalSlot, Parts { context, pipeline, .. }: &Parts) -> MonotonicTime {
     let latest = slot.parent_arrived_at + context.block_interval;
-    let Some(parent) = slot.undecided_parent.as_deref().or(pipeline.get_chain().get_tip()) else {
+    let Some(parent) = slot.get_parent(pipeline) else {
         return latest;
     };
     latest.min(context.now.monotonic + (parent.get_header().time + context.block_interval - context.now.wall))
@@ -41,15 +54,13 @@ impl Consensus {
         let Some(slot) = self.find_current_slot(parts).or_else(|| self.find_early_slot(parts)) else {
             return false;
         };
-        let valid_certificate =
-            self.current.machine.get_valid_certificate().filter(|_| slot.undecided_parent.is_none());
-        let valid_vote = valid_certificate.map(|certificate| certificate.vote);
+        let valid_vote = self.find_valid_vote(&slot, parts.pipeline);
         let valid_block =
             valid_vote.and_then(|vote| parts.pipeline.get_block(BlockKey::from_vote(&vote)?)).cloned();
         let mut due_at = compute_due_time(&slot, parts);
         if valid_vote.is_some() && valid_block.is_none() {
             // Its prevoters may all have crashed before they stored it, so the fetch may never end.
-            let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round);
+            let timeout = parts.context.config.consensus.get_timeout(Step::Propose, slot.round_offset);
             due_at = due_at.max(self.current.propose_deadline - timeout / 2);
         }
         if due_at > parts.context.now.monotonic {
@@ -69,70 +80,70 @@ impl Consensus {
             valid_round,
             announcement: encoded.get_commitment(),
         };
-        self.signer.sign_proposal(
-            proposal,
-            encoded,
-            block,
-            parts.pipeline.get_block_log().get_commit_sequence(),
-        );
+        self.signer.sign_proposal(proposal, encoded, block);
         true
     }
 
+    /// Returns the subject of the highest prevote quorum at the next height, unless its block descends from a lost one.
+    fn find_valid_vote(&self, slot: &ProposalSlot, pipeline: &BlockPipeline) -> Option<Vote> {
+        let vote = self.current.machine.get_valid_certificate()?.vote;
+        let block = pipeline.get_block(BlockKey::from_vote(&vote)?);
+        let is_orphaned = vote.round < self.current.machine.get_first_round()
+            || block.is_some_and(|it| it.get_header().parent_id != slot.parent_id);
+        (slot.branch.is_empty() && !is_orphaned).then_some(vote)
+    }
+
     pub(crate) fn is_upcoming_proposer(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
-        let slots = [(self.current.height, self.get_round()), (self.current.height + 1, Round(0))];
-        slots.into_iter().any(|(height, round)| {
+        let last_height = self
+            .proposals
+            .iter()
+            .map(|signed| signed.proposal.height)
+            .fold(self.current.height - 1, Height::max);
+        let next_slots = (1..=EAGER_HEIGHT_COUNT).map(|distance| (last_height + distance, Round(0)));
+        // Without a proposal at the next height, its round is likely to fail.
+        let retry_offset = self.get_round_offset() + u32::from(last_height < self.current.height);
+        next_slots.chain([(self.current.height, retry_offset)]).any(|(height, round_offset)| {
             pipeline
                 .get_chain()
                 .get_schedule(height)
-                .is_some_and(|it| it.get_proposer(round) == context.get_own_index())
+                .is_some_and(|it| it.get_proposer(round_offset) == context.get_own_index())
         })
     }
 
-    fn is_open_slot(&self, height: Height, round: Round, parent_id: BlockId, parts: &Parts) -> bool {
-        let schedule = parts.pipeline.get_chain().get_schedule(height);
-        schedule.is_some_and(|schedule| schedule.get_proposer(round) == parts.context.get_own_index())
-            && self.signer.can_propose(height, round, parent_id)
-            && !parts.context.config.is_above_halt_height(height)
+    fn is_open_slot(&self, slot: &ProposalSlot, parts: &Parts) -> bool {
+        let schedule = parts.pipeline.get_chain().get_schedule(slot.height);
+        schedule
+            .is_some_and(|schedule| schedule.get_proposer(slot.round_offset) == parts.context.get_own_index())
+            && self.signer.can_propose(slot.height, slot.round, slot.parent_id)
+            && !parts.context.config.is_above_halt_height(slot.height)
     }
 
     fn find_current_slot(&self, parts: &Parts) -> Option<ProposalSlot> {
-        let machine = &self.current.machine;
-        let (height, round, parent_id) =
-            (self.current.height, machine.get_round(), parts.pipeline.get_chain().get_tip_id());
+        let HeightState { height, ref machine, parent_arrived_at, .. } = self.current;
+        let (round, round_offset, parent_id) =
+            (machine.get_round(), machine.get_round_offset(), parts.pipeline.get_chain().get_tip_id());
+        let slot =
+            ProposalSlot { height, round, parent_id, parent_arrived_at, round_offset, branch: Vec::new() };
         let is_open = machine.is_started()
             && machine.get_step() == Step::Propose
             && machine.get_valid_round() < Some(round)
-            && parts.context.get_certified_height() < height
-            && self.is_open_slot(height, round, parent_id, parts);
-        let parent_arrived_at = self.current.parent_arrived_at;
-        is_open.then_some(ProposalSlot {
-            height,
-            round,
-            parent_id,
-            parent_arrived_at,
-            undecided_parent: None,
-        })
+            && machine.get_commit_certificate().is_none()
+            && self.is_open_slot(&slot, parts);
+        is_open.then_some(slot)
     }
 
     fn find_early_slot(&self, parts: &Parts) -> Option<ProposalSlot> {
-        let parent_id =
-            self.current.precommitted_block_id.filter(|_| parts.context.config.consensus.pipelining)?;
-        let (height, round) = (self.current.height + 1, Round(0));
-        if !self.is_open_slot(height, round, parent_id, parts) {
-            return None;
-        }
-        let parent_key = self.current.get_key(parent_id);
-        // After a change, the next set elects the proposer.
-        let parent =
-            parts.pipeline.get_block(parent_key).filter(|it| it.get_metadata().validator_change.is_none())?;
-        let parent_arrived_at = parts.pipeline.get_arrival_time(parent_key)?;
-        Some(ProposalSlot {
-            height,
-            round,
-            parent_id,
-            parent_arrived_at,
-            undecided_parent: Some(parent.clone()),
-        })
+        let branch = self.list_branch(parts);
+        let parent = branch.last()?;
+        let slot = ProposalSlot {
+            height: parent.get_height() + 1,
+            round: parent.get_child_round(),
+            parent_id: parent.get_id(),
+            parent_arrived_at: parts.pipeline.get_arrival_time(BlockKey::from_block(parent))?,
+            round_offset: Round(0),
+            branch,
+        };
+        self.is_open_slot(&slot, parts).then_some(slot)
     }
 
     /// Returns the block for `slot`, or `None` while the fees of its transactions are being checked.
@@ -148,7 +159,7 @@ impl Consensus {
         }
         // The execution worker may not have applied the tip yet.
         let tip = parts.pipeline.get_chain().clone_tip();
-        let ancestors = tip.into_iter().chain(slot.undecided_parent.clone()).collect();
+        let ancestors = tip.into_iter().chain(slot.branch.clone()).collect();
         self.draft = ProposalDraft::Checking(draft.clone());
         parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft }));
         None
@@ -161,8 +172,7 @@ impl Consensus {
 
     fn build_block(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Block> {
         let Parts { context, pipeline, mempool, .. } = parts;
-        let uncommitted_parent = slot.undecided_parent.as_deref();
-        let parent = uncommitted_parent.or(pipeline.get_chain().get_tip());
+        let parent = slot.get_parent(pipeline);
         let has_complaint = |validator| {
             self.complaints.has_complaint(validator, slot.height) || context.is_quarantined(validator)
         };
@@ -173,9 +183,10 @@ impl Consensus {
         let request = SelectionRequest {
             block_time: time,
             max_count: MAX_BLOCK_TRANSACTIONS,
-            max_work: pipeline.get_budget().get_work_limit(slot.round),
+            max_work: pipeline.get_budget().get_work_limit(slot.round_offset),
             max_bytes: MAX_BLOCK_BYTES,
-            uncommitted_parent,
+            ancestors: &pipeline
+                .list_checked_blocks(BlockKey { height: slot.height - 1, block_id: slot.parent_id }),
         };
         let transactions = mempool.select_transactions(request, context.now);
         let ProposalSlot { height, round, parent_id, .. } = *slot;
@@ -197,6 +208,8 @@ impl Consensus {
         if signed.proposal.valid_round.is_some() {
             self.send_valid_certificate(parts.context.peers.list_connected(), parts.context);
         }
-        parts.pipeline.send_proposal((signed, encoded, block), parts.mempool, parts.context);
+        let round_offset =
+            if signed.proposal.height == self.current.height { self.get_round_offset() } else { Round(0) };
+        parts.pipeline.send_proposal((signed, encoded, block), round_offset, parts.mempool, parts.context);
     }
 }

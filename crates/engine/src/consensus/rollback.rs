@@ -16,21 +16,21 @@ impl Consensus {
 
     pub(crate) fn answer_challenge(&self, from: ValidatorIndex, challenge: Hash, context: &mut Context) {
         // The challenger's bounds assume that whoever voted at `h` answers with a certificate of at
-        // least `h - 1`. A node that has lost data may be unable to, until it has caught up.
-        if self.signer.may_have_voted_above(context.get_certified_height() + 1) {
+        // least `h` less the window. A node that has lost data may be unable to, until it has caught up.
+        if self.signer.may_have_voted_above(context.get_certified_height() + context.height_window) {
             return;
         }
         let peer = context.peers.get_peer_mut(from);
         if peer.certificate_limiter.try_acquire(CERTIFICATE_LIMIT, context.now.monotonic) {
-            let (vote, proposal) = (peer.newest_vote, peer.newest_proposal);
+            let (votes, proposal) = (peer.newest_votes.clone(), peer.newest_proposal);
             let certificate = context.get_highest_certificate().cloned();
-            let answer = ChallengeAnswer { challenge, certificate, vote, proposal };
+            let answer = ChallengeAnswer { challenge, certificate, votes, proposal };
             context.send_message(vec![from], Message::ChallengeAnswer(Box::new(answer)));
         }
     }
 
     pub(crate) fn handle_challenge_answer(&mut self, answer: ChallengeAnswer, parts: &mut Parts) {
-        answer.vote.inspect(|signed| self.check_own_vote(signed, parts));
+        answer.votes.iter().for_each(|signed| self.check_own_vote(signed, parts));
         answer.proposal.inspect(|signed| self.record_proposal(signed, parts));
         if let Some(certificate) = answer.certificate {
             self.handle_certificate(certificate, parts);
@@ -38,10 +38,11 @@ impl Consensus {
     }
 
     /// A quorum has answered, so the highest certificate bounds what a lost log may have held.
+    /// `docs/protocol.md` derives the offset.
     pub(crate) fn finish_handshake(&mut self, context: &mut Context) {
         if self.is_rolled_back() {
             context.metrics.rollbacks_detected += 1;
-            self.signer.raise_bounds(context.get_certified_height());
+            self.signer.raise_bounds(context.get_certified_height() + 2 * context.height_window);
         }
     }
 

@@ -19,8 +19,11 @@ impl Consensus {
     pub(super) fn expire_failed_steps(&mut self, context: &Context) {
         let round = self.get_round();
         let steps = self.current.deadlines.keys().copied();
-        let failed_steps: Vec<_> =
-            steps.filter(|step| round < FIRST_PLAIN_ROUND && self.has_step_failed(*step, context)).collect();
+        let failed_steps: Vec<_> = steps
+            .filter(|step| {
+                self.get_round_offset() < FIRST_PLAIN_ROUND && self.has_step_failed(*step, context)
+            })
+            .collect();
         for step in failed_steps {
             self.current.deadlines.remove(&step);
             self.current.inputs.push_back(Input::Timeout(step, round));
@@ -43,16 +46,18 @@ impl Consensus {
             || step == Step::Prevote && self.has_split_proposal()
     }
 
-    pub(super) fn schedule_timeout(&mut self, step: Step, round: Round, parts: &mut Parts) {
+    pub(super) fn schedule_timeout(&mut self, step: Step, round_offset: Round, parts: &mut Parts) {
         let mut start = parts.context.now.monotonic;
         if step == Step::Propose {
             // The parent's time is not used here, so that a skewed clock cannot shorten the wait.
             start = start.max(self.current.parent_arrived_at + parts.context.block_interval);
-        } else if let Some(deadline) = self.liveness.get_relay_deadline() {
+        } else if let Some(deadline) = self.get_relay_deadline() {
             // Otherwise Byzantine relays could fail a round by withholding honest votes until the timeout.
             start = start.max(deadline);
         }
-        self.current.deadlines.insert(step, start + parts.context.config.consensus.get_timeout(step, round));
+        self.current
+            .deadlines
+            .insert(step, start + parts.context.config.consensus.get_timeout(step, round_offset));
         if step == Step::Propose {
             self.current.propose_deadline = self.current.deadlines[&step];
             self.check_round_timeouts(parts);
@@ -73,10 +78,10 @@ impl Consensus {
         {
             return;
         }
-        let (round, now) = (self.get_round(), context.now.monotonic);
-        let proposer = pipeline.get_chain().get_next_schedule().get_proposer(round);
+        let (round_offset, now) = (self.get_round_offset(), context.now.monotonic);
+        let proposer = pipeline.get_chain().get_next_schedule().get_proposer(round_offset);
         let is_proposer_down =
-            round < FIRST_PLAIN_ROUND && !context.peers.get_reachable()[proposer.to_usize()];
+            round_offset < FIRST_PLAIN_ROUND && !context.peers.get_reachable()[proposer.to_usize()];
         let progress_at = self.iter_round_proposals().next().map(|key| pipeline.get_last_progress(key, now));
         let earliest = self.current.propose_deadline;
         let latest = earliest + context.config.consensus.propose_extension;

@@ -2,56 +2,82 @@
 
 use jonquil_consensus::{BlockStatus, Input, Output};
 use jonquil_propagation::BlockKey;
-use jonquil_types::{Ballot, Certificate, Round, SignedVote, ValidatorIndex, Vote};
+use jonquil_types::{Ballot, Certificate, Decision, Height, Lock, Round, SignedVote, ValidatorIndex, Vote};
 
 use super::{Consensus, Parts};
 use crate::signer::SignedMessage;
 use crate::{Message, Misbehavior};
 
+/// Stores the body, and returns the lock with the sequence number of that write.
+fn prepare_lock(certificate: Certificate, decision: Decision, parts: &mut Parts) -> Option<(Lock, u64)> {
+    let key = BlockKey { height: certificate.vote.height, block_id: decision.block_id };
+    let parent_id = parts.pipeline.get_block(key)?.get_header().parent_id;
+    let undecided_parent_id = (key.height > parts.pipeline.get_next_height()).then_some(parent_id);
+    Some((
+        Lock { certificate, decision, undecided_parent_id },
+        parts.pipeline.store_body(key, parts.context)?,
+    ))
+}
+
 impl Consensus {
     pub(crate) fn handle_votes(&mut self, from: ValidatorIndex, votes: Vec<SignedVote>, parts: &mut Parts) {
         super::misbehavior::check_received_evidence(&votes, parts.context);
-        votes.into_iter().for_each(|signed| self.handle_vote(from, signed, parts));
+        for votes in votes.chunk_by(|left, right| left.vote.height == right.vote.height) {
+            self.handle_height_votes(from, votes, parts);
+        }
     }
 
     pub(crate) fn handle_relay_vote(&mut self, from: ValidatorIndex, signed: SignedVote, parts: &mut Parts) {
         if signed.signer == from && parts.context.is_in_epoch(signed.vote.height) {
             self.relay_vote(signed, parts.context);
         }
-        self.handle_vote(from, signed, parts);
+        self.handle_height_votes(from, &[signed], parts);
     }
 
-    fn handle_vote(&mut self, from: ValidatorIndex, signed: SignedVote, parts: &mut Parts) {
-        let (height, next_height) = (signed.vote.height, parts.pipeline.get_next_height());
+    /// `votes` are of one height.
+    fn handle_height_votes(&mut self, from: ValidatorIndex, votes: &[SignedVote], parts: &mut Parts) {
+        let height = votes[0].vote.height;
         if !parts.context.is_in_epoch(height) {
             return;
         }
-        if signed.signer == parts.context.get_own_index() {
-            self.check_own_vote(&signed, parts);
-        } else {
-            parts.context.peers.record_vote(signed, parts.context.now.monotonic);
+        let is_deferred = self.defer_message(from, height, || Message::Votes(votes.to_vec()), parts);
+        for &signed in votes {
+            if signed.signer == parts.context.get_own_index() {
+                self.check_own_vote(&signed, parts);
+                self.record_returned_vote(from, signed);
+            } else {
+                parts.context.peers.record_vote(signed, parts.context.now.monotonic);
+            }
+            if height < parts.pipeline.get_next_height() {
+                parts.pipeline.add_late_precommit(signed);
+            } else if !is_deferred && !parts.pipeline.is_state_stale() {
+                self.count_vote(from, signed, parts);
+            }
         }
-        if height < next_height {
-            parts.pipeline.add_late_precommit(signed);
-        } else if height > next_height {
-            self.defer_message(from, height, Message::Votes(vec![signed]), parts.context);
-        } else if !parts.pipeline.is_state_stale() {
-            self.count_vote(from, signed, parts);
+    }
+
+    /// Applies `input` if `height` is in the window.
+    fn push_input(&mut self, height: Height, input: Input, parts: &mut Parts) {
+        if height == self.current.height {
+            self.current.inputs.push_back(input)
+        } else {
+            self.apply_later_input(height, input, parts)
         }
     }
 
     fn count_vote(&mut self, from: ValidatorIndex, signed: SignedVote, parts: &mut Parts) {
-        self.current.inputs.push_back(Input::Vote(signed));
-        if (self.get_round()..=self.get_round() + 1).contains(&signed.vote.round) {
+        let height = signed.vote.height;
+        self.push_input(height, Input::Vote(signed), parts);
+        if self.get_plausible_rounds(height).contains(&signed.vote.round) {
             parts.pipeline.add_holder(signed, parts.mempool, parts.context);
         }
         if let Ballot::Prevote(Some(block_id)) = signed.vote.ballot
-            && parts.pipeline.is_invalid_block(self.current.get_key(block_id))
+            && parts.pipeline.is_invalid_block(BlockKey { height, block_id })
         {
             parts.context.quarantine_peer(signed.signer, Misbehavior::InvalidBlockVote);
         }
         // The answer counts against the signer's rate limit, which a relay must not use up.
-        if from == signed.signer {
+        if from == signed.signer && height == self.current.height {
             self.answer_nil_precommit(signed, parts.context);
         }
     }
@@ -60,9 +86,9 @@ impl Consensus {
         let own_vote = certificate.iter_votes().find(|signed| signed.signer == parts.context.get_own_index());
         own_vote.inspect(|signed| self.check_own_vote(signed, parts));
         parts.context.record_commit_certificate(&certificate);
-        if certificate.vote.height == self.current.height && !parts.pipeline.is_state_stale() {
+        if !parts.pipeline.is_state_stale() {
             self.check_certified_votes(&certificate, parts.context);
-            self.current.inputs.push_back(Input::Certificate(certificate));
+            self.push_input(certificate.vote.height, Input::Certificate(certificate), parts);
         }
     }
 
@@ -77,48 +103,68 @@ impl Consensus {
 
     pub(super) fn apply_input(&mut self, input: Input, parts: &mut Parts) {
         for output in self.current.machine.handle_input(input) {
-            match output {
-                Output::RoundStarted(round) => self.handle_round_start(round, parts),
-                Output::ScheduleTimeout(step, round) => self.schedule_timeout(step, round, parts),
-                Output::CastVote { vote, lock } => self.cast_vote(vote, lock, parts),
-                Output::ValidBlock(certificate) => {
-                    parts.pipeline.require_block(&certificate, parts.mempool, parts.context);
-                    self.share_valid_certificate(certificate.vote.round, parts.context);
-                }
-                Output::Decided(certificate) => {
-                    if parts.context.record_commit_certificate(&certificate) {
-                        super::liveness::send_commit_to_next_proposer(&certificate, parts);
-                    }
-                    parts.pipeline.require_block(&certificate, parts.mempool, parts.context);
-                }
-                Output::Equivocation(evidence) => self.handle_equivocation(evidence, parts.context),
-            }
+            self.handle_output(output, parts);
         }
         self.expire_failed_steps(parts.context);
     }
 
-    fn handle_round_start(&mut self, round: Round, parts: &mut Parts) {
-        self.current.deadlines.clear();
-        if round > Round(0) {
-            parts.context.metrics.failed_rounds += 1;
-            let position = (self.current.height, self.get_round());
-            self.retain_proposals(|proposal| (proposal.height, proposal.round) >= position, parts);
-            self.send_valid_certificate_to_proposer(round, parts);
+    /// The machine of a later height is not started, so it reports only certificates and evidence.
+    pub(super) fn apply_later_input(&mut self, height: Height, input: Input, parts: &mut Parts) {
+        let outputs = self.get_height_mut(height).map(|state| state.machine.handle_input(input));
+        outputs.into_iter().flatten().for_each(|output| self.handle_output(output, parts));
+    }
+
+    pub(super) fn handle_output(&mut self, output: Output, parts: &mut Parts) {
+        match output {
+            Output::RoundStarted(round) => self.handle_round_start(round, parts),
+            Output::ScheduleTimeout(step, round) => {
+                self.schedule_timeout(step, round - self.current.machine.get_first_round().0, parts)
+            }
+            Output::CastVote { vote, lock } => _ = self.cast_vote(vote, lock, parts),
+            Output::ValidBlock(certificate) => {
+                parts.pipeline.require_block(&certificate, parts.mempool, parts.context);
+                if certificate.vote.height == self.current.height {
+                    self.share_valid_certificate(certificate.vote.round, parts.context);
+                }
+            }
+            Output::Decided(certificate) => {
+                let has_child =
+                    self.proposals.iter().any(|signed| signed.proposal.height > certificate.vote.height);
+                if parts.context.record_commit_certificate(&certificate) && !has_child {
+                    super::liveness::send_commit_to_next_proposer(&certificate, parts);
+                }
+                parts.pipeline.require_block(&certificate, parts.mempool, parts.context);
+            }
+            Output::Equivocation(evidence) => self.handle_equivocation(evidence, parts.context),
         }
     }
 
-    fn cast_vote(&mut self, vote: Vote, lock: Option<Certificate>, parts: &mut Parts) {
-        if parts.context.config.is_above_halt_height(vote.height) {
-            return;
+    fn handle_round_start(&mut self, round: Round, parts: &mut Parts) {
+        self.current.deadlines.clear();
+        if round > self.current.machine.get_first_round() {
+            parts.context.metrics.failed_rounds += 1;
+            let position = (self.current.height, self.get_round());
+            self.retain_proposals(|proposal| (proposal.height, proposal.round) >= position, parts);
+            self.send_valid_certificate_to_proposer(parts);
         }
-        let mut block_log_sequence = parts.pipeline.get_block_log().get_commit_sequence();
-        if let Ballot::Precommit(Some(decision)) = vote.ballot {
-            let key = self.current.get_key(decision.block_id);
-            let Some(body_sequence) = parts.pipeline.store_body(key, parts.context) else { return };
-            block_log_sequence = block_log_sequence.max(body_sequence);
-            self.current.precommitted_block_id.get_or_insert(decision.block_id);
+    }
+
+    /// `quorum` accompanies a precommit for a block. Returns whether the vote was signed.
+    pub(super) fn cast_vote(&mut self, vote: Vote, quorum: Option<Certificate>, parts: &mut Parts) -> bool {
+        if parts.context.config.is_above_halt_height(vote.height) || !self.signer.can_vote(&vote) {
+            return false;
         }
-        self.signer.sign_vote(vote, lock, block_log_sequence);
+        let lock = match vote.ballot {
+            Ballot::Precommit(Some(decision)) => {
+                let Some(lock) = quorum.and_then(|quorum| prepare_lock(quorum, decision, parts)) else {
+                    return false;
+                };
+                Some(lock)
+            }
+            _ => None,
+        };
+        self.signer.sign_vote(vote, lock);
+        true
     }
 
     pub(super) fn send_signed_message(&mut self, message: SignedMessage, parts: &mut Parts) {
@@ -126,10 +172,10 @@ impl Consensus {
             // Its epoch ended during the fsync.
             SignedMessage::Vote(signed) if !parts.context.is_in_epoch(signed.vote.height) => {}
             SignedMessage::Vote(signed) => {
-                self.last_vote_height = signed.vote.height;
+                self.last_vote_height = self.last_vote_height.max(signed.vote.height);
                 parts.pipeline.record_vote_time(signed.vote, parts.context.now);
                 self.send_own_vote(signed, parts);
-                self.handle_vote(parts.context.get_own_index(), signed, parts);
+                self.handle_height_votes(parts.context.get_own_index(), &[signed], parts);
                 // Only now, so that the prevote's fsync does not queue behind the body on the disk.
                 if let Ballot::Prevote(Some(block_id)) = signed.vote.ballot {
                     parts

@@ -56,7 +56,7 @@ impl Engine {
         now: Now,
     ) -> Self {
         let peer_table = boot.build_peer_table(key.get_public_key());
-        let mut context = Context::new(config, genesis.block_interval, peer_table, seed, now);
+        let mut context = Context::new(config, genesis, peer_table, seed, now);
         let BootState { history, signing_state, recent_blocks, undecided_blocks, mempool } = boot;
         let certificates = (history.get_proofs().iter().map(|proof| &proof.certificate))
             .chain(recent_blocks.iter().map(|certified| &certified.certificate));
@@ -64,7 +64,7 @@ impl Engine {
         let pipeline = BlockPipeline::new(recent_blocks, &context);
         let mut engine = Self {
             ingress: Ingress::new(mempool, key.clone(), &context),
-            consensus: Consensus::new(key, signing_state, pipeline.get_next_height(), &context),
+            consensus: Consensus::new(key, signing_state, &pipeline, &context),
             sync: Sync::new(&context),
             pipeline,
             context,
@@ -145,7 +145,7 @@ impl Engine {
                 pipeline.handle_verified_transactions(block_id, results, ingress.get_mempool_mut(), context)
             }
             Event::CertificateVerified { block_id, is_valid } => {
-                pipeline.finish_validation(block_id, is_valid, context)
+                pipeline.finish_validation(block_id, is_valid, ingress.get_mempool_mut(), context)
             }
             Event::VoteLogSynced(sequence) => consensus.handle_vote_log_sync(sequence),
             Event::BlockLogSynced(sequence) => {
@@ -193,6 +193,7 @@ impl Engine {
                 self.sync.send_requests(&self.pipeline, &mut self.context);
             }
             Message::CatchingUp => context.peers.set_catching_up(from, true, context.now.monotonic),
+            Message::RelayFailure => consensus.handle_relay_failure(from),
             Message::Status(progress) => {
                 context.peers.set_catching_up(from, false, context.now.monotonic);
                 context.peers.get_peer_mut(from).progress = progress;
@@ -201,7 +202,7 @@ impl Engine {
             Message::ValidatorChange(signed) => self.set_pending_change(signed),
             Message::CatchUpRequest(progress) => {
                 if !self.serve_change_proofs(from, progress.epoch) {
-                    self.consensus.answer_catch_up_request(from, progress, &mut self.context);
+                    self.consensus.answer_catch_up_request(from, progress, &self.pipeline, &mut self.context);
                 }
             }
             Message::Challenge(challenge) => consensus.answer_challenge(from, challenge, context),
@@ -360,7 +361,7 @@ impl Engine {
         blocks.find(|block| block.get_id() == block_id)
     }
 
-    /// Returns `None` unless `height` is in progress or the one after it.
+    /// Returns `None` unless `height` is in the window. The schedule takes rounds as offsets.
     pub fn get_schedule(&self, height: Height) -> Option<&Schedule> {
         self.pipeline.get_chain().get_schedule(height)
     }

@@ -9,7 +9,7 @@ use super::Engine;
 use crate::Refusal;
 use crate::block_budget::TYPICAL_WORK;
 use crate::ingress::{Conditions, get_window_duration};
-use crate::sync::{Mode, is_far_behind};
+use crate::sync::is_far_behind;
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
@@ -28,9 +28,9 @@ impl Engine {
             (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
         let has_recent_commit =
             pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
-        if sync.get_mode(pipeline, context) <= Mode::Recovering {
+        if !sync.has_recovered(pipeline) {
             NodePhase::Recovering
-        } else if context.get_certified_height() > height + MAX_ACTIVE_LAG {
+        } else if context.get_proven_height() > height + MAX_ACTIVE_LAG {
             NodePhase::Syncing
         } else if has_recent_commit
             && !context.config.is_above_halt_height(height + 1)
@@ -78,7 +78,7 @@ impl Engine {
         EngineStatus {
             phase: self.get_phase(),
             height: pipeline.get_executed_height(),
-            round: consensus.get_round(),
+            round: consensus.get_round_offset(),
             last_vote_height: consensus.get_last_vote_height(),
             reachable_validator_count: context.peers.get_reachable_count(),
             pending_transaction_count: ingress.get_mempool().get_transaction_count(),

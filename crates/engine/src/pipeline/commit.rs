@@ -38,8 +38,9 @@ impl BlockPipeline {
         self.insert_block(certified.block.clone(), mempool, context);
     }
 
-    pub(crate) fn get_decision_time(&self, height: Height) -> Option<MonotonicTime> {
-        self.decisions.get(&height).map(|decided| decided.decided_at)
+    /// Returns when the first of the heights above the tip was decided.
+    pub(crate) fn get_first_decision_time(&self) -> Option<MonotonicTime> {
+        self.decisions.values().map(|decided| decided.decided_at).min()
     }
 
     pub(crate) fn has_decided_block(&self, height: Height) -> bool {
@@ -50,11 +51,11 @@ impl BlockPipeline {
     pub(crate) fn commit_next_block(&mut self, context: &mut Context) -> Option<Commit> {
         let height = self.get_next_height();
         let DecidedBlock { key, certificate, .. } = self.decisions.get(&height)?;
-        let output = self.candidates.get(key)?.output.clone()?;
+        let (output, local) = self.candidates.get(key)?.output.clone()?;
         if self.block_log.is_congested() || context.config.is_above_halt_height(height) {
             return None;
         }
-        let (local, certified) = (output.result.compute_hash(), certificate.get_decision()?.result_hash);
+        let certified = certificate.get_decision()?.result_hash;
         if local != certified {
             context.halt_node(HaltReason::ResultMismatch { height, local, certified });
             return None;
@@ -63,9 +64,11 @@ impl BlockPipeline {
         let certified = CertifiedBlock { block: candidate.block?, certificate: certificate.clone() };
         let reconstructed_at = candidate.timeline.first_shard_at.and(candidate.completed_at);
         context.push_action(Action::Execute(ExecutionJob::Commit(certified.clone())));
-        context.push_action(Action::RecordTimeline(
-            candidate.timeline.with_commit(&certified, context.now.wall),
-        ));
+        context.push_action(Action::RecordTimeline(candidate.timeline.with_commit(
+            &certified,
+            self.chain.get_first_round(self.chain.get_tip()),
+            context.now.wall,
+        )));
         Some(Commit { certified, output, arrived_at: candidate.arrived_at, reconstructed_at })
     }
 

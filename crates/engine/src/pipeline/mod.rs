@@ -10,10 +10,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use jonquil_consensus::BlockStatus;
+use jonquil_mempool::CheckedBlock;
 use jonquil_propagation::{BlockKey, Propagator};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Counters,
-    ExecutionOutput, Height, MonotonicTime, Now, Round, SignedVote, Vote,
+    ExecutionOutput, Hash, Height, MonotonicTime, Now, Round, SignedVote, Vote,
 };
 
 use self::block_log::BlockLogProgress;
@@ -26,11 +27,15 @@ use crate::context::Context;
 enum Verdict {
     #[default]
     Unchecked,
-    VerifyingCertificate,
+    VerifyingCertificate {
+        fresh_round: Option<Round>,
+    },
     Valid {
         fresh_round: Option<Round>,
     },
     Invalid,
+    /// Another block has committed in place of its parent. Honest validators may have voted for it.
+    Orphaned,
 }
 
 /// An undecided block that a proposal or a certificate names.
@@ -42,12 +47,15 @@ struct Candidate {
     completed_at: Option<Now>,
     timeline: BlockTimeline,
     verdict: Verdict,
+    /// Set once the transactions have passed their check.
+    checked: Option<CheckedBlock>,
     /// The block log write that holds the body.
     body_sequence: Option<u64>,
     has_overlay: bool,
     /// Set by the validation, so a block from sync, which is only executed, has none.
     work: u64,
-    output: Option<Arc<ExecutionOutput>>,
+    /// The output with the hash of its result.
+    output: Option<(Arc<ExecutionOutput>, Hash)>,
 }
 
 struct DecidedBlock {
@@ -79,7 +87,7 @@ impl BlockPipeline {
     pub(crate) fn new(recent_blocks: Vec<CertifiedBlock>, context: &Context) -> Self {
         let mut propagator = build_propagator(context);
         recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
-        let chain = Chain::new(context.get_committee(), recent_blocks);
+        let chain = Chain::new(context.get_committee(), context.height_window, recent_blocks);
         let work_limit = context.config.consensus.block_work_limit.max(context.block_interval * 3 / 4);
         Self {
             executed_height: chain.get_committed_height(),
@@ -150,6 +158,19 @@ impl BlockPipeline {
         self.candidates.get(&key)?.block.as_ref()
     }
 
+    pub(crate) fn get_valid_block(&self, key: BlockKey) -> Option<&Arc<Block>> {
+        self.candidates.get(&key).filter(|it| matches!(it.verdict, Verdict::Valid { .. }))?.block.as_ref()
+    }
+
+    /// Returns the nonces of the valid block of `key` and of its undecided ancestors.
+    pub(crate) fn list_checked_blocks(&self, key: BlockKey) -> Vec<&CheckedBlock> {
+        let get_parent =
+            |child: &&Candidate| self.candidates.get(&BlockKey::from_parent_of(child.block.as_ref()?));
+        std::iter::successors(self.candidates.get(&key), get_parent)
+            .filter_map(|it| it.checked.as_ref())
+            .collect()
+    }
+
     pub(crate) fn iter_undecided_blocks(&self) -> impl Iterator<Item = &Block> {
         self.candidates.values().filter_map(|candidate| candidate.block.as_deref())
     }
@@ -164,11 +185,11 @@ impl BlockPipeline {
         let candidate = self.candidates.get(&key)?;
         match candidate.verdict {
             Verdict::Valid { fresh_round } => {
-                let result_hash = candidate.output.as_ref().map(|output| output.result.compute_hash());
+                let result_hash = candidate.output.as_ref().map(|(_, result_hash)| *result_hash);
                 Some(BlockStatus::Valid { fresh_round, result_hash })
             }
-            Verdict::Invalid => Some(BlockStatus::Invalid),
-            Verdict::Unchecked | Verdict::VerifyingCertificate => None,
+            Verdict::Invalid | Verdict::Orphaned => Some(BlockStatus::Invalid),
+            Verdict::Unchecked | Verdict::VerifyingCertificate { .. } => None,
         }
     }
 

@@ -8,7 +8,7 @@ use jonquil_propagation::{
     Propagator,
 };
 use jonquil_types::{
-    Block, BlockId, Certificate, MonotonicTime, Proposal, SignedProposal, SignedVote, TransactionId,
+    Block, BlockId, Certificate, MonotonicTime, Proposal, Round, SignedProposal, SignedVote, TransactionId,
     ValidatorIndex, VerifiedTransaction,
 };
 
@@ -92,11 +92,14 @@ impl BlockPipeline {
     pub(crate) fn send_proposal(
         &mut self,
         (signed, encoded, block): (SignedProposal, EncodedAnnouncement, Arc<Block>),
+        round_offset: Round,
         mempool: &mut Mempool,
         context: &mut Context,
     ) {
         self.track_proposal(&signed, context);
-        self.call_propagator(mempool, context, |it, context| it.send_proposal(signed, encoded, context));
+        self.call_propagator(mempool, context, |it, context| {
+            it.send_proposal(signed, encoded, round_offset, context)
+        });
         self.attach_block(block, mempool, context);
     }
 
@@ -206,6 +209,7 @@ impl BlockPipeline {
                 context.push_action(Action::Execute(ExecutionJob::Discard(key.block_id)));
             }
         }
+        self.reset_detached_candidates(context);
         discarded_keys
     }
 }

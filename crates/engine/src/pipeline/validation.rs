@@ -4,81 +4,123 @@ use std::sync::Arc;
 
 use jonquil_mempool::Mempool;
 use jonquil_propagation::BlockKey;
-use jonquil_types::{Block, BlockId, ExecutionOutput, Now};
+use jonquil_types::{Block, BlockId, ExecutionOutput, Height, Now};
 
-use super::{BlockPipeline, Verdict};
+use super::{BlockPipeline, Candidate, Verdict};
 use crate::context::Context;
 use crate::{Action, ExecutionJob, HaltReason};
 
 impl BlockPipeline {
-    /// Starts whatever a held block of the next height is ready for, and reports its status again. An early
-    /// block waits for its parent.
-    pub(crate) fn advance_candidate(&mut self, key: BlockKey, mempool: &mut Mempool, context: &mut Context) {
-        if key.height != self.get_next_height() {
-            return;
+    /// Whether the parent of `block` is the tip, or a valid block that may have children in this epoch.
+    fn is_attached(&self, block: &Block) -> bool {
+        let parent_key = BlockKey::from_parent_of(block);
+        if block.get_height() == self.get_next_height() {
+            return parent_key.block_id == self.chain.get_tip_id();
         }
+        self.get_valid_block(parent_key)
+            .is_some_and(|parent| parent.get_metadata().validator_change.is_none())
+    }
+
+    /// Starts whatever the blocks at `height` are ready for, and reports their statuses again.
+    pub(crate) fn advance_height(&mut self, height: Height, mempool: &mut Mempool, context: &mut Context) {
+        let keys: Vec<_> = self.candidates.keys().copied().filter(|key| key.height == height).collect();
+        keys.into_iter().for_each(|key| self.advance_candidate(key, mempool, context));
+    }
+
+    pub(super) fn advance_candidate(&mut self, key: BlockKey, mempool: &mut Mempool, context: &mut Context) {
         self.changed_keys.push_back(key);
         let Some(block) = self.get_block(key).cloned() else { return };
-        match self.decisions.get(&key.height) {
-            None if self.is_participating(context) => self.start_validation(&block, mempool, context),
-            Some(decided) if decided.key == key => {
-                if block.get_header().parent_id != self.chain.get_tip_id() {
-                    return context.halt_node(HaltReason::ConflictingChain { height: key.height });
-                }
-                // A decided block needs no verdict: honest validators have checked it.
-                self.start_execution(key, context);
+        let (is_next, is_attached) = (key.height == self.get_next_height(), self.is_attached(&block));
+        match self.decisions.get(&key.height).map(|decided| decided.key == key) {
+            Some(false) => {}
+            // A decided block needs no verdict: honest validators have checked it.
+            Some(true) if is_next && is_attached => self.start_execution(key, context),
+            Some(true) if is_next => context.halt_node(HaltReason::ConflictingChain { height: key.height }),
+            _ if is_attached && self.is_participating(context) => {
+                self.start_validation(&block, mempool, context)
+            }
+            _ if is_next && !is_attached => {
+                self.candidates.entry(key).or_default().verdict = Verdict::Orphaned
             }
             _ => {}
         }
     }
 
     fn start_validation(&mut self, block: &Block, mempool: &mut Mempool, context: &mut Context) {
-        let (key, block_id) = (BlockKey::from_block(block), block.get_id());
-        let Some(candidate) = self.candidates.get_mut(&key).filter(|it| it.verdict == Verdict::Unchecked)
-        else {
+        let (key, parent_key, metadata) =
+            (BlockKey::from_block(block), BlockKey::from_parent_of(block), block.get_metadata());
+        let candidate = self.candidates.get(&key).filter(|it| it.verdict == Verdict::Unchecked);
+        let (Some(candidate), Some(schedule)) = (candidate, self.chain.get_schedule(key.height)) else {
             return;
         };
-        candidate.verdict = Verdict::VerifyingCertificate;
+        let parent = self.get_block(parent_key).map(Arc::as_ref).or(self.chain.get_tip());
+        let arrival_time = candidate.timeline.first_shard_at.unwrap_or(context.now.wall);
+        let fresh_round =
+            self.chain.is_fresh_child(block, parent, arrival_time).then_some(block.get_header().round);
+        // A change is rare and costs at most one batch of signatures, so it needs no other thread.
+        let is_valid = self.chain.is_valid_child(block, parent, schedule)
+            && metadata
+                .validator_change
+                .as_ref()
+                .is_none_or(|signed| signed.verify_approvals(context.get_committee()).is_ok());
+        let checked =
+            is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
+        let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };
+        let candidate = self.track_candidate(key, context.now);
+        (candidate.verdict, candidate.checked) =
+            (Verdict::VerifyingCertificate { fresh_round }, Some(checked));
         candidate.work =
             block.get_transactions().iter().map(|transaction| mempool.compute_work(transaction)).sum();
-        // A change is rare and costs at most one batch of signatures, so it needs no other thread.
-        let change = block.get_metadata().validator_change.as_ref();
-        if !self.chain.is_valid_child(block)
-            || mempool.check_block(block).is_err()
-            || change.is_some_and(|signed| signed.verify_approvals(context.get_committee()).is_err())
-        {
-            return self.reject_candidate(key, context);
-        }
-        match block.get_metadata().certificate.clone() {
+        match &metadata.certificate {
             // The usual case, which saves the prevote two hand-offs between threads.
-            Some(certificate) if self.chain.has_all_signatures(&certificate) => {
+            Some(certificate) if self.chain.has_all_signatures(certificate) => {
                 let is_valid = certificate.check_signers(context.get_committee()).is_ok();
-                self.finish_validation(block_id, is_valid, context);
+                self.finish_validation(key.block_id, is_valid, mempool, context);
             }
-            Some(certificate) => context.push_action(Action::VerifyCertificate { block_id, certificate }),
-            None => self.finish_validation(block_id, true, context),
+            Some(certificate) => context.push_action(Action::VerifyCertificate {
+                block_id: key.block_id,
+                certificate: certificate.clone(),
+            }),
+            None => self.finish_validation(key.block_id, true, mempool, context),
         }
+    }
+
+    fn find_complete_candidate(&mut self, block_id: BlockId) -> Option<(&BlockKey, &mut Candidate)> {
+        self.candidates
+            .iter_mut()
+            .find(|(key, candidate)| key.block_id == block_id && candidate.block.is_some())
     }
 
     pub(crate) fn finish_validation(
         &mut self,
         block_id: BlockId,
         is_certificate_valid: bool,
+        mempool: &mut Mempool,
         context: &mut Context,
     ) {
-        let key = BlockKey { height: self.get_next_height(), block_id };
-        let Some(candidate) = self.candidates.get_mut(&key) else { return };
-        let (Verdict::VerifyingCertificate, Some(block)) = (candidate.verdict, &candidate.block) else {
-            return;
-        };
+        let Some((&key, candidate)) = self.find_complete_candidate(block_id) else { return };
+        let Verdict::VerifyingCertificate { fresh_round } = candidate.verdict else { return };
         if !is_certificate_valid {
             return self.reject_candidate(key, context);
         }
-        let arrival_time = candidate.timeline.first_shard_at.unwrap_or(context.now.wall);
-        let is_fresh = self.chain.is_fresh_child(block, arrival_time);
-        candidate.verdict = Verdict::Valid { fresh_round: is_fresh.then_some(block.get_header().round) };
+        candidate.verdict = Verdict::Valid { fresh_round };
         self.changed_keys.push_back(key);
         self.start_execution(key, context);
+        self.advance_height(key.height + 1, mempool, context);
+    }
+
+    /// Takes the verdict from each block that has lost its parent. The worker has dropped its overlay with the parent's.
+    pub(super) fn reset_detached_candidates(&mut self, context: &mut Context) {
+        for key in Vec::from_iter(self.candidates.keys().copied()) {
+            if self.get_block(key).is_some_and(|block| !self.is_attached(block))
+                && let Some(candidate) =
+                    self.candidates.get_mut(&key).filter(|it| it.verdict != Verdict::Invalid)
+                && candidate.checked.take().is_some()
+            {
+                context.metrics.discarded_overlays += u64::from(std::mem::take(&mut candidate.has_overlay));
+                (candidate.verdict, candidate.output) = (Verdict::Unchecked, None);
+            }
+        }
     }
 
     pub(super) fn reject_candidate(&mut self, key: BlockKey, context: &mut Context) {
@@ -100,13 +142,14 @@ impl BlockPipeline {
     }
 
     pub(crate) fn handle_execution(&mut self, block_id: BlockId, output: Arc<ExecutionOutput>, now: Now) {
-        let key = BlockKey { height: self.get_next_height(), block_id };
         self.budget.end_job(now.monotonic);
-        self.budget.record_block(self.candidates.get(&key).map_or(0, |candidate| candidate.work));
-        if let Some(candidate) = self.candidates.get_mut(&key).filter(|candidate| candidate.has_overlay) {
-            candidate.timeline.executed_at = Some(now.wall);
-            candidate.output = Some(output);
-            self.changed_keys.push_back(key);
-        }
+        let Some((&key, candidate)) = self.find_complete_candidate(block_id).filter(|(_, it)| it.has_overlay)
+        else {
+            return self.budget.record_block(0);
+        };
+        let (result_hash, work) = (output.result.compute_hash(), candidate.work);
+        (candidate.output, candidate.timeline.executed_at) = (Some((output, result_hash)), Some(now.wall));
+        self.budget.record_block(work);
+        self.changed_keys.push_back(key);
     }
 }

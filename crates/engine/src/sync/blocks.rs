@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use jonquil_types::{CertifiedBlock, Height, ValidatorIndex};
+use jonquil_types::{CertifiedBlock, Height, MonotonicTime, ValidatorIndex};
 
 use super::download::Downloader;
 use crate::SyncRequest;
 use crate::context::Context;
+use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::pipeline::BlockPipeline;
 
 /// Blocks that are requested or buffered at once.
@@ -25,13 +26,17 @@ pub(super) struct BlockSync {
     pruned_peers: BTreeSet<ValidatorIndex>,
 }
 
-/// Returns the lowest height whose block is neither held nor likely to be reconstructed soon.
-pub(super) fn find_first_missing_height(pipeline: &BlockPipeline, context: &Context) -> Height {
-    let height = pipeline.get_next_height();
-    let is_recent = |decided_at| context.now.monotonic - decided_at < RECONSTRUCTION_TIMEOUT;
-    let is_decided_recently = pipeline.is_participating(context)
-        && pipeline.get_decision_time(height).map_or(context.get_certified_height() == height, is_recent);
-    if is_decided_recently || pipeline.has_decided_block(height) { height + 1 } else { height }
+/// Whether the node still keeps up through its mempool, so that downloads would only add to its load.
+pub(super) fn can_reconstruct(pipeline: &BlockPipeline, context: &Context) -> bool {
+    let (height, now) = (pipeline.get_next_height(), context.now.monotonic);
+    let is_recent = |decided_at: MonotonicTime| {
+        now - decided_at.max(pipeline.get_last_commit_time().unwrap_or_default()) < RECONSTRUCTION_TIMEOUT
+    };
+    let is_advancing = pipeline.has_decided_block(height)
+        || pipeline.get_first_decision_time().map_or(context.get_certified_height() == height, is_recent);
+    is_advancing
+        && pipeline.is_participating(context)
+        && context.get_certified_height() < height + MAX_DEFERRED_WINDOWS * context.height_window
 }
 
 impl BlockSync {
@@ -66,17 +71,17 @@ impl BlockSync {
         is_pruned || context.get_certified_height() > max_height
     }
 
-    /// Requests the blocks of `heights` that are inside the window and not yet here.
+    /// Requests the blocks of `heights` that are not yet here, up to the size of the window.
     pub(super) fn request_blocks(
         &self,
         heights: RangeInclusive<Height>,
-        window_start: Height,
         downloader: &mut Downloader,
+        pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
-        let end = (window_start + BLOCK_WINDOW).min(*heights.end() + 1);
+        let end = (*heights.start() + BLOCK_WINDOW).min(*heights.end() + 1);
         for height in (heights.start().0..end.0).map(Height) {
-            if !self.blocks.contains_key(&height) {
+            if !self.blocks.contains_key(&height) && !pipeline.has_decided_block(height) {
                 downloader.send_request(SyncRequest::Block(height), context);
             }
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use jonquil_types::MonotonicTime;
 
 use crate::context::Context;
+use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::pipeline::BlockPipeline;
 use crate::{Action, ExecutionJob, MAX_ACTIVE_LAG};
 
@@ -24,7 +25,9 @@ pub(super) struct CatchUp {
 
 /// A node that needs a snapshot is far behind with any `snapshot_threshold`.
 pub(crate) fn is_far_behind(pipeline: &BlockPipeline, context: &Context) -> bool {
-    let max_lag = MAX_LAG_FOR_GOSSIP.min(context.config.sync.snapshot_threshold);
+    let max_lag = MAX_LAG_FOR_GOSSIP
+        .max((MAX_DEFERRED_WINDOWS + 1) * context.height_window)
+        .min(context.config.sync.snapshot_threshold);
     context.get_certified_height() > pipeline.get_executed_height() + max_lag
 }
 
@@ -54,7 +57,7 @@ impl CatchUp {
     fn sample_wait(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let (now, height) = (context.now.monotonic, pipeline.get_next_height());
         let elapsed_ms = (now - self.sampled_at.replace(now).unwrap_or(now)).as_millis() as u64;
-        if context.get_certified_height() <= pipeline.get_executed_height() + MAX_ACTIVE_LAG {
+        if context.get_proven_height() <= pipeline.get_executed_height() + MAX_ACTIVE_LAG {
             return;
         }
         if pipeline.get_block_log().is_congested() {

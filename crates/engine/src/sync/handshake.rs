@@ -39,12 +39,12 @@ impl Handshake {
     }
 
     /// An earlier set cannot reveal the votes of a later epoch. There can be none if its answers showed
-    /// that the height before the last one of `epoch` was undecided.
+    /// no certificate within two windows of the last height of `epoch`.
     pub(super) fn covers_next_epoch(&self, epoch: Epoch, context: &Context) -> bool {
         let ending_proof = context.get_history().get_proofs_from(epoch).first();
         self.revealed_height
             .zip(ending_proof)
-            .is_some_and(|(height, proof)| height + 2 <= proof.header.height)
+            .is_some_and(|(height, proof)| height + 2 * context.height_window <= proof.header.height)
     }
 
     pub(super) fn send_challenge(&self, mut to: Vec<ValidatorIndex>, context: &mut Context) {

@@ -20,14 +20,12 @@ use crate::context::Context;
 use crate::pipeline::BlockPipeline;
 use crate::{Action, PeerTable, SyncRequest, SyncResponse};
 
-/// How far a node is from voting. Each mode allows what the ones before it do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// How far a node is from voting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Mode {
     /// No quorum has answered the challenge, or the key is not in the set.
     Handshake,
-    /// The node lacks heights that the handshake revealed. It neither signs nor serves.
-    Recovering,
-    /// The next height is decided, or a restored state is not durable, so the node starts no round.
+    /// The next height provably has a certificate, or a restored state is not durable, so the node starts no round.
     Following,
     Voting,
 }
@@ -88,11 +86,15 @@ impl Sync {
         let executed_height = pipeline.get_executed_height();
         match self.handshake.get_revealed_height() {
             None => Mode::Handshake,
-            Some(height) if height > executed_height => Mode::Recovering,
-            Some(_) if self.snapshot.is_restore_unsynced() => Mode::Following,
-            Some(_) if context.get_certified_height() > executed_height => Mode::Following,
+            Some(_) if pipeline.is_state_stale() || self.snapshot.is_restore_unsynced() => Mode::Following,
+            Some(_) if context.get_proven_height() > executed_height => Mode::Following,
             Some(_) => Mode::Voting,
         }
+    }
+
+    /// Whether the node has committed every height that its handshake revealed. It serves nothing before.
+    pub(crate) fn has_recovered(&self, pipeline: &BlockPipeline) -> bool {
+        self.handshake.get_revealed_height().is_some_and(|height| height <= pipeline.get_executed_height())
     }
 
     pub(crate) fn get_backfill(&self) -> &Backfill {
@@ -224,9 +226,10 @@ impl Sync {
         let heights = match self.snapshot.get_missing_history() {
             Some(history) => window_start..=*history.end(),
             None if self.is_restoring(pipeline) => return,
-            None => blocks::find_first_missing_height(pipeline, context)..=context.get_certified_height(),
+            None if blocks::can_reconstruct(pipeline, context) => return,
+            None => window_start..=context.get_certified_height(),
         };
-        self.blocks.request_blocks(heights, window_start, &mut self.downloader, context);
+        self.blocks.request_blocks(heights, &mut self.downloader, pipeline, context);
     }
 
     fn is_restoring(&self, pipeline: &BlockPipeline) -> bool {

@@ -14,7 +14,7 @@ use jonquil_engine::{Event, ExecutionJob, HaltReason, MAX_ACTIVE_LAG, Message, S
 use jonquil_storage::BlockReader;
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Counters, EngineStatus,
-    ExecutionOutput, Height, Timestamp,
+    ExecutionOutput, Height, Round, Timestamp,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -75,6 +75,7 @@ pub struct Synchronizer {
     halt_height: Height,
     height: Height,
     tip_id: BlockId,
+    first_round: Option<Round>,
     /// Pushed, in the order of arrival.
     bodies: VecDeque<Body>,
     speculation_count: usize,
@@ -107,6 +108,7 @@ impl Synchronizer {
             snapshot_threshold: parameters.snapshot_threshold,
             halt_height: parameters.halt_height.unwrap_or(Height(u64::MAX)),
             height: parameters.tip.as_ref().map_or(Height(0), |tip| tip.get_height()),
+            first_round: parameters.tip.as_deref().map(Block::get_child_round),
             tip_id: parameters.tip.map_or(parameters.genesis_block_id, |tip| tip.get_id()),
             bodies: VecDeque::new(),
             speculation_count: 0,
@@ -287,7 +289,11 @@ impl Synchronizer {
             executed_at: Some(executed_at),
             ..BlockTimeline::default()
         };
-        (self.ports.record_timeline)(timeline.with_commit(&certified, Timestamp::read_system_clock()));
+        (self.ports.record_timeline)(timeline.with_commit(
+            &certified,
+            self.first_round.unwrap_or(header.round),
+            Timestamp::read_system_clock(),
+        ));
         (self.ports.write_record)(BlockRecord::Commit { certified, output: Some(output) })?;
         self.add_count(if pushed_at.is_some() { "pushed_blocks" } else { "synced_blocks" }, 1);
         self.add_count("discarded_overlays", discarded_count as u64);
@@ -298,11 +304,12 @@ impl Synchronizer {
         );
         self.phase.record_commit(header.time);
         self.move_tip(height, block.get_id());
+        self.first_round = Some(block.get_child_round());
         Ok(true)
     }
 
     fn move_tip(&mut self, height: Height, block_id: BlockId) {
-        (self.height, self.tip_id) = (height, block_id);
+        (self.height, self.tip_id, self.first_round) = (height, block_id, None);
         (self.speculation_count, self.is_next_block_pruned) = (0, false);
         self.bodies.retain(|body| body.block.get_height() > height);
         self.certificates.retain(|other, _| *other > height);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use hashbrown::HashSet;
+use hashbrown::HashMap;
 use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::{Block, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
 
@@ -24,13 +24,33 @@ pub enum BlockValidityError {
     ExcessiveCost(u32),
 }
 
+/// What the descendants of an undecided block need to know about it.
+#[derive(Debug)]
+pub struct CheckedBlock {
+    /// The `expires_at` of each nonce.
+    pub(super) nonces: HashMap<NonceKey, Timestamp, FixedState>,
+}
+
 impl Mempool {
-    /// Checks the validity windows, nonces and cost of a child of the last committed block. The result depends
-    /// only on `block` and on the blocks that were committed in the 120 s before it.
+    /// Checks a child of the last committed block.
     pub fn check_block(&self, block: &Block) -> Result<(), BlockValidityError> {
+        self.check_descendant(block, &[]).map(drop)
+    }
+
+    /// Checks the validity windows, nonces and cost of a block that `ancestors` connect to the last committed one.
+    /// The result depends only on `block` and on its ancestors of the last 120 s, whether they are committed or not.
+    pub fn check_descendant(
+        &self,
+        block: &Block,
+        ancestors: &[&CheckedBlock],
+    ) -> Result<CheckedBlock, BlockValidityError> {
         let (time, transactions) = (block.get_header().time, block.get_transactions());
-        let mut nonce_keys =
-            HashSet::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
+        let mut nonces =
+            HashMap::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
+        let is_used = |key: NonceKey| {
+            self.replay_set.is_nonce_used(key, time)
+                || ancestors.iter().any(|ancestor| ancestor.nonces.get(&key) > Some(&time))
+        };
         let mut cost = 0;
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
@@ -39,20 +59,18 @@ impl Mempool {
                 if !transaction.get_window().contains_time(time) {
                     return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
                 }
-                if !nonce_keys.insert(transaction.get_nonce_key()) {
+                if nonces.insert(transaction.get_nonce_key(), transaction.get_window().expires_at).is_some() {
                     return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
                 }
             }
-            if let Some(item) =
-                chunk.iter().find(|item| self.replay_set.is_nonce_used(item.get_nonce_key(), time))
-            {
+            if let Some(item) = chunk.iter().find(|item| is_used(item.get_nonce_key())) {
                 return Err(BlockValidityError::ReplayedNonce(item.get_id()));
             }
         }
         if cost > MAX_BLOCK_COST && block.get_rules_version() >= RulesVersion::V2 {
             return Err(BlockValidityError::ExcessiveCost(cost));
         }
-        Ok(())
+        Ok(CheckedBlock { nonces })
     }
 
     /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.

@@ -29,7 +29,7 @@ use jonquil_types::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::blocks::BlockValidityError;
+pub use self::blocks::{BlockValidityError, CheckedBlock};
 use self::conflicts::ConflictStore;
 use self::containers::{Slot, SlotIndex};
 use self::expiry::ExpiryIndex;

@@ -6,14 +6,14 @@ use std::iter;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{Block, MonotonicTime, NonceKey, Now, Timestamp, Transaction};
+use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction};
 
-use super::Mempool;
 use super::containers::Slot;
 use super::ordering::order_transactions;
 use super::queues::{Entry, Lane};
+use super::{CheckedBlock, Mempool};
 
 /// `High` accounts that are served per `Normal` account, so that neither lane can starve the other.
 const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
@@ -35,8 +35,8 @@ pub struct SelectionRequest<'a> {
     pub max_bytes: usize,
     /// The block is full once its [`Mempool::compute_work`] reaches this.
     pub max_work: u64,
-    /// The parent of a pipelined proposal. Its nonces are excluded.
-    pub uncommitted_parent: Option<&'a Block>,
+    /// The undecided ancestors of the block. Their nonces are excluded.
+    pub ancestors: &'a [&'a CheckedBlock],
 }
 
 /// Progress through the queue of one account.
@@ -51,7 +51,7 @@ struct Cursor {
 /// What became of an entry that was offered to the block.
 enum Offer {
     Selected,
-    /// The entry is in the parent or outside its window, and its account's later entries go ahead.
+    /// The entry is in an ancestor or outside its window, and its account's later entries go ahead.
     Skipped,
     /// The entry is too young, or too large for the rest of the block. Its account's later entries wait for it,
     /// because a cancel that overtakes an order voids it. The wait is short: the account keeps its turn.
@@ -62,7 +62,6 @@ struct Selection<'a> {
     mempool: &'a Mempool,
     request: SelectionRequest<'a>,
     now: MonotonicTime,
-    parent_nonces: HashSet<NonceKey, FixedState>,
     /// Account number and entry, in the order of allocation.
     selected: Vec<(usize, &'a Entry)>,
     /// The selected post-dated entries.
@@ -76,19 +75,15 @@ struct Selection<'a> {
 
 impl Mempool {
     /// Returns the transactions of a proposal, and removes nothing. They pass [`Mempool::check_block`] at
-    /// `request.block_time` once `request.uncommitted_parent` has committed.
+    /// `request.block_time` once `request.ancestors` have committed.
     pub fn select_transactions(&mut self, mut request: SelectionRequest<'_>, now: Now) -> Vec<Transaction> {
         request.max_count = request.max_count.min(MAX_BLOCK_TRANSACTIONS);
         request.max_bytes = request.max_bytes.min(MAX_BLOCK_BYTES);
         self.remove_committed(usize::MAX);
-        let mut parent_nonces = HashSet::with_hasher(FixedState::with_seed(self.seed));
-        let parent_transactions = request.uncommitted_parent.map_or(&[][..], Block::get_transactions);
-        parent_nonces.extend(parent_transactions.iter().map(Transaction::get_nonce_key));
         let mut selection = Selection {
             mempool: self,
             request,
             now: now.monotonic,
-            parent_nonces,
             selected: Vec::new(),
             matured: Vec::new(),
             selected_bytes: 0,
@@ -217,8 +212,9 @@ impl<'a> Selection<'a> {
     /// Charges the size and the cost of `entry` to the block if the result is `Selected`.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
         let (size, cost) = (entry.transaction.get_size(), self.mempool.compute_cost(&entry.transaction));
-        if self.parent_nonces.contains(&entry.transaction.get_nonce_key()) {
-            // The size of the parent bounds how often this happens.
+        if self.request.ancestors.iter().any(|it| it.nonces.contains_key(&entry.transaction.get_nonce_key()))
+        {
+            // The size of the ancestors bounds how often this happens.
             Offer::Skipped
         } else if !entry.transaction.get_window().contains_time(self.request.block_time) {
             self.skipped_count += 1;

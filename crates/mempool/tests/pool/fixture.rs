@@ -52,7 +52,7 @@ pub fn build_request(time_ms: u64, max_count: usize) -> SelectionRequest<'static
         max_count,
         max_bytes: usize::MAX,
         max_work: u64::MAX,
-        uncommitted_parent: None,
+        ancestors: &[],
     }
 }
 

@@ -177,7 +177,7 @@ fn random_histories_agree_with_the_reference_model() {
             let block = build_block(time_ms, if is_pipelined { pipelined } else { foreign });
             assert_eq!(fixture.mempool.check_block(&block), Ok(()), "seed {seed}");
             let request = SelectionRequest {
-                uncommitted_parent: Some(&block),
+                ancestors: &[&fixture.mempool.check_descendant(&block, &[]).unwrap()],
                 ..build_request(time_ms + 200, rng.random_range(0..12))
             };
             pipelined = fixture.mempool.select_transactions(request, build_now(time_ms));
