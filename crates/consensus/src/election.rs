@@ -170,6 +170,10 @@ impl Rotation {
 }
 
 impl Schedule {
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
     pub fn is_skipped(&self, validator: ValidatorIndex) -> bool {
         self.is_skipped[validator.to_usize()]
     }

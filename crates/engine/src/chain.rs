@@ -89,7 +89,9 @@ impl Chain {
     /// the latest epoch.
     pub(crate) fn get_schedule(&self, height: Height) -> Option<&Schedule> {
         let next_height = Some(self.get_next_height()).filter(|next| *next >= self.first_height)?;
-        self.schedules.get(usize::try_from(height.0.checked_sub(next_height.0)?).ok()?)
+        self.schedules
+            .get(usize::try_from(height.0.checked_sub(next_height.0)?).ok()?)
+            .filter(|schedule| schedule.get_height() == height)
     }
 
     pub(crate) fn get_next_schedule(&self) -> &Schedule {
@@ -167,13 +169,19 @@ impl Chain {
             |validator| has_complaint(schedule, parent_reputation, &metadata.reputation, validator);
         let (parent_version, round_offset) =
             (parent.map_or(RulesVersion::V1, Block::get_rules_version), header.round - first_round.0);
-let follows_election = || header.round >= first_round && header.proposer == schedule.get_proposer(round_offset)
-&& certificate.map(get_subject) == self.get_included_certificate(header.height).map(get_subject)
-&& metadata.reputation == update_reputation(parent_reputation, schedule, round_offset, certificate, is_accused);
-// A block of version 1 had another election, and gets a prevote only with the quorum that checked it.
-(parent_version..=RulesVersion::LATEST).contains(&metadata.rules_version) && header.time > get_block_time(parent)
-&& (metadata.rules_version == RulesVersion::V1 || follows_election())
-}
+        let follows_election = || {
+            header.round >= first_round
+                && header.proposer == schedule.get_proposer(round_offset)
+                && certificate.map(get_subject)
+                    == self.get_included_certificate(header.height).map(get_subject)
+                && metadata.reputation
+                    == update_reputation(parent_reputation, schedule, round_offset, certificate, is_accused)
+        };
+        // A block of version 1 had another election, and gets a prevote only with the quorum that checked it.
+        (parent_version..=RulesVersion::LATEST).contains(&metadata.rules_version)
+            && header.time > get_block_time(parent)
+            && (metadata.rules_version == RulesVersion::V1 || follows_election())
+    }
 
     /// Whether a valid child of `parent` may be prevoted without an earlier prevote quorum. A block with older
     /// rules is valid but not fresh, because validators may have locked on it before an upgrade. The smallest possible

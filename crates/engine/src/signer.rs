@@ -39,6 +39,11 @@ pub(crate) struct Signer {
     epoch_id: ChainId,
     /// Includes what is not durable yet.
     state: SigningState,
+    /// The log as it was read, until this process adds to it. `state` forgets the heights in the block log, which
+    /// would hide that the vote log is older.
+    boot_state: Option<SigningState>,
+    /// The last height of the previous epoch, while `state` may hold its signatures for later heights.
+    ended_epoch_height: Option<Height>,
     is_stopped: bool,
     /// Whether this process has logged the current rollback. A start on a copied log only assumes one.
     is_rollback_logged: bool,
@@ -50,6 +55,19 @@ pub(crate) struct Signer {
     synced_vote_log_sequence: u64,
     /// The newest durable prevote and precommit of each undecided height.
     released_votes: Vec<SignedVote>,
+}
+
+fn is_new_vote(state: &SigningState, vote: &Vote) -> bool {
+    let is_after = |signed: &SignedVote| vote.get_position() > signed.vote.get_position();
+    vote.height > state.vote_bound.max(state.committed_height) && state.iter_votes(vote.height).all(is_after)
+}
+
+fn is_new_proposal(state: &SigningState, height: Height, round: Round, parent_id: BlockId) -> bool {
+    let mut proposals =
+        state.proposals.iter().map(|signed| signed.proposal).filter(|old| old.height == height);
+    height > state.proposal_bound.max(state.committed_height)
+        && proposals.clone().filter(|old| old.round == round).count() < MAX_PROPOSALS_PER_ROUND
+        && !proposals.any(|old| old.round > round || old.round == round && old.parent_id == parent_id)
 }
 
 impl Signer {
@@ -66,6 +84,8 @@ impl Signer {
             epoch,
             epoch_id,
             released_votes: state.votes.clone(),
+            boot_state: Some(state.clone()),
+            ended_epoch_height: None,
             state,
             is_stopped: false,
             is_rollback_logged: false,
@@ -84,6 +104,7 @@ impl Signer {
     pub(crate) fn enter_epoch(&mut self, own_index: ValidatorIndex, history: &ValidatorHistory) {
         let latest = history.get_latest();
         (self.own_index, self.epoch, self.epoch_id) = (own_index, latest.epoch, latest.epoch_id);
+        self.ended_epoch_height = history.get_proofs().last().map(|proof| proof.header.height);
         let ending_proof = history.get_proofs_from(self.state.bound_epoch).first();
         if ending_proof.is_some_and(|proof| self.state.vote_bound > proof.header.height) {
             self.record_rollback();
@@ -103,46 +124,53 @@ impl Signer {
         self.state.record_commit(block.get_height(), block.get_id());
         self.released_votes.retain(|signed| signed.vote.height > block.get_height());
         self.block_log_sequence = self.block_log_sequence.max(block_log_sequence);
+        if self.ended_epoch_height.take_if(|height| *height <= block.get_height()).is_some() {
+            self.forget_ended_epoch();
+        }
     }
 
-    fn is_new_vote(&self, vote: &Vote) -> bool {
-        let is_after = |signed: &SignedVote| vote.get_position() > signed.vote.get_position();
-        vote.height > self.state.vote_bound.max(self.state.committed_height)
-            && self.state.iter_votes(vote.height).all(is_after)
+    /// A block with a change can win against a branch on which this validator has already signed.
+    fn forget_ended_epoch(&mut self) {
+        let (index, key, epoch_id) = (self.own_index, &self.key, self.epoch_id);
+        for ended in self.state.votes.extract_if(.., |it| it.vote.sign_as(index, key, epoch_id) != *it) {
+            self.state.locks.retain(|lock| lock.get_height() != ended.vote.height);
+            self.released_votes.retain(|signed| signed.vote.height != ended.vote.height);
+        }
+        self.state.proposals.retain(|it| it.proposal.sign_as(index, key, epoch_id) == *it);
+        // Nothing of this epoch is signed before its first height.
+        self.awaiting_block_log.iter_mut().for_each(|write| write.message = None);
+        self.awaiting_vote_log.clear();
     }
 
     /// A restart executes a locked block again. If that is not deterministic, a second result could be certified in a
     /// later round.
     pub(crate) fn can_vote(&self, vote: &Vote) -> bool {
-        let has_other_result = matches!((vote.ballot, self.state.get_lock(vote.height)),
-    (Ballot::Precommit(Some(new)), Some(Lock { decision, .. })) if decision.block_id == new.block_id && *decision != new);
-        !self.is_stopped && self.is_new_vote(vote) && !has_other_result
-    }
-
-    fn is_new_proposal(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
-        let mut proposals =
-            self.state.proposals.iter().map(|signed| signed.proposal).filter(|old| old.height == height);
-        height > self.state.proposal_bound.max(self.state.committed_height)
-            && proposals.clone().filter(|old| old.round == round).count() < MAX_PROPOSALS_PER_ROUND
-            && !proposals.any(|old| old.round > round || old.round == round && old.parent_id == parent_id)
+        let has_other_result = match (vote.ballot, self.state.get_lock(vote.height)) {
+            (Ballot::Precommit(Some(new)), Some(Lock { decision, .. })) => {
+                decision.block_id == new.block_id && *decision != new
+            }
+            _ => false,
+        };
+        !self.is_stopped && is_new_vote(&self.state, vote) && !has_other_result
     }
 
     pub(crate) fn can_propose(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
-        !self.is_stopped && self.is_new_proposal(height, round, parent_id)
+        !self.is_stopped && is_new_proposal(&self.state, height, round, parent_id)
     }
 
     /// Whether `signed` is a vote of this key that the vote log does not account for.
     pub(crate) fn is_unrecorded_vote(&self, signed: &SignedVote) -> bool {
-        let vote = &signed.vote;
+        let (vote, state) = (&signed.vote, self.boot_state.as_ref().unwrap_or(&self.state));
         let conflicts =
             |old: &SignedVote| old.vote.get_position() == vote.get_position() && old.vote != *vote;
         signed.signer == self.own_index
             && vote.height > self.state.vote_bound
-            && (self.is_new_vote(vote) || self.state.votes.iter().any(conflicts))
+            && (is_new_vote(state, vote) || state.votes.iter().any(conflicts))
     }
 
     pub(crate) fn import_vote(&mut self, signed: SignedVote) {
         if self.is_unrecorded_vote(&signed) {
+            self.boot_state = None;
             replace_vote(&mut self.state.votes, signed);
         }
     }
@@ -150,7 +178,8 @@ impl Signer {
     /// Whether `signed` is a proposal of this key that the vote log does not account for.
     pub(crate) fn is_unrecorded_proposal(&self, signed: &SignedProposal) -> bool {
         let Proposal { height, round, parent_id, .. } = signed.proposal;
-        signed.signer == self.own_index && self.is_new_proposal(height, round, parent_id)
+        signed.signer == self.own_index
+            && is_new_proposal(self.boot_state.as_ref().unwrap_or(&self.state), height, round, parent_id)
     }
 
     /// Does nothing unless `can_vote` holds. A precommit for a block comes with its lock, and with the sequence
@@ -221,6 +250,7 @@ impl Signer {
     }
 
     fn queue_write(&mut self, message: Option<SignedMessage>) {
+        self.boot_state = None;
         let block_log_sequence = self.block_log_sequence;
         push_bounded(
             &mut self.awaiting_block_log,

@@ -27,9 +27,9 @@ pub(crate) struct Relay {
     /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
     message_interval: Duration,
     message_limiter: TokenBucket,
-/// The late batches of a tick share one more message, after this interval.
-late_interval: Duration,
-forwarded_at: Option<MonotonicTime>,
+    /// The late batches of a tick share one more message, after this interval.
+    late_interval: Duration,
+    forwarded_at: Option<MonotonicTime>,
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
@@ -41,7 +41,9 @@ impl Relay {
         let recipient_count = topology.get_group(*own_index).len() - 1;
         Self {
             message_interval: tick * recipient_count as u32 / MAX_FRAMES_PER_TICK,
-            message_limiter: TokenBucket::default(), late_interval: tick * 3 / 4, forwarded_at: None,
+            message_limiter: TokenBucket::default(),
+            late_interval: tick * 3 / 4,
+            forwarded_at: None,
             origin_limiters: vec![TokenBucket::default(); topology.get_validator_count()],
             queue: Vec::new(),
             queue_bytes: 0,
@@ -63,7 +65,8 @@ impl Relay {
         let debt =
             self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
         let earliest_time = self.forwarded_at.map_or(now, |time| time + self.late_interval);
-self.deadline.get_or_insert(earliest_time.max(now + debt.min(self.message_interval).max(COMBINE_DELAY)));
+        self.deadline
+            .get_or_insert(earliest_time.max(now + debt.min(self.message_interval).max(COMBINE_DELAY)));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
             self.forward_queue(context);
         }

@@ -103,8 +103,7 @@ impl<A: Application> ExecutionWorker<A> {
         let mut outcomes = Vec::new();
         match job {
             ExecutionJob::Execute(block) => {
-                let output =
-                    self.execute_block(&block)?;
+                let output = self.execute_block(&block)?;
                 outcomes.push(ExecutionOutcome::Event(Event::Executed { block_id: block.get_id(), output }));
             }
             ExecutionJob::Discard(block_id) => self.overlays.discard_block(block_id),
@@ -174,11 +173,13 @@ impl<A: Application> ExecutionWorker<A> {
         Ok(CommittedBlock { block, certified, output, receipt_tree })
     }
 
-fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
-let version = block.get_rules_version();
-if version > RulesVersion::LATEST { return Err(WorkerError::UnsupportedRules { height: block.get_height(), version }); }
-Ok(self.overlays.execute_block::<A>(block, &self.committed.read_committed().state)?)
-}
+    fn execute_block(&mut self, block: &Block) -> Result<Arc<ExecutionOutput>, WorkerError> {
+        let version = block.get_rules_version();
+        if version > RulesVersion::LATEST {
+            return Err(WorkerError::UnsupportedRules { height: block.get_height(), version });
+        }
+        Ok(self.overlays.execute_block::<A>(block, &self.committed.read_committed().state)?)
+    }
 
     fn finish_restore(&mut self) -> Result<CheckpointJob, WorkerError> {
         let Restore { manifest, restorer } = self.restore.take().ok_or(WorkerError::NoRestore)?;

@@ -12,8 +12,8 @@ use jonquil_propagation::{
     Announcement, BlockKey, Context, EncodedAnnouncement, ErasureCode, PropagationAction, PropagationConfig,
     PropagationMessage, Propagator,
 };
-use jonquil_types::{Round, 
-    Block, BlockMetadata, BlockPosition, Height, Now, Priority, Proposal, SignedProposal, SignedVote,
+use jonquil_types::{
+    Block, BlockMetadata, BlockPosition, Height, Now, Priority, Proposal, Round, SignedProposal, SignedVote,
     Timestamp, Topology, Transaction, ValidatorIndex, ValidityWindow, Vote, encode_value,
 };
 use rand::RngExt;

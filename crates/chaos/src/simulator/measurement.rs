@@ -9,8 +9,8 @@ use clap::{Args, ValueEnum};
 use jonquil_consensus::Rotation;
 use jonquil_engine::EngineConfig;
 use jonquil_exchange::{Operation, Payload};
-use jonquil_types::testing::{REGION_NAMES, build_genesis, sign_transaction};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
+use jonquil_types::testing::{REGION_NAMES, build_genesis, sign_transaction};
 use jonquil_types::{
     Block, Counters, Genesis, Hash, Height, MonotonicTime, Round, Timestamp, Transaction, TransactionId,
 };

@@ -286,7 +286,7 @@ impl Simulation<'_> {
         } else {
             let has_votes = signing_state.is_some() && stored_vote >= sent_vote;
             require!(has_votes, NotDurable, "node {index} sent {sent_vote:?}, but stored {stored_vote:?}");
-let height_window = self.genesis.get_height_window();
+            let height_window = self.genesis.get_height_window();
             require!(
                 height + height_window >= vote_height,
                 NotDurable,
@@ -295,12 +295,14 @@ let height_window = self.genesis.get_height_window();
             // `DurableRecords::bodies` trusts what a start reads, so a later power loss must not remove it.
             // The history of a restore supersedes it, also if the start discarded that unfinished history.
             // Its last certificate proves only that a quorum has stored the commits a window below that height.
-let decided_height = height.max(self.nodes[index].history_height - height_window);
-let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
-let locks = signing_state.iter().flat_map(|state| &state.locks);
-for locked_id in locks.filter(|lock| lock.get_height() > decided_height).map(|lock| lock.decision.block_id) {
-require!(is_stored(locked_id), NotDurable, "node {index} lost the body {locked_id:?}");
-}
+            let decided_height = height.max(self.nodes[index].history_height - height_window);
+            let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
+            let locks = signing_state.iter().flat_map(|state| &state.locks);
+            for locked_id in
+                locks.filter(|lock| lock.get_height() > decided_height).map(|lock| lock.decision.block_id)
+            {
+                require!(is_stored(locked_id), NotDurable, "node {index} lost the body {locked_id:?}");
+            }
         }
         Ok(())
     }

@@ -161,6 +161,7 @@ fn derive_state(
     let sign_vote = |height| Some(build_vote(Height(height)).sign_as(own_index?, key, committee.epoch_id));
     let mut state = SigningState {
         votes: (first_height.0..=last_height.0).filter_map(sign_vote).collect(),
+        committed_height,
         vote_bound: committed_height,
         proposal_bound: last_height + MAX_HEIGHT_WINDOW,
         // The exports cover this set and all later ones, so the end of the epoch needs no new bounds.

@@ -15,11 +15,11 @@ use crate::context::Context;
 use crate::pipeline::Commit;
 use crate::{Action, Message, Misbehavior};
 
-/// A peer in the previous epoch relays what Byzantine validators sign under that epoch, but only for a few heights
-/// above its last one. At the first heights of an epoch, a failed signature therefore proves nothing.
-const AMBIGUOUS_HEIGHT_COUNT: u64 = 8;
+/// A peer in the previous epoch relays what Byzantine validators sign under that epoch, but only for a few windows
+/// above its last height. At the first heights of an epoch, a failed signature therefore proves nothing.
+const AMBIGUOUS_WINDOW_COUNT: u64 = 6;
 /// Older evidence is ignored, so that replaying it cannot renew a quarantine.
-const MAX_EVIDENCE_AGE_HEIGHTS: u64 = 16;
+const MAX_EVIDENCE_AGE_WINDOWS: u64 = 8;
 /// A height that lasts this long ends all quarantines: with more than `f` faults, it may need those peers.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,6 +31,8 @@ pub(super) struct Suspicions {
     /// The evidence to send at the next tick, at most one per quarantine.
     unsent_evidence: Vec<Evidence>,
     released_at: MonotonicTime,
+    /// From when a proposer could build on the tip. An earlier delay is the fault of an ancestor's proposer.
+    tip_ready_at: MonotonicTime,
 }
 
 impl Suspicions {
@@ -42,8 +44,10 @@ impl Suspicions {
 
 /// Evidence travels as two adjacent votes of a batch. Only the validator that found it sends it.
 pub(super) fn check_received_evidence(votes: &[SignedVote], context: &mut Context) {
-    let min_height =
-        context.get_committee().first_height.max(context.get_certified_height() - MAX_EVIDENCE_AGE_HEIGHTS);
+    let min_height = context
+        .get_committee()
+        .first_height
+        .max(context.get_certified_height() - MAX_EVIDENCE_AGE_WINDOWS * context.height_window);
     for [first, second] in votes.array_windows() {
         if first.conflicts_with(second) && first.vote.height >= min_height {
             context.quarantine_peer(first.signer, Misbehavior::ConflictingVotes);
@@ -62,7 +66,8 @@ impl Consensus {
         let committee = context.get_committee();
         if let Some((height, epoch)) = signed_at
             && epoch == committee.epoch
-            && (epoch == Epoch(0) || height >= committee.first_height + AMBIGUOUS_HEIGHT_COUNT)
+            && (epoch == Epoch(0)
+                || height >= committee.first_height + AMBIGUOUS_WINDOW_COUNT * context.height_window)
         {
             let lowest = self.suspicions.suspected_heights.entry(from).or_insert(height);
             *lowest = height.min(*lowest);
@@ -118,6 +123,9 @@ impl Consensus {
         }
         let observation = self.observe_commit(commit, parts).filter(|_| is_active);
         self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
+        let is_first_proposal = commit.certified.block.get_header().round == certified.round;
+        let ready_at = commit.reconstructed_at.filter(|_| is_first_proposal).unwrap_or(parts.context.now);
+        self.suspicions.tip_ready_at = self.suspicions.tip_ready_at.max(ready_at.monotonic);
         precommits
     }
 
@@ -139,7 +147,11 @@ impl Consensus {
             && machine.is_started()
             && machine.get_round() == commit_round;
         let due_at = match machine.get_round_offset() {
-            Round(0) => self.current.opened_at.max(self.current.parent_arrived_at + context.block_interval),
+            Round(0) => self
+                .current
+                .opened_at
+                .max(self.suspicions.tip_ready_at)
+                .max(self.current.parent_arrived_at + context.block_interval),
             round_offset => {
                 self.current.propose_deadline
                     - context.config.consensus.get_timeout(Step::Propose, round_offset)
@@ -155,7 +167,7 @@ impl Consensus {
     /// Runs on each tick, so that one message covers all new evidence.
     pub(crate) fn maintain_quarantine(&mut self, context: &mut Context) {
         let (now, certified_height) = (context.now.monotonic, context.get_certified_height());
-        let Suspicions { suspected_heights, unsent_evidence, released_at } = &mut self.suspicions;
+        let Suspicions { suspected_heights, unsent_evidence, released_at, .. } = &mut self.suspicions;
         for (peer, _) in suspected_heights.extract_if(.., |_, height| *height <= certified_height) {
             context.quarantine_peer(peer, Misbehavior::ForgedMessage);
         }

@@ -60,8 +60,13 @@ impl Consensus {
         if self.defer_message(from, height, || Message::Propagation(message.clone()), parts) {
             return;
         }
-        if let Some(signed) = proposal.filter(|signed| self.register_proposal(signed, parts)) {
-            parts.pipeline.admit_proposal(signed, parts.mempool, parts.context);
+        if let Some(signed) = proposal {
+            if self.register_proposal(signed, parts) {
+                parts.pipeline.admit_proposal(signed, parts.mempool, parts.context);
+            } else if height > self.current.height && !self.proposals.contains(signed) {
+                // The others may have committed more, and failed a round there.
+                return self.future_messages.push_message(from, height, Message::Propagation(message));
+            }
         }
         parts.pipeline.handle_propagation_message(from, message, parts.mempool, parts.context);
     }

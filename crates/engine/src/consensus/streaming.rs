@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_consensus::{BlockStatus, Input};
 use jonquil_propagation::BlockKey;
-use jonquil_types::{Ballot, Block, BlockId, Certificate, Decision, Round, Vote};
+use jonquil_types::{Ballot, Block, BlockId, Certificate, Decision, Round, SignedVote, Vote};
 
 use super::{Consensus, HeightState, Parts};
 use crate::pipeline::BlockPipeline;
@@ -106,10 +106,11 @@ impl Consensus {
         pipeline: &BlockPipeline,
     ) -> Option<(Vote, Option<Certificate>)> {
         let (height, round) = (state.height, state.machine.get_round());
-        let parent_lock = self.signer.get_state().get_lock(parent.get_height())?;
-        if (parent_lock.certificate.vote.round, parent_lock.decision.block_id) != (round, parent.get_id()) {
-            return None;
-        }
+        // A lock does not suffice, because `recover vote-log` adopts the locks of other validators.
+        self.signer.get_state().iter_votes(parent.get_height()).find(|SignedVote { vote, .. }| {
+            matches!(vote.ballot, Ballot::Precommit(Some(it)) if it.block_id == parent.get_id())
+                && vote.round == round
+        })?;
         let (key, quorum) = find_quorum(state, round)?;
         // The certificate of a change must prove that all heights below it are committed.
         find_valid_child(pipeline, key, parent.get_id())

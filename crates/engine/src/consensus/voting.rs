@@ -94,7 +94,7 @@ impl Consensus {
 
     pub(super) fn handle_block_status(&mut self, key: BlockKey, status: BlockStatus, parts: &mut Parts) {
         if key.height == self.current.height {
-            if status == BlockStatus::Invalid {
+            if parts.pipeline.is_invalid_block(key) {
                 self.quarantine_prevoters(key.block_id, parts.context);
             }
             self.apply_input(Input::Block(key.block_id, status), parts);

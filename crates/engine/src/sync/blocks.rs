@@ -68,7 +68,7 @@ impl BlockSync {
         let is_pruned = self.pruned_height == pipeline.get_next_height()
             && self.pruned_peers.len() > context.get_committee().validators.get_fault_tolerance();
         let max_height = pipeline.get_chain().get_committed_height() + context.config.sync.snapshot_threshold;
-        is_pruned || context.get_certified_height() > max_height
+        is_pruned || context.get_proven_height() > max_height
     }
 
     /// Requests the blocks of `heights` that are not yet here, up to the size of the window.

@@ -26,9 +26,9 @@ pub(super) struct CatchUp {
 /// A node that needs a snapshot is far behind with any `snapshot_threshold`.
 pub(crate) fn is_far_behind(pipeline: &BlockPipeline, context: &Context) -> bool {
     let max_lag = MAX_LAG_FOR_GOSSIP
-        .max((MAX_DEFERRED_WINDOWS + 1) * context.height_window)
+        .max(MAX_DEFERRED_WINDOWS * context.height_window)
         .min(context.config.sync.snapshot_threshold);
-    context.get_certified_height() > pipeline.get_executed_height() + max_lag
+    context.get_proven_height() > pipeline.get_executed_height() + max_lag
 }
 
 impl CatchUp {
