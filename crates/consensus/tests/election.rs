@@ -9,6 +9,8 @@ use jonquil_types::{
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
+const HEIGHT_WINDOW: u64 = 2;
+
 fn build_validators(count: usize) -> ValidatorSet {
     build_genesis(0, count, Duration::from_millis(200), Hash::default()).validators
 }
@@ -35,7 +37,7 @@ fn run_chain_with_complaints(
     is_proposing: impl Fn(Height, ValidatorIndex) -> bool,
     is_accusing: impl Fn(ValidatorIndex, Height, ValidatorIndex) -> bool,
 ) -> Vec<(Schedule, Round)> {
-    let rotation = Rotation::new(validators);
+    let rotation = Rotation::new(validators, HEIGHT_WINDOW);
     let mut reputations: [Vec<ReputationEntry>; 2] = Default::default();
     let decide_height = |height: Height| {
         let schedule = rotation.build_schedule(height, &reputations[0]);
@@ -45,7 +47,10 @@ fn run_chain_with_complaints(
         let is_accused = |validator| is_accusing(schedule.get_proposer(round), height, validator);
         reputations[0] = update_reputation(&reputations[1], &schedule, round, Some(&certificate), is_accused);
         for validator in validators.iter_indexes() {
-            assert_eq!(has_complaint(&reputations[1], &reputations[0], validator), is_accused(validator));
+            assert_eq!(
+                has_complaint(&schedule, &reputations[1], &reputations[0], validator),
+                is_accused(validator)
+            );
         }
         reputations.swap(0, 1);
         (schedule, round)
@@ -132,19 +137,6 @@ fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
 }
 
 #[test]
-fn fallback_proposer_takes_round_1_unless_it_has_round_0() {
-    let schedule = Rotation::new(&build_validators(7)).build_schedule(Height(3), &[]);
-    for fallback in (0..7).map(ValidatorIndex) {
-        let mut changed = schedule.clone();
-        changed.set_fallback_proposer(fallback);
-        let proposers: Vec<_> = (0..6).map(|round| changed.get_proposer(Round(round))).collect();
-        assert_eq!(proposers[0], schedule.get_proposer(Round(0)));
-        assert!(proposers[..2].contains(&fallback));
-        assert_eq!(BTreeSet::from_iter(proposers).len(), 6);
-    }
-}
-
-#[test]
 fn rare_precommits_do_not_end_a_long_absence() {
     let is_signing =
         |height: Height, validator: ValidatorIndex| validator.0 != 1 || height.0.is_multiple_of(21);
@@ -160,7 +152,7 @@ proptest! {
         let validators = build_validators(count);
         let build_entry = |validator| ReputationEntry { validator, absence_count, ..ReputationEntry::default() };
         let reputation: Vec<_> = validators.iter_indexes().map(build_entry).collect();
-        let (rotation, height) = (Rotation::new(&validators), height * count as u64);
+        let (rotation, height) = (Rotation::new(&validators, HEIGHT_WINDOW), height * count as u64);
         let get_proposer = |offset: u64, round| rotation.build_schedule(Height(height + offset), &reputation).get_proposer(round);
         let early: BTreeSet<_> = (0..count as u64).map(|offset| get_proposer(offset, Round(0))).collect();
         prop_assert!(early.len() >= count - validators.get_fault_tolerance());

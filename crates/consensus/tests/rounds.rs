@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_consensus::{BlockStatus, FIRST_PLAIN_ROUND, Input, Output, RoundMachine, Step};
-use jonquil_types::testing::build_genesis;
+use jonquil_types::testing::{build_genesis, build_lock};
 use jonquil_types::{
     Ballot, BlockId, Certificate, Decision, Hash, Height, Round, Signature, SignedVote, SigningState,
     ValidatorIndex, Vote,
@@ -35,7 +35,8 @@ fn build_certificate(round: u32, ballot: Ballot) -> Certificate {
 
 fn start_machine(state: &SigningState) -> RoundMachine {
     let validators = build_genesis(0, 4, Duration::ZERO, Hash::default()).validators;
-    let mut machine = RoundMachine::new(Height(1), &validators, state);
+    let mut machine = RoundMachine::new(Height(1), &validators);
+    machine.resume_voting(Round(0), state);
     machine.handle_input(Input::Start);
     machine
 }
@@ -114,8 +115,8 @@ fn later_prevote_quorum_for_another_block_releases_the_lock() {
 #[test]
 fn lock_survives_a_restart() {
     let votes = vec![build_vote(0, 2, build_prevote(FIRST)), build_vote(0, 2, build_precommit(FIRST))];
-    let lock = Some(build_certificate(2, build_prevote(FIRST)));
-    let mut machine = start_machine(&SigningState { votes, lock, ..SigningState::default() });
+    let locks = vec![build_lock(build_certificate(2, build_prevote(FIRST)))];
+    let mut machine = start_machine(&SigningState { votes, locks, ..SigningState::default() });
     assert_eq!((machine.get_round(), machine.get_step()), (Round(2), Step::Precommit));
     add_votes(&mut machine, &[1, 2], 3, NIL_PREVOTE);
     machine.handle_input(Input::Certificate(build_certificate(1, build_prevote(SECOND))));

@@ -119,7 +119,7 @@ fn handshake_is_repeated_only_if_the_next_epoch_may_have_begun() {
         let mut engine = fixture.start_engine();
         let challenge = find_challenge(&engine.drain_actions()).unwrap();
         let certificate = Some(build_commit(&fixture.old, certified_height));
-        let answer = Box::new(ChallengeAnswer { challenge, certificate, vote: None, proposal: None });
+        let answer = Box::new(ChallengeAnswer { challenge, certificate, votes: Vec::new(), proposal: None });
         (1..4).for_each(|peer| {
             fixture.deliver_message(&mut engine, peer, Message::ChallengeAnswer(answer.clone()))
         });

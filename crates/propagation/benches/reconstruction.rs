@@ -36,6 +36,7 @@ fn measure_block(criterion: &mut Criterion) {
     proposer.send_proposal(
         proposal,
         encoded,
+        Round(0),
         &mut Context { now, mempool, reachable: &reachable, actions: &mut actions },
     );
     // Every second shard of the last group, so that half of those that decode are recovery shards.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use criterion::{Criterion, criterion_group, criterion_main};
 use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, FileSystemDisk, VoteLog};
-use jonquil_types::testing::{sign_certificate, sign_transaction};
+use jonquil_types::testing::{build_lock, sign_certificate, sign_transaction};
 use jonquil_types::*;
 
 fn build_certificate() -> Certificate {
@@ -14,7 +14,7 @@ fn build_certificate() -> Certificate {
 }
 
 fn measure_vote_log(criterion: &mut Criterion, disk: &Arc<dyn Disk>) {
-    let state = SigningState { lock: Some(build_certificate()), ..SigningState::default() };
+    let state = SigningState { locks: vec![build_lock(build_certificate())], ..SigningState::default() };
     let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
     criterion.bench_function("vote_log_append", |bencher| bencher.iter(|| log.append_state(&state).unwrap()));
 }

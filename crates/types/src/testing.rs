@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use crate::{
     AddedValidator, Ballot, Block, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, ChainId,
-    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Round, Signature, SignedChange, SigningKey,
-    Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex, ValidatorSet, ValidityWindow, Vote,
+    Committee, Decision, ExecutionResult, Genesis, Hash, Height, Lock, Round, Signature, SignedChange,
+    SigningKey, Timestamp, Transaction, Validator, ValidatorChange, ValidatorIndex, ValidatorSet,
+    ValidityWindow, Vote,
 };
 
 pub const REGION_NAMES: [&str; 4] = ["us-east", "us-west", "europe", "asia"];
@@ -137,4 +138,14 @@ pub fn certify_empty_block(
         Decision { block_id: block.get_id(), result_hash: ExecutionResult::default().compute_hash() };
     let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
     CertifiedBlock { block, certificate: certify_vote(seed, committee, vote) }
+}
+
+/// Returns the lock on the block of the prevote `certificate`, with the default result and a committed parent.
+pub fn build_lock(certificate: Certificate) -> Lock {
+    let block_id = certificate.vote.ballot.get_block_id().unwrap_or_default();
+    Lock {
+        certificate,
+        decision: Decision { block_id, result_hash: Hash::default() },
+        undecided_parent_id: None,
+    }
 }

@@ -44,8 +44,11 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
         if index != 4 {
             state.votes =
                 vec![certificate.vote.sign_as(signer, &derive_validator_key(0, signer), committee.epoch_id)];
-            (state.lock, state.locked_decision) =
-                (Some(certify_vote(0, &committee, prevote)), certificate.get_decision());
+            state.set_lock(Lock {
+                certificate: certify_vote(0, &committee, prevote),
+                decision: certificate.get_decision().unwrap(),
+                undecided_parent_id: None,
+            });
         }
         let disk = create_home(&workspace, index, &[BlockRecord::Body(block.clone())]);
         VoteLog::open_log(disk).unwrap().0.append_state(&state).unwrap();

@@ -6,8 +6,8 @@ use arc_malachitebft_core_driver::{self as driver, Driver};
 use arc_malachitebft_core_types::{self as malachite, NilOrVal, SignedMessage, TimeoutKind, VoteType};
 use jonquil_consensus::{BlockStatus, Input, Output, RoundMachine, Step};
 use jonquil_types::{
-    Ballot, BlockId, Certificate, Decision, Hash, Height, Round, Signature, SignedVote, SigningState,
-    ValidatorIndex, ValidatorSet, VoteKind,
+    Ballot, BlockId, Certificate, Decision, Hash, Height, Round, Signature, SignedVote, ValidatorIndex,
+    ValidatorSet, VoteKind,
 };
 
 use crate::context::{self, Context, HEIGHT, Number};
@@ -83,7 +83,7 @@ fn read_certified_block(certificate: &Certificate) -> Option<(u32, Block)> {
 
 impl Jonquil {
     pub fn new(validators: &ValidatorSet) -> Self {
-        let machine = RoundMachine::new(Height(1), validators, &SigningState::default());
+        let machine = RoundMachine::new(Height(1), validators);
         let mut jonquil = Self { machine, record: Record::default() };
         jonquil.apply_input(Input::Start);
         jonquil

@@ -151,7 +151,10 @@ fn a_revealed_vote_or_proposal_sets_the_bounds() {
     for (vote, proposal) in [(Some(state.votes[0]), None), (None, Some(state.proposals[0]))] {
         for (disk, expected_bounds) in [(Disk::for_new_key(), (2, 3)), (earlier.disk.clone(), (0, 0))] {
             let mut node = Node::start_validator(disk);
-            node.deliver_answers(&PEERS, ChallengeAnswer { vote, proposal, ..node.build_answer(0) });
+            node.deliver_answers(
+                &PEERS,
+                ChallengeAnswer { votes: Vec::from_iter(vote), proposal, ..node.build_answer(0) },
+            );
             assert_eq!(get_bounds(&node), Some(expected_bounds));
         }
     }
@@ -160,8 +163,8 @@ fn a_revealed_vote_or_proposal_sets_the_bounds() {
 #[test]
 fn a_rollback_that_is_revealed_in_the_handshake_survives_a_restart() {
     let mut node = Node::start_validator(Disk::for_new_key());
-    let vote = Some(sign_own_vote(&node, build_prevote(1, 0, None)));
-    node.deliver_answers(&PEERS[..1], ChallengeAnswer { vote, ..node.build_answer(0) });
+    let votes = vec![sign_own_vote(&node, build_prevote(1, 0, None))];
+    node.deliver_answers(&PEERS[..1], ChallengeAnswer { votes, ..node.build_answer(0) });
     node.restart_process();
     finish_handshake(&mut node, 0);
     assert_eq!(list_vote_heights(&mut node, 3), [3]);
@@ -171,8 +174,8 @@ fn a_rollback_that_is_revealed_in_the_handshake_survives_a_restart() {
 #[test]
 fn a_revealed_rollback_is_logged_although_the_start_assumed_one() {
     let mut node = Node::start_validator(Disk::default());
-    let vote = Some(sign_own_vote(&node, build_prevote(1, 0, None)));
-    node.deliver_answers(&PEERS[..1], ChallengeAnswer { vote, ..node.build_answer(0) });
+    let votes = vec![sign_own_vote(&node, build_prevote(1, 0, None))];
+    node.deliver_answers(&PEERS[..1], ChallengeAnswer { votes, ..node.build_answer(0) });
     assert!(node.disk.signing_state.is_some_and(|state| state.is_rolled_back));
 }
 

@@ -16,7 +16,9 @@ fn propose_child(parent_version: RulesVersion, rules_version: RulesVersion) -> (
     finish_handshake(&mut node, 0);
     node.sync_chain(1);
     let (height, round, parent_id) = (Height(2), Round(0), node.disk.blocks[0].block.get_id());
-    let proposer = Rotation::new(&node.genesis.validators).build_schedule(height, &[]).get_proposer(round);
+    let proposer = Rotation::new(&node.genesis.validators, node.genesis.get_height_window())
+        .build_schedule(height, &[])
+        .get_proposer(round);
     let position = BlockPosition { height, round, proposer, parent_id, time: Timestamp(2) };
     let metadata = BlockMetadata { rules_version, ..Default::default() };
     let block = Block::new(position, metadata.clone(), Vec::new());

@@ -145,7 +145,7 @@ impl Network {
     ) -> SignedProposal {
         let proposal = sign_proposal(proposer, self.round, block_id, encoded.get_commitment());
         self.call_propagator(proposer, |propagator, context| {
-            propagator.send_proposal(proposal, encoded, context)
+            propagator.send_proposal(proposal, encoded, proposal.proposal.round, context)
         });
         self.broadcast_prevote(proposer, block_id);
         proposal

@@ -6,14 +6,15 @@ use std::time::Duration;
 use jonquil_storage::{
     Disk, FileSystemDisk, SimulatedDisk, VOTE_LOG_PATH, VOTE_MARKER_DIRECTORY, VoteLog, VoteLogContent,
 };
+use jonquil_types::testing::build_lock;
 use jonquil_types::{Height, SigningState};
 
 use crate::fixtures::*;
 
 /// State 0 is that of a new key. The others span several sectors.
 fn build_state(index: u64) -> SigningState {
-    let lock = (index > 0).then(|| build_certificate(index, 20));
-    SigningState { lock, vote_bound: Height(index), ..SigningState::default() }
+    let locks = Vec::from_iter((index > 0).then(|| build_lock(build_certificate(index, 20))));
+    SigningState { locks, vote_bound: Height(index), ..SigningState::default() }
 }
 
 fn read_content(disk: &SimulatedDisk) -> VoteLogContent {

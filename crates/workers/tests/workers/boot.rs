@@ -150,8 +150,16 @@ fn signing_state_and_locked_body_survive_many_later_rounds() {
     let bodies: Vec<_> = (0..20).map(|round| chain.build_block(4, &[round])).collect();
     bodies.iter().try_for_each(|block| node.write_record(BlockRecord::Body(block.clone()))).unwrap();
     let vote = Vote { height: Height(4), round: Round(0), ballot: Ballot::Prevote(Some(bodies[0].get_id())) };
-    let state =
-        SigningState { lock: Some(Certificate { vote, signatures: Vec::new() }), ..Default::default() };
+    let newest_vote = Vote { round: Round(19), ballot: Ballot::Prevote(Some(bodies[19].get_id())), ..vote };
+    let state = SigningState {
+        votes: vec![SignedVote {
+            vote: newest_vote,
+            signer: ValidatorIndex(0),
+            signature: Signature([0; 64]),
+        }],
+        locks: vec![testing::build_lock(Certificate { vote, signatures: Vec::new() })],
+        ..Default::default()
+    };
     node.workers.vote_log.write_states([(1, SigningState::default()), (2, state.clone())]).unwrap();
     disk.lose_power(0);
     let boot_state = chain.boot_node(&disk).boot_state;
@@ -159,7 +167,7 @@ fn signing_state_and_locked_body_survive_many_later_rounds() {
     assert!(
         boot_state.undecided_blocks.contains(&bodies[0]) && boot_state.undecided_blocks.contains(&bodies[19])
     );
-    assert_eq!(boot_state.undecided_blocks.len(), 8);
+    assert_eq!(boot_state.undecided_blocks.len(), 2);
 }
 
 #[test]
