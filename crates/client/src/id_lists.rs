@@ -18,7 +18,7 @@ use crate::{Client, ClientError};
 const MAX_CACHED_IDS: usize = 8 << 20;
 const MAX_CACHED_LISTS: usize = 4096;
 /// A window has hundreds of blocks, so one round trip for each could exceed `expiry_timeout`.
-const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
+const CONCURRENT_DOWNLOAD_COUNT: usize = 20;
 
 /// The first 64 bits of an ID. The absence of a prefix proves the absence of an ID.
 pub(crate) type Prefix = u64;

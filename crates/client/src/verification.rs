@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 /// The lowest height is evicted first.
 const MAX_CACHED_HEADERS: usize = 4096;
 /// Nodes are rarely further apart than this many heights.
-const KNOWN_HEIGHT_COUNT: usize = 4;
+const KNOWN_HEIGHT_COUNT: usize = 11;
 const VERIFICATION_LOCK_COUNT: usize = 8;
 
 /// Verifies each certificate once, however many threads and connections present it.

@@ -7,7 +7,7 @@ use jonquil_consensus::Step;
 use jonquil_gossip::GossipConfig;
 use jonquil_mempool::MempoolConfig;
 use jonquil_propagation::PropagationConfig;
-use jonquil_types::{Height, Round};
+use jonquil_types::{Height, Round, scale_block_count};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,11 +55,12 @@ pub struct ConsensusConfig {
     pub pipelining: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SyncConfig {
     /// A node that is more blocks behind than this restores a snapshot instead of executing them.
-    pub snapshot_threshold: u64,
+    /// The default depends on the block interval.
+    pub snapshot_threshold: Option<u64>,
     /// Limits the rate of the backfill, which saves bandwidth on a metered or narrow link. Off by default,
     /// because a validator is not ready until its backfill ends. See `journal/backfill.md`.
     pub backfill_bytes_per_second: Option<NonZeroU64>,
@@ -81,9 +82,12 @@ impl Default for ConsensusConfig {
     }
 }
 
-impl Default for SyncConfig {
-    fn default() -> Self {
-        Self { snapshot_threshold: 1024, backfill_bytes_per_second: None }
+impl SyncConfig {
+    const DEFAULT_SNAPSHOT_THRESHOLD: u64 = 1024;
+
+    pub fn get_snapshot_threshold(&self, block_interval: Duration) -> u64 {
+        self.snapshot_threshold
+            .unwrap_or_else(|| scale_block_count(Self::DEFAULT_SNAPSHOT_THRESHOLD, block_interval))
     }
 }
 

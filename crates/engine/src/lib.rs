@@ -32,7 +32,7 @@ pub use backfill::{
     PAGE_PART_BYTES,
 };
 pub use config::*;
-pub use engine::{Engine, MAX_ACTIVE_LAG, compute_stall_timeout};
+pub use engine::{Engine, compute_max_active_lag, compute_stall_timeout};
 pub use ingress::GossipFilter;
 pub use interface::*;
 pub use message::*;

@@ -13,7 +13,7 @@ use crate::{Event, Misbehavior};
 
 /// Certified heights of an epoch after which removed validators are dropped. The first one shows that a
 /// quorum has the last block of the previous epoch; the others give the removed nodes time to learn of it.
-const RETIREMENT_HEIGHT_COUNT: u64 = 16;
+const RETIREMENT_HEIGHT_COUNT: u64 = 40;
 /// The mesh index of a key that no known set has. Every validator dials it.
 const UNKNOWN_MESH_INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
 

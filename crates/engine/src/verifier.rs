@@ -16,9 +16,9 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{Event, Message, SnapshotManifest, SyncResponse};
 
-/// Statements per validator in one cache generation. A block's certificate repeats votes of two
-/// heights earlier, so a generation must span more than that.
-const CACHED_STATEMENTS_PER_VALIDATOR: usize = 8;
+/// Statements per validator in one cache generation. A block's certificate repeats votes of one window
+/// earlier, and a height has two votes, so a generation must span more than that.
+const CACHED_STATEMENTS_PER_VALIDATOR: usize = 3 * MAX_HEIGHT_WINDOW as usize;
 /// Far above the chunk count of any state that fits in memory.
 const MAX_CHUNK_COUNT: u32 = 1 << 20;
 

@@ -98,9 +98,9 @@ pub fn build_operation(index: u64) -> Operation {
 /// Makes checkpoints, segment rotation and snapshot sync happen within a few blocks.
 pub fn build_config() -> NodeConfig {
     let mut config = NodeConfig::default();
-    config.storage.checkpoint_interval = NonZeroU64::new(3).unwrap();
+    config.storage.checkpoint_interval = NonZeroU64::new(3);
     config.storage.segment_bytes = 6000;
-    config.engine.sync.snapshot_threshold = 4;
+    config.engine.sync.snapshot_threshold = Some(4);
     config.engine.mempool.min_age = Duration::from_millis(20);
     config
 }

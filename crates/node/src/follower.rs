@@ -41,8 +41,13 @@ impl Node {
         let (base, boot_state, mut workers) = NodeBase::open_home(home, Normal)?;
         let trusted = load_trusted_checkpoint(home, config, &boot_state.history)?;
         let handle = base.follower_feed.runtime.handle().clone();
-        let (upstreams, pushes) =
-            Upstreams::start_sessions(&config.upstreams, trusted, base.verifier.clone(), &handle);
+        let (upstreams, pushes) = Upstreams::start_sessions(
+            &config.upstreams,
+            trusted,
+            base.verifier.clone(),
+            home.genesis.block_interval,
+            &handle,
+        );
         let transaction_verifier = CachingVerifier::new(chain_id, home.config.transaction_verifier);
         let forwarder =
             Forwarder::new(upstreams.clone(), transaction_verifier, base.follower_feed.publisher.clone());
@@ -135,7 +140,9 @@ fn build_sync_parameters(
         tip: tip.map(|certified| certified.block.clone()),
         genesis_block_id: home.genesis.compute_chain_id().to_genesis_block_id(),
         block_interval: home.genesis.block_interval,
-        snapshot_threshold: (!config.archive).then_some(engine.sync.snapshot_threshold),
+        height_window: home.genesis.get_height_window(),
+        snapshot_threshold: (!config.archive)
+            .then_some(engine.sync.get_snapshot_threshold(home.genesis.block_interval)),
         halt_height: engine.halt_height,
     }
 }

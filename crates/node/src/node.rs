@@ -180,6 +180,7 @@ fn start_rpc_server<Key>(
         listen_address: home.config.rpc.listen_address,
         index_directory: home.get_data_directory().join(INDEX_DIRECTORY_NAME),
         chain_id: home.genesis.compute_chain_id(),
+        block_interval: home.genesis.block_interval,
         validator_index,
         region,
         account_index: home.config.rpc.account_index,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
-use jonquil_types::{BlockTimeline, Timestamp};
+use jonquil_types::{BlockTimeline, Timestamp, scale_block_count};
 
 use crate::CommittedBlock;
 use crate::limits::MAX_QUEUED_BLOCKS;
@@ -23,7 +23,8 @@ pub struct Feed {
 impl Feed {
     /// Starts the dispatch thread, which ends with the last clone of the feed.
     pub(crate) fn start_dispatch(service: &Arc<Service>) -> std::io::Result<Self> {
-        let (blocks, receiver) = mpsc::sync_channel(MAX_QUEUED_BLOCKS);
+        let (blocks, receiver) =
+            mpsc::sync_channel(scale_block_count(MAX_QUEUED_BLOCKS, service.block_interval) as usize);
         let feed = Self { blocks, service: Arc::downgrade(service) };
         let service = feed.service.clone();
         std::thread::Builder::new()

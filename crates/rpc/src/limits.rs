@@ -34,7 +34,7 @@ pub const STREAM_BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_STREAM_LAG_GROWTH: u64 = 64;
 /// Encoded notifications that are kept for further subscribers. The lowest height is evicted.
 pub const MAX_SHARED_NOTIFICATION_BYTES: usize = 32 << 20;
-pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 8;
+pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 24;
 /// A notification with more receipts or events than this is encoded on a disk thread.
 pub const MAX_INLINE_NOTIFICATION_BYTES: usize = 256 << 10;
 
@@ -66,9 +66,9 @@ pub const MAX_SUBSCRIBERS_PER_TRANSACTION: usize = 8;
 pub const MAX_EXPIRED_TRANSACTIONS: usize = 65_536;
 
 /// Committed blocks that wait for dispatch. A further one is not notified, and is indexed from the log.
-pub const MAX_QUEUED_BLOCKS: usize = 32;
+pub const MAX_QUEUED_BLOCKS: u64 = 32;
 /// Blocks in each block cache. The oldest is evicted.
-pub const MAX_CACHED_BLOCKS: usize = 256;
+pub const MAX_CACHED_BLOCKS: usize = 768;
 /// Estimated size of each block cache. The oldest block is evicted.
 pub const MAX_CACHED_BYTES: usize = 48 << 20;
 /// The oldest is evicted.

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_types::{ChainId, ValidatorIndex};
 use tokio::net::UnixStream;
@@ -21,6 +22,7 @@ pub struct RpcConfig {
     /// Holds the transaction index and nothing else: it is deleted if the index is damaged.
     pub index_directory: PathBuf,
     pub chain_id: ChainId,
+    pub block_interval: Duration,
     pub validator_index: Option<ValidatorIndex>,
     pub region: String,
     /// Whether to index accounts. `None` means: unless the node is a validator.

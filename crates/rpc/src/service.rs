@@ -1,6 +1,7 @@
 //! The parts of the server. Each owns its state, and this module only connects them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_api::NodeStatus;
 use jonquil_types::Counters;
@@ -18,6 +19,7 @@ use crate::{Backend, RpcConfig};
 
 pub struct Service {
     pub backend: Arc<dyn Backend>,
+    pub block_interval: Duration,
     pub tip: Arc<ChainTip>,
     pub blocks: Arc<BlockStore>,
     pub state: StateReader,
@@ -39,10 +41,16 @@ impl Service {
         let memory = MemoryPool::new(config.limits.max_buffered_bytes.get());
         Self {
             state: StateReader::new(backend.clone(), tip.clone()),
-            submissions: Submissions::new(backend.clone(), tip.clone(), blocks.clone()),
+            submissions: Submissions::new(
+                backend.clone(),
+                tip.clone(),
+                blocks.clone(),
+                config.block_interval,
+            ),
             notifications: Arc::new(NotificationSource::new(blocks.clone(), memory.clone())),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),
             quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
+            block_interval: config.block_interval,
             backend,
             tip,
             blocks,

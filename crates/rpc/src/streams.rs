@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use jonquil_api::{GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError};
 use jonquil_exchange::MAX_QUERY_LIMIT;
-use jonquil_types::Height;
+use jonquil_types::{Height, scale_block_count};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
@@ -126,7 +126,9 @@ impl Stream {
         let message = self.connection.build_notification(subscription, json);
         let mut dispatched_height = self.service.tip.watch_dispatched_height();
         self.min_lag = self.min_lag.min(dispatched_height.borrow().0.saturating_sub(self.next_height.0));
-        let max_height = self.next_height + self.min_lag + MAX_STREAM_LAG_GROWTH;
+        let max_height = self.next_height
+            + self.min_lag
+            + scale_block_count(MAX_STREAM_LAG_GROWTH, self.service.block_interval);
         let has_capacity = tokio::select! {
             biased;
             () = self.connection.outbox.wait_for_capacity() => true,

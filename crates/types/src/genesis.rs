@@ -12,6 +12,16 @@ use crate::{BlockId, ChainId, Epoch, Hash, Height, ValidatorSet, hash_value};
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 /// About twice the time from a proposal to its commit across the longest links.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// The block interval for which the lags, queue lengths and periods that count blocks are stated.
+const BLOCK_COUNT_INTERVAL: Duration = Duration::from_millis(135);
+/// Bounds the memory of the queues, because blocks need not shrink with the interval.
+const MAX_BLOCK_COUNT_FACTOR: u32 = 4;
+
+/// Returns the number of blocks that last as long as `block_count` blocks of 135 ms, from 1 to 4 times `block_count`.
+pub fn scale_block_count(block_count: u64, block_interval: Duration) -> u64 {
+    let interval = block_interval.clamp(BLOCK_COUNT_INTERVAL / MAX_BLOCK_COUNT_FACTOR, BLOCK_COUNT_INTERVAL);
+    (block_count * BLOCK_COUNT_INTERVAL.as_micros() as u64).div_ceil(interval.as_micros() as u64)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

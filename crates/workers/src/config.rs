@@ -4,13 +4,17 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_storage::DEFAULT_SEGMENT_BYTES;
+use jonquil_types::scale_block_count;
 use serde::{Deserialize, Serialize};
+
+const DEFAULT_CHECKPOINT_INTERVAL: u64 = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
     /// A checkpoint starts at each multiple of this height, unless one is still being written.
-    pub checkpoint_interval: NonZeroU64,
+    /// The default depends on the block interval.
+    pub checkpoint_interval: Option<NonZeroU64>,
     /// Pause after each MiB of a checkpoint, which leaves the disk to the logs.
     #[serde(with = "humantime_serde")]
     pub checkpoint_pause: Duration,
@@ -25,10 +29,17 @@ pub struct StorageConfig {
 impl Default for StorageConfig {
     fn default() -> Self {
         Self {
-            checkpoint_interval: const { NonZeroU64::new(128).unwrap() },
+            checkpoint_interval: None,
             checkpoint_pause: Duration::from_millis(25),
             segment_bytes: DEFAULT_SEGMENT_BYTES,
             retained_blocks: None,
         }
+    }
+}
+
+impl StorageConfig {
+    pub fn get_checkpoint_interval(&self, block_interval: Duration) -> NonZeroU64 {
+        let default = NonZeroU64::new(scale_block_count(DEFAULT_CHECKPOINT_INTERVAL, block_interval));
+        self.checkpoint_interval.or(default).expect("scaling never lowers a block count")
     }
 }

@@ -213,7 +213,7 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
 fn draw_engine_config(faults: &[Fault], options: &RunOptions, rng: &mut ChaCha8Rng) -> EngineConfig {
     let mut config = EngineConfig::default();
     config.consensus.pipelining = rng.random_ratio(7, 8);
-    config.sync.snapshot_threshold = choose_item(rng, &[2, 4, 8, 1024]);
+    config.sync.snapshot_threshold = Some(choose_item(rng, &[2, 4, 8, 1024]));
     config.propagation.announce_full_ids = rng.random_ratio(1, 16);
     config.propagation.repair_from_proposer_only = rng.random_ratio(1, 16);
     config.propagation.skip_fragment_broadcast = rng.random_ratio(1, 8);
@@ -236,8 +236,7 @@ fn draw_storage_config(has_retention: bool, rng: &mut ChaCha8Rng) -> StorageConf
     let (intervals, segment_sizes): (&[u64], &[u64]) =
         if has_retention { (&[1, 2, 4], &[1_000, 4_000]) } else { (&[2, 8, 256], &[2_000, 20_000, 1 << 20]) };
     StorageConfig {
-        checkpoint_interval: NonZeroU64::new(choose_item(rng, intervals))
-            .expect("the intervals are positive"),
+        checkpoint_interval: NonZeroU64::new(choose_item(rng, intervals)),
         segment_bytes: choose_item(rng, segment_sizes),
         retained_blocks: has_retention.then(|| rng.random_range(0..4)),
         ..StorageConfig::default()

@@ -59,7 +59,7 @@ pub(super) fn assert_script_result(
         let mut simulation = Simulation::new(&options, None);
         // One segment and no checkpoint, so that a start reads every block.
         simulation.plan.storage.segment_bytes = u32::MAX.into();
-        simulation.plan.storage.checkpoint_interval = NonZeroU64::MAX;
+        simulation.plan.storage.checkpoint_interval = Some(NonZeroU64::MAX);
         simulation.schedule_first_tasks();
         simulation.run_until(|it| it.checker.get_height() == INITIAL_HEIGHT).unwrap();
         let result = script(&mut simulation).and_then(|()| {

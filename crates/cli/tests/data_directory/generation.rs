@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use jonquil_node::write_json_file;
+use jonquil_node::{Home, load_home, write_json_file};
 use jonquil_types::Height;
 use serde_json::Value;
 
@@ -51,7 +51,8 @@ fn regenerate_fixture() {
     ];
     remove_second_validator(&workspace);
     localnet.kill_node(1).unwrap();
-    let checkpoint_height = Height(jonquil_workers::StorageConfig::default().checkpoint_interval.get());
+    let Home { config, genesis, .. } = load_home(&home).unwrap();
+    let checkpoint_height = Height(config.storage.get_checkpoint_interval(genesis.block_interval).get());
     assert!(get_height(&workspace.run_json("query block")) < checkpoint_height, "the machine is too slow");
     wait_until("a checkpoint is complete", || {
         let mut paths =

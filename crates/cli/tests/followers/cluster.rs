@@ -34,8 +34,8 @@ impl Cluster {
         let cluster = Self { localnet, workspace, endpoints };
         for index in 0..cluster.endpoints.len() {
             cluster.edit_config(index, |config| {
-                config.storage.checkpoint_interval = NonZeroU64::new(16).unwrap();
-                config.engine.sync.snapshot_threshold = SNAPSHOT_THRESHOLD;
+                config.storage.checkpoint_interval = NonZeroU64::new(16);
+                config.engine.sync.snapshot_threshold = Some(SNAPSHOT_THRESHOLD);
             });
         }
         cluster

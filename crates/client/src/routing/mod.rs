@@ -143,7 +143,7 @@ impl<C> Router<C> {
         Self {
             routes: Routes::new(endpoint_names.len(), block_interval),
             streams: Streams::new(endpoint_names, &config),
-            checks: OverdueChecks::new(endpoint_names.len(), config.resend_timeout),
+            checks: OverdueChecks::new(endpoint_names.len(), config.resend_timeout, block_interval),
             calls: BTreeMap::new(),
             next_call: CallId(0),
             actions: VecDeque::new(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use jonquil_api::limits::MAX_SUBMISSION_BYTES;
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
-use jonquil_types::{MonotonicTime, Transaction};
+use jonquil_types::{MonotonicTime, Transaction, scale_block_count};
 
 use super::routes::Routes;
 use super::streams::{Attempt, Streams};
@@ -41,12 +41,14 @@ struct Record {
 
 pub(super) struct OverdueChecks {
     resend_timeout: Duration,
+    max_confirmation_lag: u64,
     records: Vec<Record>,
 }
 
 impl OverdueChecks {
-    pub fn new(endpoint_count: usize, resend_timeout: Duration) -> Self {
-        Self { resend_timeout, records: vec![Record::default(); endpoint_count] }
+    pub fn new(endpoint_count: usize, resend_timeout: Duration, block_interval: Duration) -> Self {
+        let max_confirmation_lag = scale_block_count(MAX_CONFIRMATION_LAG, block_interval);
+        Self { resend_timeout, max_confirmation_lag, records: vec![Record::default(); endpoint_count] }
     }
 
     pub fn record_confirmations(&mut self, endpoint: EndpointIndex, count: usize) {
@@ -121,7 +123,7 @@ impl OverdueChecks {
             // The confirmation of a recent height that the endpoint has not passed may be on its way.
             Reply::Confirmed(height, _) => {
                 let passed_height =
-                    routes.get_height(endpoint).max(routes.get_best_height() - MAX_CONFIRMATION_LAG);
+                    routes.get_height(endpoint).max(routes.get_best_height() - self.max_confirmation_lag);
                 *height < passed_height || call.endpoint == endpoint
             }
             Reply::Failed(_) => false,

@@ -18,7 +18,7 @@ use jonquil_types::{
     NodePhase, Now, SignedVote, SigningKey, ValidatorIndex,
 };
 
-pub use self::status::{MAX_ACTIVE_LAG, compute_stall_timeout};
+pub use self::status::{compute_max_active_lag, compute_stall_timeout};
 use crate::clock_filter::ClockFilter;
 use crate::consensus::{Consensus, Parts};
 use crate::context::Context;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
-use jonquil_types::{Counters, EngineStatus, NodePhase, Round};
+use jonquil_types::{Counters, EngineStatus, NodePhase, Round, scale_block_count};
 
 use super::Engine;
 use crate::Refusal;
@@ -13,8 +13,12 @@ use crate::sync::is_far_behind;
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
-/// A node is syncing when it lacks more certified blocks than this.
-pub const MAX_ACTIVE_LAG: u64 = 4;
+const MAX_ACTIVE_LAG: u64 = 4;
+
+/// A node is syncing when it lacks more certified blocks than the returned number.
+pub fn compute_max_active_lag(block_interval: Duration) -> u64 {
+    scale_block_count(MAX_ACTIVE_LAG, block_interval)
+}
 
 /// Returns the time without a commit after which the chain is stalled.
 pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
@@ -30,7 +34,7 @@ impl Engine {
             pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
         if !sync.has_recovered(pipeline) {
             NodePhase::Recovering
-        } else if context.get_proven_height() > height + MAX_ACTIVE_LAG {
+        } else if context.get_proven_height() > height + compute_max_active_lag(context.block_interval) {
             NodePhase::Syncing
         } else if has_recent_commit
             && !context.config.is_above_halt_height(height + 1)

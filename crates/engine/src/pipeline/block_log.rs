@@ -1,6 +1,6 @@
 //! Numbers the writes to the block log, and tracks which of them are durable.
 
-use jonquil_types::BlockRecord;
+use jonquil_types::{BlockRecord, scale_block_count};
 
 use crate::Action;
 use crate::context::Context;
@@ -8,14 +8,19 @@ use crate::context::Context;
 /// Commits pause while this many writes are not durable, which bounds the disk's queue.
 const MAX_UNSYNCED_WRITES: u64 = 16;
 
-#[derive(Default)]
 pub(crate) struct BlockLogProgress {
     written_sequence: u64,
     synced_sequence: u64,
     commit_sequence: u64,
+    max_unsynced_count: u64,
 }
 
 impl BlockLogProgress {
+    pub(super) fn new(context: &Context) -> Self {
+        let max_unsynced_count = scale_block_count(MAX_UNSYNCED_WRITES, context.block_interval);
+        Self { written_sequence: 0, synced_sequence: 0, commit_sequence: 0, max_unsynced_count }
+    }
+
     /// Returns the sequence number of the write.
     pub(super) fn write_record(&mut self, record: BlockRecord, context: &mut Context) -> u64 {
         self.written_sequence += 1;
@@ -44,6 +49,6 @@ impl BlockLogProgress {
     }
 
     pub(crate) fn is_congested(&self) -> bool {
-        self.written_sequence - self.synced_sequence >= MAX_UNSYNCED_WRITES
+        self.written_sequence - self.synced_sequence >= self.max_unsynced_count
     }
 }

@@ -96,7 +96,7 @@ impl BlockPipeline {
             candidates: BTreeMap::new(),
             decisions: BTreeMap::new(),
             changed_keys: VecDeque::new(),
-            block_log: BlockLogProgress::default(),
+            block_log: BlockLogProgress::new(context),
             budget: BlockBudget::new(work_limit),
             propagator,
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use jonquil_types::{CertifiedBlock, Height, MonotonicTime, ValidatorIndex};
+use jonquil_types::{CertifiedBlock, Height, MonotonicTime, ValidatorIndex, scale_block_count};
 
 use super::download::Downloader;
 use crate::SyncRequest;
@@ -44,9 +44,16 @@ impl BlockSync {
         self.pruned_peers.clear();
     }
 
-    pub(super) fn insert_block(&mut self, certified: CertifiedBlock, window_start: Height) {
+    pub(super) fn insert_block(
+        &mut self,
+        certified: CertifiedBlock,
+        window_start: Height,
+        context: &Context,
+    ) {
         let height = certified.block.get_height();
-        if (window_start..window_start + BLOCK_WINDOW).contains(&height) {
+        if (window_start..window_start + scale_block_count(BLOCK_WINDOW, context.block_interval))
+            .contains(&height)
+        {
             self.blocks.insert(height, certified);
         }
     }
@@ -67,7 +74,8 @@ impl BlockSync {
     pub(super) fn needs_snapshot(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
         let is_pruned = self.pruned_height == pipeline.get_next_height()
             && self.pruned_peers.len() > context.get_committee().validators.get_fault_tolerance();
-        let max_height = pipeline.get_chain().get_committed_height() + context.config.sync.snapshot_threshold;
+        let max_height = pipeline.get_chain().get_committed_height()
+            + context.config.sync.get_snapshot_threshold(context.block_interval);
         is_pruned || context.get_proven_height() > max_height
     }
 
@@ -79,7 +87,8 @@ impl BlockSync {
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
-        let end = (*heights.start() + BLOCK_WINDOW).min(*heights.end() + 1);
+        let end = (*heights.start() + scale_block_count(BLOCK_WINDOW, context.block_interval))
+            .min(*heights.end() + 1);
         for height in (heights.start().0..end.0).map(Height) {
             if !self.blocks.contains_key(&height) && !pipeline.has_decided_block(height) {
                 downloader.send_request(SyncRequest::Block(height), context);

@@ -4,12 +4,12 @@
 
 use std::time::Duration;
 
-use jonquil_types::MonotonicTime;
+use jonquil_types::{MonotonicTime, scale_block_count};
 
 use crate::context::Context;
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::pipeline::BlockPipeline;
-use crate::{Action, ExecutionJob, MAX_ACTIVE_LAG};
+use crate::{Action, ExecutionJob, compute_max_active_lag};
 
 /// Further behind than this, gossiped transactions and proposals are committed before the node catches up.
 const MAX_LAG_FOR_GOSSIP: u64 = 16;
@@ -25,9 +25,9 @@ pub(super) struct CatchUp {
 
 /// A node that needs a snapshot is far behind with any `snapshot_threshold`.
 pub(crate) fn is_far_behind(pipeline: &BlockPipeline, context: &Context) -> bool {
-    let max_lag = MAX_LAG_FOR_GOSSIP
+    let max_lag = scale_block_count(MAX_LAG_FOR_GOSSIP, context.block_interval)
         .max(MAX_DEFERRED_WINDOWS * context.height_window)
-        .min(context.config.sync.snapshot_threshold);
+        .min(context.config.sync.get_snapshot_threshold(context.block_interval));
     context.get_proven_height() > pipeline.get_executed_height() + max_lag
 }
 
@@ -57,7 +57,9 @@ impl CatchUp {
     fn sample_wait(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let (now, height) = (context.now.monotonic, pipeline.get_next_height());
         let elapsed_ms = (now - self.sampled_at.replace(now).unwrap_or(now)).as_millis() as u64;
-        if context.get_proven_height() <= pipeline.get_executed_height() + MAX_ACTIVE_LAG {
+        if context.get_proven_height()
+            <= pipeline.get_executed_height() + compute_max_active_lag(context.block_interval)
+        {
             return;
         }
         if pipeline.get_block_log().is_congested() {

@@ -178,7 +178,7 @@ impl Sync {
         match response {
             SyncResponse::Block(certified) => {
                 self.downloader.record_answer(SyncRequest::Block(certified.block.get_height()), from, now);
-                self.blocks.insert_block(certified, self.get_window_start(pipeline));
+                self.blocks.insert_block(certified, self.get_window_start(pipeline), context);
             }
             SyncResponse::BlockUnavailable { height, earliest_height } => {
                 self.downloader.record_unavailable(SyncRequest::Block(height), from, now);

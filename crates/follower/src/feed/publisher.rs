@@ -1,11 +1,12 @@
 //! Hands blocks from the execution thread to the feed. It never waits, encodes nothing on the caller's
 //! thread, and costs the same with any number of followers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use jonquil_engine::ExecutionJob;
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{Block, BlockId, CertifiedBlock, Height, encode_value};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
@@ -13,9 +14,9 @@ use tokio::sync::broadcast;
 use crate::wire::Reply;
 
 /// A receiver that is further behind skips the oldest, and its follower requests the missing blocks.
-const MAX_QUEUED_PUBLICATIONS: usize = 16;
+const MAX_QUEUED_PUBLICATIONS: usize = 3 * MAX_HEIGHT_WINDOW as usize;
 /// Served from memory, because the block log receives a block after its certificate is published.
-const RECENT_BLOCK_COUNT: usize = 4;
+const RECENT_BLOCK_COUNT: usize = MAX_HEIGHT_WINDOW as usize;
 /// Further bodies of one height are not published.
 const MAX_BODIES_PER_HEIGHT: usize = 3;
 
@@ -28,8 +29,8 @@ pub struct Publisher {
 #[derive(Default)]
 struct RecentBlocks {
     committed: VecDeque<CertifiedBlock>,
-    /// The bodies published since the last commit.
-    body_ids: Vec<BlockId>,
+    /// The published bodies of the undecided heights.
+    body_ids: BTreeMap<Height, Vec<BlockId>>,
 }
 
 pub(crate) enum Subject {
@@ -59,7 +60,7 @@ impl Publication {
 impl Publisher {
     /// `tip` is the newest committed block, if any.
     pub fn new(tip: Option<CertifiedBlock>) -> Self {
-        let recent = RecentBlocks { committed: tip.into_iter().collect(), body_ids: Vec::new() };
+        let recent = RecentBlocks { committed: tip.into_iter().collect(), body_ids: BTreeMap::new() };
         Self { sender: broadcast::Sender::new(MAX_QUEUED_PUBLICATIONS), recent: Arc::new(recent.into()) }
     }
 
@@ -67,15 +68,16 @@ impl Publisher {
     pub fn publish_job(&self, job: &ExecutionJob) {
         let mut recent = self.recent.lock();
         let subject = match job {
-            ExecutionJob::Execute(block)
-                if recent.body_ids.len() < MAX_BODIES_PER_HEIGHT
-                    && !recent.body_ids.contains(&block.get_id()) =>
-            {
-                recent.body_ids.push(block.get_id());
+            ExecutionJob::Execute(block) => {
+                let body_ids = recent.body_ids.entry(block.get_height()).or_default();
+                if body_ids.len() == MAX_BODIES_PER_HEIGHT || body_ids.contains(&block.get_id()) {
+                    return;
+                }
+                body_ids.push(block.get_id());
                 Subject::Body(block.clone())
             }
             ExecutionJob::Commit(certified) => {
-                recent.body_ids.clear();
+                recent.body_ids.retain(|height, _| *height > certified.block.get_height());
                 if recent.committed.len() == RECENT_BLOCK_COUNT {
                     recent.committed.pop_front();
                 }

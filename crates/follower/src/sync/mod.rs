@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use jonquil_engine::{Event, ExecutionJob, HaltReason, MAX_ACTIVE_LAG, Message, SyncResponse};
+use jonquil_engine::{Event, ExecutionJob, HaltReason, Message, SyncResponse};
 use jonquil_storage::BlockReader;
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Counters, EngineStatus,
-    ExecutionOutput, Height, Round, Timestamp,
+    ExecutionOutput, Height, Round, Timestamp, scale_block_count,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -27,8 +27,8 @@ use crate::upstream::{FetchError, Push, Upstreams};
 
 /// Blocks that are requested or buffered at once.
 const BLOCK_WINDOW: u64 = 16;
-/// Pushed bodies that are kept. The oldest is dropped.
-const MAX_BODIES: usize = 8;
+/// Pushed bodies that are kept, per height that can be in flight. The oldest is dropped.
+const MAX_BODIES_PER_HEIGHT: usize = 3;
 /// A pushed body proves nothing, so only this many of one height are executed without a certificate.
 const MAX_SPECULATIONS_PER_HEIGHT: usize = 2;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -55,6 +55,7 @@ pub struct SyncParameters {
     pub tip: Option<Arc<Block>>,
     pub genesis_block_id: BlockId,
     pub block_interval: Duration,
+    pub height_window: u64,
     /// A follower that is more blocks behind restores a snapshot. `None` never does.
     pub snapshot_threshold: Option<u64>,
     /// No block above it is executed.
@@ -71,6 +72,8 @@ pub struct Synchronizer {
     ports: SyncPorts,
     upstreams: Arc<Upstreams>,
     pushes: mpsc::Receiver<Push>,
+    block_window: u64,
+    max_body_count: usize,
     snapshot_threshold: Option<u64>,
     halt_height: Height,
     height: Height,
@@ -105,6 +108,8 @@ impl Synchronizer {
             ports,
             upstreams,
             pushes,
+            block_window: scale_block_count(BLOCK_WINDOW, parameters.block_interval),
+            max_body_count: MAX_BODIES_PER_HEIGHT * parameters.height_window as usize,
             snapshot_threshold: parameters.snapshot_threshold,
             halt_height: parameters.halt_height.unwrap_or(Height(u64::MAX)),
             height: parameters.tip.as_ref().map_or(Height(0), |tip| tip.get_height()),
@@ -118,7 +123,7 @@ impl Synchronizer {
             fetched_heights: BTreeMap::new(),
             is_next_block_pruned: false,
             next_restore_at: Instant::now(),
-            body_source: BodySourceSelector::default(),
+            body_source: BodySourceSelector::new(parameters.height_window),
             phase: PhaseTracker::new(parameters.block_interval),
             counters: counter_names.map(|name| (name.to_owned(), 0)).into(),
         }
@@ -160,14 +165,14 @@ impl Synchronizer {
     }
 
     fn is_in_window(&self, height: Height) -> bool {
-        self.height < height && height <= self.halt_height.min(self.height + BLOCK_WINDOW)
+        self.height < height && height <= self.halt_height.min(self.height + self.block_window)
     }
 
     fn handle_push(&mut self, push: Push) {
         let height = match push {
             Push::Body(block) if self.is_in_window(block.get_height()) => {
                 let height = block.get_height();
-                if self.bodies.len() == MAX_BODIES {
+                if self.bodies.len() == self.max_body_count {
                     self.bodies.pop_front();
                 }
                 self.bodies.push_back(Body {
@@ -203,7 +208,7 @@ impl Synchronizer {
     }
 
     fn request_missing_blocks(&mut self) {
-        let last_height = self.get_target_height().min(self.height + BLOCK_WINDOW);
+        let last_height = self.get_target_height().min(self.height + self.block_window);
         for height in (self.height.0 + 1..=last_height.0).map(Height) {
             if self.decided_blocks.contains_key(&height) || self.fetched_heights.contains_key(&height) {
                 continue;
@@ -226,7 +231,7 @@ impl Synchronizer {
         }
         // No honest node deletes one of the newest blocks.
         let is_pruned = std::mem::take(&mut self.is_next_block_pruned)
-            && self.get_target_height() > self.height + MAX_ACTIVE_LAG;
+            && self.get_target_height() > self.height + self.upstreams.get_max_active_lag();
         if is_pruned && self.snapshot_threshold.is_none() {
             tracing::warn!(
                 "no upstream has block {}; an archive needs an archive as an upstream",
@@ -245,7 +250,8 @@ impl Synchronizer {
         }
     }
 
-    /// Returns whether there was a pushed child of the tip to execute.
+    /// Returns whether there was a pushed child of the tip to execute. A later body waits for the commit of its
+    /// parent, which leaves it one block interval and spares the follower a second copy of the state.
     fn execute_next_body(&mut self) -> Result<bool> {
         let is_ready = |body: &Body| {
             let header = body.block.get_header();

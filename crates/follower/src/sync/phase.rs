@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_engine::{MAX_ACTIVE_LAG, compute_stall_timeout};
+use jonquil_engine::compute_stall_timeout;
 use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::time::Instant;
 
@@ -49,7 +49,7 @@ impl PhaseTracker {
         let is_caught_up = synchronized_count > 0 && has_heard_enough && height >= target_height;
         let phase = if self.phase == NodePhase::Recovering && !is_caught_up {
             NodePhase::Recovering
-        } else if target_height > height + MAX_ACTIVE_LAG {
+        } else if target_height > height + upstreams.get_max_active_lag() {
             NodePhase::Syncing
         } else if is_fresh && synchronized_count > 0 {
             NodePhase::Active

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Error;
-use jonquil_engine::{MAX_ACTIVE_LAG, SyncRequest, SyncResponse, Verifier};
+use jonquil_engine::{SyncRequest, SyncResponse, Verifier, compute_max_active_lag};
 use jonquil_rpc::Admission;
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{Block, Certificate, Committee, Counters, Epoch, Height, NodePhase, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -20,7 +21,7 @@ pub(crate) use self::fetching::FetchError;
 pub use self::verification::check_trusted_checkpoint;
 
 /// Pushes that wait for the synchronizer. The sessions then drop further ones.
-const MAX_QUEUED_PUSHES: usize = 16;
+const MAX_QUEUED_PUSHES: usize = 3 * MAX_HEIGHT_WINDOW as usize;
 /// How long an upstream that failed is used only as the last resort.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
 
@@ -30,6 +31,7 @@ pub struct Upstreams {
     /// The validators of the genesis, or of a later checkpoint.
     trusted: Committee,
     verifier: Arc<Verifier>,
+    max_active_lag: u64,
     pushes: mpsc::Sender<Push>,
     invalid_message_count: AtomicU64,
     suspension_count: AtomicU64,
@@ -91,6 +93,7 @@ impl Upstreams {
         addresses: &[String],
         trusted: Committee,
         verifier: Arc<Verifier>,
+        block_interval: Duration,
         runtime: &tokio::runtime::Handle,
     ) -> (Arc<Self>, mpsc::Receiver<Push>) {
         let (pushes, receiver) = mpsc::channel(MAX_QUEUED_PUSHES);
@@ -99,12 +102,17 @@ impl Upstreams {
             members: addresses.iter().map(build_member).collect(),
             trusted,
             verifier,
+            max_active_lag: compute_max_active_lag(block_interval),
             pushes,
             invalid_message_count: 0.into(),
             suspension_count: 0.into(),
         });
         (0..addresses.len()).for_each(|index| drop(runtime.spawn(upstreams.clone().maintain_session(index))));
         (upstreams, receiver)
+    }
+
+    pub(crate) fn get_max_active_lag(&self) -> u64 {
+        self.max_active_lag
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
@@ -131,7 +139,7 @@ impl Upstreams {
     /// Returns the connected upstreams, first those that are active, up to date and not suspended.
     pub(crate) fn list_preferred(&self) -> Vec<usize> {
         // An upstream below this height is used only as the last resort.
-        let min_height = self.get_highest_height() - MAX_ACTIVE_LAG;
+        let min_height = self.get_highest_height() - self.max_active_lag;
         self.rank_upstreams(|state| {
             (state.phase != NodePhase::Active || state.height < min_height, state.get_suspension())
         })

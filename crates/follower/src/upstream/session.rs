@@ -9,7 +9,7 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use jonquil_dial::HostDialer;
 use jonquil_engine::{Message, SyncResponse};
 use jonquil_rpc::Admission;
-use jonquil_types::limits::MAX_MESSAGE_BYTES;
+use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_MESSAGE_BYTES};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -26,7 +26,7 @@ const MAX_QUEUED_COMMANDS: usize = 1024;
 /// An upstream that leaves more requests unanswered is disconnected.
 const MAX_OPEN_REQUESTS: usize = 4096;
 /// Far above what an honest upstream pushes without a higher certificate.
-const MAX_PUSHES_WITHOUT_PROGRESS: usize = 32;
+const MAX_PUSHES_WITHOUT_PROGRESS: usize = 6 * MAX_HEIGHT_WINDOW as usize;
 
 /// Marks the error of a session whose upstream sent something that no honest node sends.
 #[derive(Debug)]

@@ -108,7 +108,8 @@ mod tests {
         let old = build_genesis(0, 4, Duration::ZERO, Hash::default()).to_committee();
         let change = ValidatorChange::new(&old, Vec::new(), vec![build_added_validator(0, 4, "a:1".into())]);
         let (verifier, runtime) = (Arc::new(Verifier::new(old.clone())), tokio::runtime::Handle::current());
-        let (upstreams, _pushes) = Upstreams::start_sessions(&[], old.clone(), verifier, &runtime);
+        let (upstreams, _pushes) =
+            Upstreams::start_sessions(&[], old.clone(), verifier, Duration::ZERO, &runtime);
         let is_valid_block = |height, change| {
             let certified = certify_empty_block(0, &old, Height(height), change);
             upstreams.is_valid_message(&Message::SyncResponse(SyncResponse::Block(certified)))

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use jonquil_api::NodeStatus;
-use jonquil_engine::MAX_ACTIVE_LAG;
 use jonquil_types::{EngineStatus, Height, NodePhase};
 
 /// An older status may still say `Active` while a disk blocks the node.
@@ -19,6 +18,8 @@ pub(super) struct Health {
     pub(super) clock_fault: Option<String>,
     pub(super) is_stopping: bool,
     pub(super) halt_height: Option<Height>,
+    /// The heights by which the newest own vote of a ready validator may trail its chain.
+    pub(super) max_vote_lag: u64,
     pub(super) role: NodeRole,
 }
 
@@ -48,7 +49,7 @@ impl Health {
             return Err(format!("clock: {description}"));
         }
         // A vote proves that the validator is past its vote bounds, and that its logs are durable and writable.
-        let is_voting = *last_vote_height > Height(0) && *last_vote_height + MAX_ACTIVE_LAG >= *height;
+        let is_voting = *last_vote_height > Height(0) && *last_vote_height + self.max_vote_lag >= *height;
         if self.role == NodeRole::Validator && !is_voting {
             return Err(format!("nonvoting: height {height}, last vote at height {last_vote_height}"));
         }
@@ -123,6 +124,7 @@ mod tests {
                 clock_fault: None,
                 is_stopping: false,
                 halt_height: None,
+                max_vote_lag: 4,
                 role,
             };
             let verdict = health.check_readiness().err().unwrap_or("ok".into());
@@ -141,6 +143,7 @@ mod tests {
             clock_fault: None,
             is_stopping: false,
             halt_height: None,
+            max_vote_lag: 4,
             role: NodeRole::Validator,
         };
         assert!(build_health(0).check_readiness().unwrap_err().starts_with("starting"));

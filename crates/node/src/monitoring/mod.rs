@@ -23,6 +23,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use jonquil_engine::compute_max_active_lag;
 use jonquil_rpc::Feed;
 use jonquil_storage::Disk;
 use jonquil_types::{Height, NodePhase};
@@ -60,6 +61,7 @@ pub(crate) struct Monitor {
     clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
     halt_height: Option<Height>,
+    max_vote_lag: u64,
     role: NodeRole,
     data_directory: PathBuf,
 }
@@ -94,6 +96,7 @@ impl Monitor {
             clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
             halt_height: self.halt_height,
+            max_vote_lag: self.max_vote_lag,
             role: self.role,
         }
     }
@@ -110,6 +113,7 @@ impl MonitoringServer {
             clock_check: Mutex::new(ClockOffsetCheck::new(home.genesis.block_interval)),
             is_stopping: AtomicBool::new(false),
             halt_height: home.config.engine.halt_height,
+            max_vote_lag: compute_max_active_lag(home.genesis.block_interval),
             role: match &home.config.follower {
                 None => NodeRole::Validator,
                 Some(follower) if follower.archive => NodeRole::ArchiveFollower,

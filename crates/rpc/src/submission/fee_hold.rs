@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use jonquil_api::{ErrorKind, RpcError};
-use jonquil_engine::MAX_ACTIVE_LAG;
+use jonquil_engine::compute_max_active_lag;
 use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -54,7 +54,7 @@ impl<'a> FeeHold<'a> {
             let receipts = self.submissions.blocks.get_cached_block(self.submission_height);
             receipts.is_some_and(|receipts| receipts.block.get_header().time >= self.started_at)
         };
-        self.submission_height > self.start_height + MAX_ACTIVE_LAG
+        self.submission_height > self.start_height + compute_max_active_lag(self.submissions.block_interval)
             || (self.submission_height > self.start_height && is_later_block())
     }
 

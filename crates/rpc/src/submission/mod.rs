@@ -7,6 +7,7 @@ mod tracker;
 
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use jonquil_api::limits::MAX_SUBMISSION_COUNT;
 use jonquil_api::{
@@ -36,6 +37,7 @@ pub struct Submissions {
     blocks: Arc<BlockStore>,
     tracker: Tracker,
     hold_capacity: HoldCapacity,
+    block_interval: Duration,
 }
 
 /// A well-formed transaction of a call.
@@ -122,8 +124,20 @@ fn build_confirmed_result(
 }
 
 impl Submissions {
-    pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>, blocks: Arc<BlockStore>) -> Self {
-        Self { backend, tip, blocks, tracker: Tracker::default(), hold_capacity: HoldCapacity::default() }
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        tip: Arc<ChainTip>,
+        blocks: Arc<BlockStore>,
+        block_interval: Duration,
+    ) -> Self {
+        Self {
+            backend,
+            tip,
+            blocks,
+            tracker: Tracker::default(),
+            block_interval,
+            hold_capacity: HoldCapacity::default(),
+        }
     }
 
     pub async fn send_transaction(

@@ -314,6 +314,7 @@ impl Chain {
             listen_address: ([127, 0, 0, 1], port).into(),
             index_directory: directory.path().join("index"),
             chain_id: self.genesis.compute_chain_id(),
+            block_interval: Duration::from_millis(200),
             validator_index: Some(ValidatorIndex(2)),
             region: "europe".into(),
             account_index: Some(self.has_account_index.load(Ordering::Relaxed)),

@@ -59,7 +59,7 @@ impl Chain {
             State::from_entries((0..entry_count).map(|index| (index.to_be_bytes(), [0; 40]))).unwrap();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), genesis_state.get_root());
         let config = StorageConfig {
-            checkpoint_interval: NonZeroU64::new(5).unwrap(),
+            checkpoint_interval: NonZeroU64::new(5),
             segment_bytes: 2000,
             ..Default::default()
         };

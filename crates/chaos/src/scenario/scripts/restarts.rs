@@ -131,9 +131,9 @@ pub async fn run_disk_rollback(run: &mut Run<'_>) -> Result<()> {
         let has_empty_disk =
             cases.iter().any(|&(other, (damage, _))| other == index && damage == Damage::Empty);
         run.edit_config(index, |config| {
-            config.storage.checkpoint_interval = CHECKPOINT_INTERVAL.try_into().expect("it is not zero");
+            config.storage.checkpoint_interval = CHECKPOINT_INTERVAL.try_into().ok();
             if has_empty_disk {
-                config.engine.sync.snapshot_threshold = CHECKPOINT_INTERVAL;
+                config.engine.sync.snapshot_threshold = Some(CHECKPOINT_INTERVAL);
             }
         })?;
     }
