@@ -1,7 +1,8 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use jonquil_consensus::{FIRST_PLAIN_ROUND, Rotation, Schedule, has_complaint, update_reputation};
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::testing::build_genesis;
 use jonquil_types::{
     Ballot, Certificate, Hash, Height, ReputationEntry, Round, Signature, ValidatorIndex, ValidatorSet, Vote,
@@ -10,6 +11,8 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 const HEIGHT_WINDOW: u64 = 2;
+/// The longest run of proposers from one of four regions of 25 validators.
+const RUN_LENGTH: usize = 13;
 
 fn build_validators(count: usize) -> ValidatorSet {
     build_genesis(0, count, Duration::from_millis(200), Hash::default()).validators
@@ -26,33 +29,38 @@ fn run_chain(
     is_signing: impl Fn(Height, ValidatorIndex) -> bool,
     is_proposing: impl Fn(Height, ValidatorIndex) -> bool,
 ) -> Vec<(Schedule, Round)> {
-    run_chain_with_complaints(validators, height_count, is_signing, is_proposing, |_, _, _| false)
+    run_chain_with_complaints(validators, HEIGHT_WINDOW, height_count, is_signing, is_proposing, |_, _, _| {
+        false
+    })
 }
 
 /// Returns the schedule and the deciding round of each height. `is_accusing` takes the proposer first.
 fn run_chain_with_complaints(
     validators: &ValidatorSet,
+    height_window: u64,
     height_count: u64,
     is_signing: impl Fn(Height, ValidatorIndex) -> bool,
     is_proposing: impl Fn(Height, ValidatorIndex) -> bool,
     is_accusing: impl Fn(ValidatorIndex, Height, ValidatorIndex) -> bool,
 ) -> Vec<(Schedule, Round)> {
-    let rotation = Rotation::new(validators, HEIGHT_WINDOW);
-    let mut reputations: [Vec<ReputationEntry>; 2] = Default::default();
+    let rotation = Rotation::new(validators, height_window);
+    let mut reputations = VecDeque::from(vec![Vec::new(); height_window as usize]);
     let decide_height = |height: Height| {
-        let schedule = rotation.build_schedule(height, &reputations[0]);
+        let schedule = rotation.build_schedule(height, &reputations.pop_front().unwrap());
         let round =
             (0..).map(Round).find(|round| is_proposing(height, schedule.get_proposer(*round))).unwrap();
         let certificate = build_certificate(validators.iter_indexes().filter(|it| is_signing(height, *it)));
         let is_accused = |validator| is_accusing(schedule.get_proposer(round), height, validator);
-        reputations[0] = update_reputation(&reputations[1], &schedule, round, Some(&certificate), is_accused);
+        let parent_reputation = reputations.back().unwrap();
+        let reputation =
+            update_reputation(parent_reputation, &schedule, round, Some(&certificate), is_accused);
         for validator in validators.iter_indexes() {
             assert_eq!(
-                has_complaint(&schedule, &reputations[1], &reputations[0], validator),
+                has_complaint(&schedule, parent_reputation, &reputation, validator),
                 is_accused(validator)
             );
         }
-        reputations.swap(0, 1);
+        reputations.push_back(reputation);
         (schedule, round)
     };
     (1..=height_count).map(Height).map(decide_height).collect()
@@ -62,21 +70,55 @@ fn collect_proposers(heights: &[(Schedule, Round)]) -> BTreeSet<ValidatorIndex> 
     heights.iter().map(|(schedule, round)| schedule.get_proposer(*round)).collect()
 }
 
+fn get_region(validator: ValidatorIndex) -> u16 {
+    validator.0 / 25
+}
+
 #[test]
-fn healthy_rotation_elects_everyone_and_alternates_regions() {
-    let heights = run_chain(&build_validators(100), 300, |_, _| true, |_, _| true);
+fn healthy_rotation_gives_equal_turns_in_bounded_regional_runs() {
+    let heights = run_chain(&build_validators(100), 499, |_, _| true, |_, _| true);
     assert!(heights[99..].chunks_exact(100).all(|rotation| collect_proposers(rotation).len() == 100));
     let regions: Vec<_> =
-        heights.iter().map(|(schedule, _)| schedule.get_proposer(Round(0)).0 / 25).collect();
-    assert!(regions.windows(2).all(|pair| pair[0] != pair[1]));
+        heights[99..].iter().map(|(schedule, _)| get_region(schedule.get_proposer(Round(0)))).collect();
+    let run_lengths: BTreeSet<_> = regions.chunk_by(u16::eq).map(<[_]>::len).collect();
+    assert_eq!(run_lengths, BTreeSet::from([RUN_LENGTH - 1, RUN_LENGTH]));
+}
+
+#[test]
+fn byzantine_region_skips_no_honest_validator() {
+    let validators = build_validators(100);
+    let rotation = Rotation::new(&validators, MAX_HEIGHT_WINDOW);
+    for region in 0..4 {
+        let is_byzantine = |validator| get_region(validator) == region;
+        // Its proposers complain about all other validators and omit them from each certificate.
+        let is_signing = |height, validator| {
+            is_byzantine(validator)
+                || !is_byzantine(rotation.build_schedule(height, &[]).get_proposer(Round(0)))
+        };
+        let is_accusing = |proposer, _, accused| is_byzantine(proposer) && !is_byzantine(accused);
+        let heights = run_chain_with_complaints(
+            &validators,
+            MAX_HEIGHT_WINDOW,
+            1000,
+            is_signing,
+            |_, _| true,
+            is_accusing,
+        );
+        for (schedule, _) in heights {
+            let skipped = validators.iter_indexes().find(|validator| schedule.is_skipped(*validator));
+            assert_eq!(skipped, None, "region {region}, height {}", schedule.get_height());
+        }
+    }
 }
 
 #[test]
 fn dead_validators_are_skipped_and_return_after_a_restart() {
     let is_up = |height: Height, validator: ValidatorIndex| validator.0 >= 33 || height > Height(200);
     let heights = run_chain(&build_validators(100), 2000, is_up, is_up);
-    assert!(heights[..4].iter().any(|(_, round)| *round > Round(0)));
-    assert!(heights[4..].iter().all(|(_, round)| *round == Round(0)));
+    // The absence must outlast one run by two blocks, and then reach the schedule.
+    let detection_count = RUN_LENGTH + 1 + HEIGHT_WINDOW as usize;
+    assert!(heights[..detection_count].iter().any(|(_, round)| *round > Round(0)));
+    assert!(heights[detection_count..].iter().all(|(_, round)| *round == Round(0)));
     assert_eq!(collect_proposers(&heights[1899..]).len(), 100);
 }
 
@@ -105,9 +147,19 @@ fn validators_with_consecutive_turns_are_scattered_in_the_next_rotations() {
 }
 
 #[test]
+fn each_failed_round_goes_to_another_region() {
+    for (schedule, _) in run_chain(&build_validators(100), 300, |_, _| true, |_, _| true) {
+        let regions: BTreeSet<_> =
+            (0..4).map(|round| get_region(schedule.get_proposer(Round(round)))).collect();
+        assert_eq!(regions.len(), 4, "height {}", schedule.get_height());
+    }
+}
+
+#[test]
 fn failed_round_goes_to_a_recent_proposer() {
-    let heights = run_chain(&build_validators(100), 99, |_, _| true, |_, _| true);
-    assert!(heights.windows(3).all(|run| run[2].0.get_proposer(Round(1)) == run[0].0.get_proposer(Round(0))));
+    for run in run_chain(&build_validators(100), 99, |_, _| true, |_, _| true).windows(RUN_LENGTH + 1) {
+        assert!(collect_proposers(&run[..RUN_LENGTH]).contains(&run[RUN_LENGTH].0.get_proposer(Round(1))));
+    }
 }
 
 #[test]
@@ -128,7 +180,14 @@ fn honest_complaints_skip_liars_and_false_complaints_skip_nobody() {
             true => !is_liar(accused),
             false => is_liar(accused) && height < Height(400),
         };
-        let heights = run_chain_with_complaints(&validators, 3000, |_, _| true, |_, _| true, is_accusing);
+        let heights = run_chain_with_complaints(
+            &validators,
+            HEIGHT_WINDOW,
+            3000,
+            |_, _| true,
+            |_, _| true,
+            is_accusing,
+        );
         let honest: BTreeSet<_> = validators.iter_indexes().filter(|it| !is_liar(*it)).collect();
         assert_eq!(collect_proposers(&heights[100..400]), honest);
         let mut rotations = heights[5 * count.max(100) / count * count - 1..].chunks_exact(count);

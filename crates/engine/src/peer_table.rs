@@ -180,9 +180,9 @@ mod tests {
             let peers: Vec<_> = table.iter_allowed_peers().map(|peer| peer.mesh_index.0).collect();
             (table.get_own_index().0, table.get_own_peer().mesh_index.0, peers)
         };
-        assert_eq!(list_peers(3, 25), (1, 3, vec![2, 4, 1, 0]));
-        assert_eq!(list_peers(3, 26), (1, 3, vec![2, 4, 1]));
+        assert_eq!(list_peers(3, 9 + RETIREMENT_HEIGHT_COUNT), (1, 3, vec![2, 4, 1, 0]));
+        assert_eq!(list_peers(3, 10 + RETIREMENT_HEIGHT_COUNT), (1, 3, vec![2, 4, 1]));
         assert_eq!(list_peers(0, 9), (4, 0, vec![2, 3, 4, 1]));
-        assert_eq!(list_peers(7, 26), (5, u16::MAX, vec![2, 3, 4, 1]));
+        assert_eq!(list_peers(7, 10 + RETIREMENT_HEIGHT_COUNT), (5, u16::MAX, vec![2, 3, 4, 1]));
     }
 }

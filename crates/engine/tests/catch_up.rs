@@ -37,8 +37,9 @@ fn run_tick(fixture: &mut Fixture, milliseconds: u64) -> Vec<&'static str> {
 
 #[test]
 fn node_sheds_work_only_while_it_is_far_behind_and_advances() {
+    // With a window of 3, a certificate of height 21 proves the commit of height 18.
     for (certified_height, is_advancing, is_shedding) in
-        [(18, true, true), (17, true, false), (18, false, false)]
+        [(21, true, true), (20, true, false), (21, false, false)]
     {
         let mut fixture = Fixture::new(4);
         fixture.deliver_message(

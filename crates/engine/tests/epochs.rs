@@ -111,11 +111,13 @@ fn verifier_replaces_a_known_proof_with_its_own_copy() {
     );
 }
 
-/// Had the old set decided `LAST_HEIGHT - 1`, the lost log could hold votes of any later height.
+/// Had the old set decided a height within two windows of `LAST_HEIGHT`, the lost log could hold votes of any
+/// later height.
 #[test]
 fn handshake_is_repeated_only_if_the_next_epoch_may_have_begun() {
-    for (certified_height, is_repeated) in [(LAST_HEIGHT - 2, false), (LAST_HEIGHT - 1, true)] {
+    for is_repeated in [false, true] {
         let fixture = Fixture::new();
+        let certified_height = LAST_HEIGHT - 2 * fixture.genesis.get_height_window() + u64::from(is_repeated);
         let mut engine = fixture.start_engine();
         let challenge = find_challenge(&engine.drain_actions()).unwrap();
         let certificate = Some(build_commit(&fixture.old, certified_height));

@@ -133,22 +133,25 @@ fn vote_log_encoding_is_stable() {
     let state = SigningState { votes: vec![build_vote()], vote_bound, proposal_bound, ..Default::default() };
     let disk = SimulatedDisk::new();
     VoteLog::open_log(disk.to_shared()).unwrap().0.append_state(&state).unwrap();
-    let encoded_state = "01000000 0700000000000000
+    let encoded_votes = "01000000 0700000000000000
          02000000 01 01 bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb
          cccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccccc 0300
          e2d3f8901f732e871f50b39173a99cafca07109b23519f4bff3f1a878d329d0f
-         c956d53934d96f5f00dc0850a41c900f96d93457ec79cf8e7a7fc5aac540010e 00000000 00 00
-         00 0400000000000000 0500000000000000 00000000";
+         c956d53934d96f5f00dc0850a41c900f96d93457ec79cf8e7a7fc5aac540010e";
+    let encoded_bounds = "00 0400000000000000 0500000000000000 00000000";
     let expected = format!(
-        "4a51564c 02000000 5ae1993c c1000000 39e4dd12 79da7219 01 0100000000000000 00 0100000000000000
-         {encoded_state}"
+        "4a51564c 02000000 5ae1993c cb000000 71fcbdc2 d8fd0927 01 0100000000000000 00 0100000000000000
+         0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds}"
     );
     disk.edit_file(VOTE_LOG_PATH, |bytes| assert_bytes(bytes, &expected)).unwrap();
     let read_content = |disk: &SimulatedDisk| VoteLog::open_log(disk.to_shared()).unwrap().1;
     assert_eq!(read_content(&disk), VoteLogContent::Intact(state.clone()));
 
     // A log of version 1 is adopted, and from then on its copies are detected.
-    let version_1_log = format!("4a51564c 01000000 b44e2c2e af000000 7b7f6d8b 0f2a5e71 {encoded_state}");
+    let version_1_log = format!(
+        "4a51564c 01000000 b44e2c2e af000000 7b7f6d8b 0f2a5e71 {encoded_votes} 00000000 00 00 {encoded_bounds}"
+    );
+    let state = SigningState { committed_height: Height(6), ..state };
     let bytes = hex::decode(String::from_iter(version_1_log.split_whitespace())).unwrap();
     let disk = SimulatedDisk::new();
     disk.to_shared().create_file(VOTE_LOG_PATH).unwrap().append_bytes(&bytes).unwrap();

@@ -203,3 +203,56 @@ fn read_last_frame(disk: &dyn Disk) -> StorageResult<(MarkerReference, SigningSt
         _ => reader.read_value(last_offset),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::testing::{build_genesis, certify_empty_block, certify_vote};
+    use jonquil_types::{Ballot, Vote};
+
+    use super::*;
+    use crate::SimulatedDisk;
+
+    #[test]
+    fn log_of_version_1_keeps_its_votes_lock_and_bounds() {
+        let committee = build_genesis(0, 4, Default::default(), Default::default()).to_committee();
+        let commit = certify_empty_block(0, &committee, Height(7), None).certificate;
+        let decision = commit.get_decision().unwrap();
+        let certificate = certify_vote(
+            0,
+            &committee,
+            Vote { ballot: Ballot::Prevote(Some(decision.block_id)), ..commit.vote },
+        );
+        let votes = Vec::from([&certificate, &commit].map(|quorum| quorum.iter_votes().next().unwrap()));
+        let (proposals, vote_bound, proposal_bound, bound_epoch) =
+            (Vec::new(), Height(4), Height(5), Epoch(1));
+        let frame = (
+            &votes,
+            &proposals,
+            Some(&certificate),
+            Some(decision),
+            false,
+            vote_bound,
+            proposal_bound,
+            bound_epoch,
+        );
+        let disk = SimulatedDisk::new();
+        FrameWriter::replace_file(&disk, VOTE_LOG_PATH, FileFormat { version: 1, ..FORMAT }, &frame).unwrap();
+
+        let locks = vec![Lock { certificate, decision, undecided_parent_id: None }];
+        let expected = VoteLogContent::Intact(SigningState {
+            committed_height: Height(6),
+            votes,
+            proposals,
+            locks,
+            is_rolled_back: false,
+            vote_bound,
+            proposal_bound,
+            bound_epoch,
+        });
+        // The second start reads the rewritten log.
+        for seed in 0..2 {
+            assert_eq!(VoteLog::open_log(disk.to_shared()).unwrap().1, expected);
+            disk.lose_power(seed);
+        }
+    }
+}

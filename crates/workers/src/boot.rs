@@ -58,7 +58,7 @@ pub struct Workers<A> {
     pub block_reader: BlockReader,
 }
 
-/// Consecutive blocks of the log, streamed into the replay set. It holds only the last two.
+/// Consecutive blocks of the log, streamed into the replay set. It holds only the last window.
 struct ChainCursor {
     history_start: Height,
     next_height: Height,

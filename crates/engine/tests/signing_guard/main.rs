@@ -12,10 +12,12 @@ use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::node::{Disk, Node, OWN_INDEX, PEERS};
+use crate::node::{Disk, HEIGHT_WINDOW, Node, OWN_INDEX, PEERS};
 
 /// Longer than the timeouts of the first rounds, and than the delay before a node counts itself.
 const LONG_DELAY: Duration = Duration::from_secs(3);
+/// The heights above the certified one that a validator skips after a rollback.
+const BOUND: u64 = 2 * HEIGHT_WINDOW;
 
 fn build_prevote(height: u64, round: u32, block_id: Option<BlockId>) -> Vote {
     Vote { height: Height(height), round: Round(round), ballot: Ballot::Prevote(block_id) }
@@ -126,18 +128,19 @@ fn a_missing_log_needs_fresh_answers_from_a_quorum_of_others() {
     node.advance_time(LONG_DELAY);
     assert_eq!((is_recovering(&node), get_bounds(&node)), (true, None));
     node.deliver_answers(&PEERS[2..], node.build_answer(0));
-    assert_eq!((is_recovering(&node), get_bounds(&node)), (false, Some((2, 3))));
+    assert_eq!((is_recovering(&node), get_bounds(&node)), (false, Some((BOUND, BOUND))));
 }
 
 #[test]
 fn nothing_is_signed_up_to_the_bounds_even_after_another_restart() {
-    for (certified_height, vote_heights, proposal_heights) in [(1, vec![4, 5], vec![5]), (2, vec![5], vec![])]
+    for (certified_height, vote_heights, proposal_heights) in
+        [(12 - BOUND, vec![13, 14], vec![13]), (13 - BOUND, vec![14], vec![])]
     {
         let mut node = Node::start_validator(Disk::default());
         finish_handshake(&mut node, certified_height);
         node.restart_process();
         finish_handshake(&mut node, certified_height);
-        assert_eq!(list_vote_heights(&mut node, 5), vote_heights);
+        assert_eq!(list_vote_heights(&mut node, 14), vote_heights);
         assert_eq!(node.sent_proposals.iter().map(|it| it.height.0).collect::<Vec<u64>>(), proposal_heights);
     }
 }
@@ -149,7 +152,8 @@ fn a_revealed_vote_or_proposal_sets_the_bounds() {
     earlier.advance_time(LONG_DELAY);
     let state = earlier.disk.signing_state.clone().unwrap();
     for (vote, proposal) in [(Some(state.votes[0]), None), (None, Some(state.proposals[0]))] {
-        for (disk, expected_bounds) in [(Disk::for_new_key(), (2, 3)), (earlier.disk.clone(), (0, 0))] {
+        for (disk, expected_bounds) in [(Disk::for_new_key(), (BOUND, BOUND)), (earlier.disk.clone(), (0, 0))]
+        {
             let mut node = Node::start_validator(disk);
             node.deliver_answers(
                 &PEERS,
@@ -167,7 +171,7 @@ fn a_rollback_that_is_revealed_in_the_handshake_survives_a_restart() {
     node.deliver_answers(&PEERS[..1], ChallengeAnswer { votes, ..node.build_answer(0) });
     node.restart_process();
     finish_handshake(&mut node, 0);
-    assert_eq!(list_vote_heights(&mut node, 3), [3]);
+    assert_eq!(list_vote_heights(&mut node, BOUND + 1), [BOUND + 1]);
 }
 
 /// Otherwise an operator could still adopt a copy that a peer has shown to be old.
@@ -179,7 +183,7 @@ fn a_revealed_rollback_is_logged_although_the_start_assumed_one() {
     assert!(node.disk.signing_state.is_some_and(|state| state.is_rolled_back));
 }
 
-/// The model's counterexample to `BoundsFromLateReveal`: the forgotten votes reach height 4.
+/// The model's counterexample to `BoundsFromLateReveal`: the forgotten votes reach two windows above height 2.
 #[test]
 fn an_unrecorded_own_vote_stops_signing_until_a_quorum_of_others_has_answered() {
     let mut node = Node::start_validator(Disk::for_new_key());
@@ -195,19 +199,19 @@ fn an_unrecorded_own_vote_stops_signing_until_a_quorum_of_others_has_answered() 
     node.advance_time(LONG_DELAY);
     assert!(is_recovering(&node));
     node.deliver_answers(&PEERS[2..], node.build_answer(2));
-    assert_eq!(list_vote_heights(&mut node, 5), [5]);
+    assert_eq!(list_vote_heights(&mut node, BOUND + 3), [BOUND + 3]);
 }
 
 #[test]
 fn replayed_own_votes_and_those_below_the_bound_do_not_stop_signing() {
     let mut node = Node::start_validator(Disk::default());
     finish_handshake(&mut node, 0);
-    assert_eq!(list_vote_heights(&mut node, 4), [3, 4]);
-    for vote in [node.sent_votes.clone(), vec![build_prevote(2, 7, None)]].concat() {
+    assert_eq!(list_vote_heights(&mut node, BOUND + 2), [BOUND + 1, BOUND + 2]);
+    for vote in [node.sent_votes.clone(), vec![build_prevote(BOUND, 7, None)]].concat() {
         node.deliver_message(PEERS[0], Message::Votes(vec![sign_own_vote(&node, vote)]));
     }
-    node.sync_chain(4);
-    assert_eq!(list_vote_heights(&mut node, 5), [5]);
+    node.sync_chain(BOUND + 2);
+    assert_eq!(list_vote_heights(&mut node, BOUND + 3), [BOUND + 3]);
 }
 
 /// The model's counterexample to `AnswerAfterDataLoss`.
@@ -217,16 +221,18 @@ fn a_node_that_lost_data_answers_no_challenge_until_it_has_caught_up() {
     assert!(!node.request_answer());
     finish_handshake(&mut node, 1);
     assert!(!node.request_answer());
-    node.sync_chain(2);
+    node.sync_chain(HEIGHT_WINDOW);
+    assert!(!node.request_answer());
+    node.sync_chain(HEIGHT_WINDOW + 1);
     assert!(node.request_answer());
 
-    assert_eq!(list_vote_heights(&mut node, 4), [4]);
+    assert_eq!(list_vote_heights(&mut node, BOUND + 2), [BOUND + 2]);
     node.restart_process();
     assert!(node.request_answer(), "a node with an intact disk answers during its own handshake");
-    node.disk.blocks.truncate(2);
+    node.disk.blocks.truncate(HEIGHT_WINDOW as usize + 1);
     node.restart_process();
     assert!(!node.request_answer());
-    finish_handshake(&mut node, 3);
+    finish_handshake(&mut node, HEIGHT_WINDOW + 2);
     assert!(node.request_answer());
 }
 

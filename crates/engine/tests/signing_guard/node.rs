@@ -12,9 +12,10 @@ use jonquil_types::ValidatorHistory;
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certificate};
 use jonquil_types::*;
 
-/// Proposes in round 0 of heights 1 and 5.
+/// Proposes in round 0 of every fourth height from 1.
 pub const OWN_INDEX: ValidatorIndex = ValidatorIndex(1);
 pub const PEERS: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(2), ValidatorIndex(3)];
+pub const HEIGHT_WINDOW: u64 = 5;
 const TIME_STEP: Duration = Duration::from_millis(50);
 
 /// Only what is fsynced.
@@ -51,11 +52,11 @@ impl Disk {
     }
 
     fn boot_engine(&self, genesis: &Genesis, now: Now) -> Engine {
-        let is_undecided = |body: &&Arc<Block>| body.get_height().0 == self.blocks.len() as u64 + 1;
+        let is_undecided = |body: &&Arc<Block>| body.get_height().0 > self.blocks.len() as u64;
         let boot = BootState {
             history: Arc::new(ValidatorHistory::from_genesis(genesis)),
             signing_state: self.signing_state.clone(),
-            recent_blocks: self.blocks[self.blocks.len().saturating_sub(2)..].to_vec(),
+            recent_blocks: self.blocks[self.blocks.len().saturating_sub(HEIGHT_WINDOW as usize)..].to_vec(),
             undecided_blocks: self.bodies.iter().filter(is_undecided).cloned().collect(),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
         };
@@ -67,6 +68,7 @@ impl Disk {
 impl Node {
     pub fn start_validator(disk: Disk) -> Self {
         let genesis = build_genesis(0, 4, Duration::from_millis(100), Hash::default());
+        assert_eq!(genesis.get_height_window(), HEIGHT_WINDOW);
         let mut node = Self {
             engine: disk.boot_engine(&genesis, Now::default()),
             disk,
@@ -151,14 +153,17 @@ impl Node {
             Message::ChallengeAnswer(_) => self.sent_answer_count += 1,
             Message::Votes(votes) => {
                 for SignedVote { vote, .. } in votes.into_iter().filter(|it| it.signer == OWN_INDEX) {
-                    let is_logged =
-                        state.votes.iter().any(|logged| logged.vote.get_position() >= vote.get_position());
+                    let is_logged = vote.height <= state.committed_height
+                        || state
+                            .iter_votes(vote.height)
+                            .any(|logged| logged.vote.get_position() >= vote.get_position());
                     let has_body = |decision: Decision| {
                         self.disk.bodies.iter().any(|it| it.get_id() == decision.block_id)
                     };
+                    let max_lead = if vote.ballot.get_block_id().is_some() { HEIGHT_WINDOW } else { 1 };
                     assert!(is_logged, "{vote:?} is not in the vote log");
                     assert!(
-                        vote.height.0 <= self.disk.blocks.len() as u64 + 1,
+                        vote.height.0 <= self.disk.blocks.len() as u64 + max_lead,
                         "{vote:?} precedes the durable commit"
                     );
                     assert!(

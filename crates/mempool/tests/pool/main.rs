@@ -265,3 +265,23 @@ fn unfinished_commit_is_invisible_except_in_the_counts() {
     fixture.mempool.commit_block(&build_block(50_000, Vec::new()));
     assert_eq!((fixture.mempool.get_selectable_count(), fixture.select_at(50_001, 100).len()), (30, 32));
 }
+
+#[test]
+fn nonce_of_an_undecided_block_is_used_only_on_its_branch() {
+    let (mut fixture, transaction) = (Fixture::new(MempoolConfig::default()), sign_payload(0, 7, NORMAL));
+    fixture.insert_new(&transaction);
+    let build_spending_block = |time_ms| build_block(time_ms, vec![Transaction::clone(&transaction)]);
+    let grandparent = fixture.mempool.check_descendant(&build_spending_block(200), &[]).unwrap();
+    let parent = fixture.mempool.check_descendant(&build_block(250, Vec::new()), &[&grandparent]).unwrap();
+    let ancestors = &[&grandparent, &parent];
+    assert_eq!(
+        fixture.mempool.check_descendant(&build_spending_block(300), ancestors).map(drop),
+        Err(BlockValidityError::ReplayedNonce(transaction.get_id()))
+    );
+    let request = SelectionRequest { ancestors, ..build_request(300, 10) };
+    assert_eq!(fixture.mempool.select_transactions(request, build_now(300)), []);
+
+    fixture.mempool.commit_block(&build_block(300, Vec::new()));
+    fixture.time_ms = 300;
+    assert_eq!(get_nonces(&fixture.commit_next_block(10)), [7]);
+}

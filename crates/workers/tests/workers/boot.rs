@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_mempool::BlockValidityError;
 use jonquil_storage::{FileSystemDisk, SimulatedDisk, StorageError};
@@ -132,9 +133,9 @@ fn replay_set_covers_the_blocks_before_and_after_the_checkpoint() {
 
 #[test]
 fn replay_set_covers_the_history_before_the_recent_blocks() {
-    let chain = Chain::new(21, 3);
+    let chain = Chain::with_spacing(21, 3, Duration::from_secs(2));
     let mempool = chain.boot_node(&chain.build_disk(20)).boot_state.mempool;
-    let transactions = chain.get_block(18).block.get_transactions().to_vec();
+    let transactions = chain.get_block(5).block.get_transactions().to_vec();
     let mut position = chain.get_block(21).block.get_header().get_position();
     position.time.0 = transactions[0].get_window().expires_at.0 - 1;
     let replay = Block::new(position, BlockMetadata::default(), transactions);

@@ -40,6 +40,7 @@ pub struct Chain {
     pub genesis: Genesis,
     pub genesis_state: State,
     pub config: StorageConfig,
+    block_spacing: Duration,
     blocks: Vec<CertifiedBlock>,
     /// By height.
     roots: Vec<Hash>,
@@ -55,6 +56,10 @@ pub struct Node<'a> {
 
 impl Chain {
     pub fn new(block_count: u64, entry_count: u32) -> Self {
+        Self::with_spacing(block_count, entry_count, BLOCK_SPACING)
+    }
+
+    pub fn with_spacing(block_count: u64, entry_count: u32, block_spacing: Duration) -> Self {
         let genesis_state =
             State::from_entries((0..entry_count).map(|index| (index.to_be_bytes(), [0; 40]))).unwrap();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), genesis_state.get_root());
@@ -64,8 +69,14 @@ impl Chain {
             ..Default::default()
         };
         let mut state = genesis_state.clone();
-        let mut chain =
-            Self { roots: vec![state.get_root()], genesis, genesis_state, config, blocks: Vec::new() };
+        let mut chain = Self {
+            roots: vec![state.get_root()],
+            genesis,
+            genesis_state,
+            config,
+            block_spacing,
+            blocks: Vec::new(),
+        };
         for height in 1..=block_count {
             let block = chain.build_block(height, &(height as u32 % 7).to_be_bytes());
             let overlay = execute_block::<TestApplication>(&state, &block).unwrap().0;
@@ -89,7 +100,7 @@ impl Chain {
         } else {
             self.get_block(height - 1).block.get_id()
         };
-        let time = Timestamp(0) + BLOCK_SPACING * height as u32;
+        let time = Timestamp(0) + self.block_spacing * height as u32;
         let position = BlockPosition { height: Height(height), parent_id, time, ..Default::default() };
         Arc::new(Block::new(
             position,
@@ -114,8 +125,9 @@ impl Chain {
         let (boot_state, workers) = boot_workers(parameters, || Ok(self.genesis_state.clone()))?;
         let node = Node { chain: self, boot_state, workers, synced_height: 0 };
         let height = node.get_checked_height();
-        let expected_blocks: Vec<_> =
-            (height.max(2) - 1..=height).map(|height| self.get_block(height)).collect();
+        let expected_blocks: Vec<_> = (height.saturating_sub(limits::MAX_HEIGHT_WINDOW) + 1..=height)
+            .map(|height| self.get_block(height))
+            .collect();
         assert_eq!(node.boot_state.recent_blocks, expected_blocks);
         Ok(node)
     }

@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
 use jonquil_storage::SimulatedDisk;
@@ -40,7 +41,6 @@ fn only_a_matching_certificate_publishes_an_overlay() {
     let chain = Chain::new(2, 3);
     let mut node = chain.boot_node(&SimulatedDisk::new());
     let certified = chain.get_block(1);
-    // Enough rivals to evict the overlay of the block that commits.
     for block in
         [certified.block.clone()].into_iter().chain((0..40).map(|round| chain.build_block(1, &[round])))
     {
@@ -57,11 +57,13 @@ fn only_a_matching_certificate_publishes_an_overlay() {
 }
 
 #[test]
-fn history_starts_at_the_newest_block_that_is_a_whole_window_older() {
-    let chain = Chain::new(20, 3);
-    let mut node = chain.boot_node(&SimulatedDisk::new());
-    assert_eq!(node.request_manifest(), None);
-    for (height, expected_start) in [(5, 1), (10, 4), (15, 9), (20, 14)] {
+fn history_spans_one_validity_window_and_one_window_of_heights() {
+    for (spacing_seconds, height, expected_start) in
+        [(5, 20, 1), (5, 30, 6), (5, 35, 11), (20, 10, 1), (20, 20, 9)]
+    {
+        let chain = Chain::with_spacing(height, 3, Duration::from_secs(spacing_seconds));
+        let mut node = chain.boot_node(&SimulatedDisk::new());
+        assert_eq!(node.request_manifest(), None);
         node.advance_to(height).unwrap();
         let manifest = node.request_manifest().unwrap();
         assert_eq!(manifest.checkpoint.header.height, Height(height));
@@ -160,7 +162,7 @@ fn damage_found_while_serving_is_reported_as_unavailable() {
 fn retention_keeps_the_configured_blocks_and_the_history_of_both_checkpoints() {
     let mut chain = Chain::new(30, 3);
     // The older checkpoint is at height 25, and a segment holds at most four blocks.
-    for (retained_blocks, first_needed_height) in [(0, 19), (20, 11)] {
+    for (retained_blocks, first_needed_height) in [(0, 14), (20, 11)] {
         chain.config.retained_blocks = Some(retained_blocks);
         let mut node = chain.boot_node(&chain.build_disk(30));
         let Height(earliest_height) = node.request_block(1).unwrap_err();
