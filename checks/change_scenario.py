@@ -78,7 +78,7 @@ class Operators:
 def run_changes(run: Run) -> None:
     """Validators 0 to 3 are replaced by 4 to 7, and keep running."""
     cluster, operators = run.cluster, Operators(run)
-    cluster.configure_storage(checkpoint_interval=32)
+    cluster.configure_storage(checkpoint_seconds=6.4)
     cluster.start_nodes([0, 1, 2, 3])
     run.start_traffic()
     operators.send_unapproved_changes(removed=[3])
@@ -100,7 +100,7 @@ def run_changes(run: Run) -> None:
     cluster.start_nodes([4])
     run.wait_for_progress("an empty disk in epoch 3", excluded=[7])
     operators.commit_change(removed=[2, 3], added=[7], killed=[3, 5])
-    run.wait_for_progress("no validator of the genesis remains", block_count=25)
+    run.wait_for_progress("no validator of the genesis remains", chain_seconds=5)
     operators.send_unapproved_changes(removed=[7])
 
     # Only the retired validators run, and they are the whole set of the genesis.

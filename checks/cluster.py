@@ -17,7 +17,6 @@ from formats import Json
 from record import Network, Record
 
 ACCOUNT_COUNT = 30_000
-BLOCK_INTERVAL_MS = 200
 OWN_MARKETS = (32, 33)
 """The load uses the markets below these."""
 LOAD_SELLER_COUNT = 3256
@@ -54,8 +53,11 @@ class Layout:
 
 
 class Cluster(Network):
-    def __init__(self, binaries: Binaries, directory: Path, layout: Layout, base_port: int) -> None:
+    def __init__(
+        self, binaries: Binaries, directory: Path, layout: Layout, base_port: int, block_interval: str
+    ) -> None:
         self.binaries, self.directory = binaries, directory
+        self.checkpoint_interval = 0
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.load_process: subprocess.Popen[bytes] | None = None
         self.validator_count = layout.validator_count
@@ -70,7 +72,7 @@ class Cluster(Network):
             *["--followers=127.0.0.1"] * layout.follower_count,
             f"--trace={directory / 'trace.jsonl'}",
             f"--base-port={base_port}",
-            f"--block-interval={BLOCK_INTERVAL_MS}ms",
+            f"--block-interval={block_interval}",
             f"--output-dir={directory}",
             "--emulate-latency",
         )
@@ -134,8 +136,9 @@ class Cluster(Network):
                 body = body if value is None else f"{key} = {json.dumps(value)}\n{body}"
             path.write_text(f"{before}[{table}]\n{body}{bracket}{after}")
 
-    def configure_storage(self, **settings: int) -> None:
-        self.configure_nodes(self.nodes, "storage", **settings)
+    def configure_storage(self, checkpoint_seconds: float, **settings: int) -> None:
+        self.checkpoint_interval = self.record.count_blocks(checkpoint_seconds)
+        self.configure_nodes(self.nodes, "storage", checkpoint_interval=self.checkpoint_interval, **settings)
 
     def start_nodes(self, nodes: Iterable[int], *chaos_options: str) -> None:
         program = self.binaries.chaos if chaos_options else self.binaries.jonquil
@@ -207,6 +210,15 @@ class Cluster(Network):
     def restore_saved_disk(self, node: int) -> None:
         self.erase_disk(node)
         (self.get_home(node) / "saved-data").rename(self.get_data_directory(node))
+
+    def rebuild_vote_logs(self, lost_nodes: list[int]) -> None:
+        """Uses the exports of all other nodes. No node may run."""
+        exports = {node: self.directory / f"{node}.votes" for node in self.nodes if node not in lost_nodes}
+        for node, path in exports.items():
+            path.write_bytes(self.run_command("recover", "export-votes", f"--home={self.get_home(node)}"))
+        for node in lost_nodes:
+            home_option = f"--home={self.get_home(node)}"
+            self.run_command("recover", "vote-log", home_option, "--from", *map(str, exports.values()))
 
     def corrupt_files(self, node: int, pattern: str) -> None:
         """Inverts the middle byte of each file that matches `pattern`, without its trailing zeros."""

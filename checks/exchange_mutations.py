@@ -35,6 +35,19 @@ def generate_execution_mutations(history: History) -> Iterator[Mutation]:
     extra_orders = append_call(record, replace(read, result=read.result | {"value": value}))
     yield "orders that were not undone", checks.check_batches, extra_orders
 
+    executed_ids = {item.id for item in history.confirmations if item.receipt[0] != FAILURE_TAG}
+    backdated = [
+        replace(item, valid_from=0)
+        if item.id in executed_ids and item.payload["operation"]["op"] == "place"
+        else item
+        for item in record.transactions
+    ]
+    yield (
+        "orders that executed after a cancel",
+        verdicts.check_balances,
+        replace(record, transactions=backdated),
+    )
+
     refusal = encode_failure("unauthorized_key")
     delegated = find_transaction(
         history, lambda payload, receipt: "delegation" in payload and receipt[0] != FAILURE_TAG

@@ -13,8 +13,8 @@ from record import Call, Transaction, get_notification_height
 from transactions import ORDER_OPERATIONS
 
 MIN_CASE_COUNT = 5
-MAX_FINAL_STREAM_LAG = 50
-"""Blocks by which a stream that fails over may be behind when the clients stop."""
+MAX_FINAL_STREAM_LAG = 10.0
+"""Seconds by which a stream that fails over may be behind when the clients stop."""
 
 
 def compare_receipts(history: History, is_selected: Callable[[Transaction], bool]) -> Iterator[str]:
@@ -168,13 +168,15 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
         cases["accepted trade keys"] += is_delegated and not is_unauthorized
         cases["executed batches"] += receipt[0] == BATCH_TAG
         cases["batches undone"] += receipt[0] == BATCH_ABORTED_TAG and receipt[1] > 0
+        is_order = history.transactions[transaction_id].payload["operation"]["op"] == "place"
+        cases["voided orders"] += is_order and receipt == model.encode_failure("order_not_found")
     cases["forbidden delegations"] = sum(map(is_forbidden_delegation, history.record.transactions))
     cases["trades"] = sum(len(state.trades) for state in history.replay.states)
     streams = group_streams(history)
     cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
     cases["streams that failed over and kept up"] = sum(
         len({call.node for call in calls}) > 1
-        and get_notification_height(calls[-1].result) + MAX_FINAL_STREAM_LAG
+        and get_notification_height(calls[-1].result) + history.record.count_blocks(MAX_FINAL_STREAM_LAG)
         >= history.get_height_at_healing()
         for calls in streams.values()
     )

@@ -112,12 +112,16 @@ def derive_test_key(role: str, index: int) -> SigningKey:
     return SigningKey(hash_value("test key", encode_string(role) + struct.pack("<QQ", 0, index)))
 
 
+def parse_block_interval(genesis: Json) -> int:
+    """Returns microseconds."""
+    parts = re.findall(r"(\d+)([a-z]+)", genesis["block_interval"])
+    return sum(int(count) * MICROSECONDS_BY_UNIT[unit] for count, unit in parts)
+
+
 def build_committee(genesis: Json) -> Committee:
     validators = genesis["validators"]
     public_keys = tuple(decode_address(validator["public_key"]) for validator in validators)
-    parts = re.findall(r"(\d+)([a-z]+)", genesis["block_interval"])
-    block_interval: int = sum(int(count) * MICROSECONDS_BY_UNIT[unit] for count, unit in parts)
-    encoding = encode_string(genesis["chain_name"]) + block_interval.to_bytes(16, "little")
+    encoding = encode_string(genesis["chain_name"]) + parse_block_interval(genesis).to_bytes(16, "little")
     encoding += bytes.fromhex(genesis["state_root"]) + struct.pack("<I", len(validators))
     for validator, public_key in zip(validators, public_keys, strict=True):
         encoding += encode_string(validator["name"]) + public_key + encode_string(validator["region"])

@@ -93,8 +93,7 @@ def check_history(history: History) -> Iterator[str]:
         if call.method == "getAccountHistory" and call.error and call.sent_at > record.healed_at:
             stored_height = max(stored_heights[call.node], record.get_restored_height(call.node) + 1)
             is_pruned = 0 < get_newest_position(history, call)[0] < stored_height
-            excuses = {"HistoryPruned": is_pruned, "InternalError": call.node in record.damaged_nodes}
-            if not excuses.get(call.error):
+            if call.error != "HistoryPruned" or not is_pruned:
                 yield f"{describe_call(call)} {call.parameters}: {call.error} after the last fault"
 
 

@@ -5,7 +5,7 @@ import json
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from formats import Json
+from formats import Json, parse_block_interval
 
 
 @dataclass(frozen=True)
@@ -69,8 +69,6 @@ class Record:
     restores: list[tuple[int, int]] = field(default_factory=list)
     """A node that restored a snapshot, and a height that is not below that of the snapshot."""
     has_retention: bool = False
-    damaged_nodes: list[int] = field(default_factory=list)
-    """Nodes whose block log may still hold a damaged block, which a node does not fetch again."""
     first_height: int = 1
     """The first block whose transaction IDs are read. No own transaction is in an earlier block."""
     healed_at: float = 0.0
@@ -83,16 +81,17 @@ class Record:
     omissions: list[str] = field(default_factory=list)
     """What this record cannot show."""
 
+    def count_blocks(self, seconds: float) -> int:
+        """Returns the number of block intervals in `seconds`."""
+        return round(seconds * 1e6 / parse_block_interval(self.genesis))
+
     def get_restored_height(self, node: int) -> int:
         """Returns the height up to which `node` may lack receipts."""
         return max((height for item, height in self.restores if item == node), default=0)
 
     def is_excused_error(self, node: int, error: str, height: int) -> bool:
         """Whether `node` may answer a read of `height` with `error` after the last fault."""
-        is_pruned = error == "HistoryPruned" and (
-            self.has_retention or height <= self.get_restored_height(node)
-        )
-        return is_pruned or (error == "InternalError" and node in self.damaged_nodes)
+        return error == "HistoryPruned" and (self.has_retention or height <= self.get_restored_height(node))
 
     def write_file(self, path: Path) -> None:
         path.write_bytes(gzip.compress(json.dumps(self, default=vars).encode(), compresslevel=1))

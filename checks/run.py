@@ -6,9 +6,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from clients import Connection
 from cluster import Cluster
 from formats import Json
-from record import Stall
+from record import Network, Record, Stall
 from traders import Traders
 
 LOAD_RATE = 2000
@@ -39,23 +40,25 @@ class Run:
             time.sleep(0.1)
         self.cluster.record_expectation(f"{description}, after {time.monotonic() - started_at:.1f} s", True)
 
-    def wait_for_progress(self, step: str, excluded: list[int] | None = None, block_count: int = 15) -> None:
-        """Waits until each running honest node outside `excluded` is `block_count` heights further.
+    def wait_for_progress(
+        self, step: str, excluded: list[int] | None = None, chain_seconds: float = 3
+    ) -> None:
+        """Waits until each running honest node outside `excluded` commits the blocks of `chain_seconds`.
 
-        A validator must have voted there.
+        A validator must also have voted at the last of those heights.
         """
         nodes = [node for node in self.get_honest_nodes() if node not in (excluded or [])]
-        height = self.clients.shown_height + block_count
+        height = self.clients.shown_height + self.cluster.record.count_blocks(chain_seconds)
 
         def has_progressed(node: int) -> bool:
             status = self.get_status(node)
             member = "height" if node in self.cluster.followers else "lastVoteHeight"
-            return bool(status.get("phase") == "active" and status[member] >= height)
+            return bool(status.get("phase") == "active" and min(status["height"], status[member]) >= height)
 
         self.wait_until(f"{step}: all are at height {height}", lambda: all(map(has_progressed, nodes)))
 
     def start_traffic(self, rate: int = LOAD_RATE, nodes: list[int] | None = None) -> None:
-        self.wait_for_progress("start", block_count=3)
+        self.wait_for_progress("start", chain_seconds=0.6)
         self.clients.fund_accounts([0])
         self.cluster.start_load(rate, nodes)
         self.wait_for_progress("load")
@@ -78,18 +81,31 @@ class Run:
         value = self.get_status(node).get("counters", {}).get(counter, 0)
         self.cluster.record_expectation(f"node {node} has a positive {counter}: {value}", value > 0)
 
-    def expect_restore(self, node: int, checkpoint_interval: int) -> None:
+    def expect_restore(self, node: int) -> None:
         """A snapshot is a checkpoint, so its height is a multiple of `checkpoint_interval`."""
         self.expect_counter(node, "restored_snapshots")
         height = self.clients.shown_height
-        self.cluster.record.restores.append((node, height - height % checkpoint_interval))
+        self.cluster.record.restores.append((node, height - height % self.cluster.checkpoint_interval))
+
+    def wait_for_repair(self, node: int) -> None:
+        """Reads every block of `node` in full until none fails. The bodies are too large for the record."""
+        connection = Connection(Network(self.cluster.endpoints, Record(genesis=None)), node)
+        heights = list(range(1, self.clients.shown_height + 1))
+
+        def has_all_blocks() -> bool:
+            while heights and connection.call_method("getBlock", height=heights[-1], detail="full").result:
+                heights.pop()
+                connection.record.calls.clear()
+            return not heights
+
+        self.wait_until(f"node {node} serves all {len(heights)} blocks", has_all_blocks)
 
     def run_schedule(self, schedule: Callable[["Run"], None]) -> None:
         """A timeout or a failed command ends the schedule, and is recorded as a violation."""
         try:
             schedule(self)
             self.cluster.stop_load()
-            self.wait_for_progress("end", block_count=5)
+            self.wait_for_progress("end", chain_seconds=1)
         except (TimeoutError, subprocess.SubprocessError) as error:
             self.cluster.record_expectation(str(error), False)
 

@@ -23,9 +23,11 @@ MAX_PRINTED_VIOLATIONS = 5
 RECORD_FILE_NAME = "record.json.gz"
 
 
-def record_scenario(name: str, binaries: Binaries, directory: Path, base_port: int) -> Record:
+def record_scenario(
+    name: str, binaries: Binaries, directory: Path, base_port: int, block_interval: str
+) -> Record:
     layout, schedule = SCENARIOS[name]
-    cluster = Cluster(binaries, directory, layout, base_port)
+    cluster = Cluster(binaries, directory, layout, base_port, block_interval)
     run = Run(cluster)
     try:
         run.run_schedule(schedule)
@@ -67,9 +69,11 @@ def judge_record(name: str, record: Record) -> bool:
     return has_passed
 
 
-def run_scenario(name: str, binaries: Binaries, output_directory: Path, base_port: int) -> bool:
+def run_scenario(
+    name: str, binaries: Binaries, output_directory: Path, base_port: int, block_interval: str
+) -> bool:
     directory = output_directory / name
-    has_passed = judge_record(name, record_scenario(name, binaries, directory, base_port))
+    has_passed = judge_record(name, record_scenario(name, binaries, directory, base_port, block_interval))
     if has_passed:
         for home in directory.glob("*-*/"):
             shutil.rmtree(home)
@@ -81,7 +85,8 @@ def main() -> int:
     parser.add_argument("jonquil", type=Path, nargs="?", help="path of the jonquil binary")
     parser.add_argument("chaos", type=Path, nargs="?", help="path of the jonquil-chaos binary")
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all, concurrently")
-    parser.add_argument("--base-port", type=int, default=6000, help="first of 140 loopback ports")
+    parser.add_argument("--base-port", type=int, default=6000, help="first of 160 loopback ports")
+    parser.add_argument("--block-interval", default="50ms", help="default: %(default)s")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
     if arguments.record:
@@ -98,6 +103,7 @@ def main() -> int:
                 binaries,
                 output_directory,
                 arguments.base_port + PORTS_PER_SCENARIO * index,
+                arguments.block_interval,
             )
             for index, name in enumerate(SCENARIOS)
             if name in (arguments.scenario or SCENARIOS)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from change_scenario import run_changes
 from clients import Connection
 from cluster import Layout
+from replacement_scenario import run_replacements
 from run import LOAD_RATE, Run
 
 
@@ -35,16 +36,16 @@ def run_outages(run: Run) -> None:
     cluster.send_signal([2, 5, 6, 9], signal.SIGCONT)
     run.wait_for_progress("4 resumed")
     run.restart_nodes([0, 1, 2, 3], "--fault=isolation", "--wait-for-signal")
-    run.wait_for_progress("before the isolation", block_count=5)
+    run.wait_for_progress("before the isolation", chain_seconds=1)
     cluster.send_signal([0, 1, 2], signal.SIGUSR1)
-    run.wait_for_progress("3 isolated", excluded=[0, 1, 2], block_count=25)
+    run.wait_for_progress("3 isolated", excluded=[0, 1, 2], chain_seconds=5)
     cluster.send_signal([3], signal.SIGUSR1)
     run.hold_stall()
     cluster.send_signal([0, 1, 2, 3], signal.SIGUSR2)
     run.wait_for_progress("4 reconnected")
     half = [0, 2, 4, 6, 8]
     run.restart_nodes(half, "--fault=isolation", "--peers=1,3,5,7,9", "--wait-for-signal")
-    run.wait_for_progress("before the partition", block_count=5)
+    run.wait_for_progress("before the partition", chain_seconds=1)
     cluster.send_signal(half, signal.SIGUSR1)
     run.hold_stall()
     cluster.send_signal(half, signal.SIGUSR2)
@@ -54,12 +55,12 @@ def run_outages(run: Run) -> None:
 def run_disks(run: Run) -> None:
     """7 validators, so f is 2."""
     cluster = run.cluster
-    cluster.configure_storage(checkpoint_interval=32)
+    cluster.configure_storage(checkpoint_seconds=6.4)
     cluster.start_nodes(cluster.nodes)
     run.start_traffic()
     cluster.save_disk(0, is_volume_snapshot=True)
     cluster.save_disk(6, is_volume_snapshot=True)
-    run.wait_for_progress("disks copied", block_count=40)
+    run.wait_for_progress("disks copied", chain_seconds=8)
     cluster.kill_nodes([0, 3])
     cluster.restore_saved_disk(0)
     cluster.erase_disk(3)
@@ -88,9 +89,10 @@ def run_disks(run: Run) -> None:
     cluster.kill_nodes([0, 3])
     cluster.corrupt_files(0, "blocks/*.log")
     cluster.corrupt_first_receipts(3)
-    cluster.record.damaged_nodes = [0, 1, 3]
     cluster.start_nodes([0, 3])
     run.wait_for_progress("corrupted segments and receipts, with intact checkpoints")
+    for node in [0, 1, 3]:
+        run.wait_for_repair(node)
 
 
 def run_liars(run: Run) -> None:
@@ -103,7 +105,7 @@ def run_liars(run: Run) -> None:
     cluster.start_nodes(node for node in cluster.nodes if node not in liars)
     cluster.start_nodes(liars, "--behavior=equivocation", accomplices)
     run.start_traffic()
-    run.wait_for_progress("equivocation", block_count=30)
+    run.wait_for_progress("equivocation", chain_seconds=6)
 
     def read_evidence() -> set[tuple[int, str]]:
         calls = [Connection(cluster, node).call_method("getEvidence") for node in run.get_honest_nodes()]
@@ -123,9 +125,9 @@ def run_liars(run: Run) -> None:
         "mixed",
     ]:
         run.restart_nodes(liars, f"--behavior={behavior}", accomplices)
-        run.wait_for_progress(behavior, block_count=35)
+        run.wait_for_progress(behavior, chain_seconds=7)
     run.restart_nodes(liars, "--behavior=forged-sync", accomplices)
-    run.wait_for_progress("before the empty disk", block_count=10)
+    run.wait_for_progress("before the empty disk", chain_seconds=2)
     cluster.kill_nodes([3])
     cluster.erase_disk(3)
     cluster.start_nodes([3])
@@ -140,14 +142,14 @@ def run_liars(run: Run) -> None:
     cluster.configure_nodes(cluster.nodes, "engine.consensus", quarantine_duration=None)
     run.restart_nodes(run.get_honest_nodes())
     run.restart_nodes(liars, "--behavior=equivocation", accomplices)
-    run.wait_for_progress("equivocation, with the quarantine", block_count=30)
+    run.wait_for_progress("equivocation, with the quarantine", chain_seconds=6)
     run.expect_counter(0, "quarantined_peers")
 
 
 def run_retention(run: Run) -> None:
     """7 validators. A node keeps 120 s of blocks, so the early heavy load is deleted near the end."""
     cluster = run.cluster
-    cluster.configure_storage(checkpoint_interval=16, segment_bytes=1 << 20, retained_blocks=10)
+    cluster.configure_storage(checkpoint_seconds=3.2, segment_bytes=1 << 20, retained_blocks=10)
     cluster.record.has_retention = True
     cluster.start_nodes(cluster.nodes)
     run.start_traffic(2 * LOAD_RATE)
@@ -156,7 +158,7 @@ def run_retention(run: Run) -> None:
     run.clients.submit_transfer([0, 6])
     cluster.send_signal([6], signal.SIGSTOP)
     last_height = run.clients.shown_height
-    run.wait_for_progress("heavy load", excluded=[6], block_count=40)
+    run.wait_for_progress("heavy load", excluded=[6], chain_seconds=8)
     cluster.start_load(LOAD_RATE // 2)
     sizes = [0]
 
@@ -173,19 +175,19 @@ def run_retention(run: Run) -> None:
     cluster.erase_disk(3)
     cluster.start_nodes([3])
     cluster.send_signal([6], signal.SIGCONT)
-    run.wait_for_progress("an empty disk and a long pause among pruned peers", block_count=10)
+    run.wait_for_progress("an empty disk and a long pause among pruned peers", chain_seconds=2)
     cluster.kill_nodes([2])
     cluster.restore_saved_disk(2)
     cluster.start_nodes([2])
-    run.wait_for_progress("an old disk among pruned peers", block_count=10)
+    run.wait_for_progress("an old disk among pruned peers", chain_seconds=2)
     for node in [2, 3, 6]:
-        run.expect_restore(node, checkpoint_interval=16)
+        run.expect_restore(node)
     cluster.kill_nodes([0, 1])
     run.wait_for_progress("the quorum needs all restored validators")
     # Node 6 keeps running, so the final reads test what it remembers from before its pause.
     run.restart_nodes([2, 3, 4, 5])
     cluster.start_nodes([0, 1])
-    run.wait_for_progress("6 restarted from pruned disks", block_count=10)
+    run.wait_for_progress("6 restarted from pruned disks", chain_seconds=2)
 
 
 def run_followers(run: Run) -> None:
@@ -194,8 +196,8 @@ def run_followers(run: Run) -> None:
     validators, followers = [0, 1, 2, 3], cluster.followers
     feeds = [f"{host}:{rpc_port - 1}" for host, rpc_port in cluster.endpoints[4:6]]
     cluster.configure_nodes([6], "follower", upstreams=feeds)
-    cluster.configure_storage(checkpoint_interval=32)
-    cluster.configure_nodes([5], "engine.sync", snapshot_threshold=64)
+    cluster.configure_storage(checkpoint_seconds=6.4)
+    cluster.configure_nodes([5], "engine.sync", snapshot_threshold=2 * cluster.checkpoint_interval)
     cluster.start_nodes(cluster.nodes)
     run.start_traffic(nodes=followers)
     cluster.save_disk(4)
@@ -206,7 +208,7 @@ def run_followers(run: Run) -> None:
         run.wait_for_progress(f"upstream {node} restarted")
     for node in [0, 5]:
         cluster.send_signal([node], signal.SIGSTOP)
-        run.wait_for_progress(f"upstream {node} paused", excluded=[node], block_count=30)
+        run.wait_for_progress(f"upstream {node} paused", excluded=[node], chain_seconds=6)
         cluster.send_signal([node], signal.SIGCONT)
     run.restart_nodes(followers)
     run.wait_for_progress("all followers killed")
@@ -215,7 +217,7 @@ def run_followers(run: Run) -> None:
     cluster.erase_disk(5)
     cluster.start_nodes([4, 5])
     run.wait_for_progress("followers with an old and an empty disk")
-    run.expect_restore(5, checkpoint_interval=32)
+    run.expect_restore(5)
     cluster.kill_nodes([1, 3])
     run.hold_stall()
     cluster.kill_nodes([0, 2])
@@ -228,7 +230,7 @@ def run_followers(run: Run) -> None:
 
 
 def run_upgrade(run: Run) -> None:
-    cluster, halt_height = run.cluster, run.clients.shown_height + 40
+    cluster, halt_height = run.cluster, run.clients.shown_height + run.cluster.record.count_blocks(8)
     cluster.configure_nodes(cluster.nodes, "engine", halt_height=halt_height)
     run.restart_nodes(cluster.nodes)
     run.wait_until(
@@ -247,9 +249,8 @@ def run_upgrade(run: Run) -> None:
 
 def run_recovery(run: Run) -> None:
     """7 validators, of which more than f lose their disks. The runbook's offline commands repair them."""
-    cluster, intact_nodes = run.cluster, [0, 2, 4]
-    lost_nodes = [node for node in cluster.nodes if node not in intact_nodes]
-    cluster.configure_storage(checkpoint_interval=32)
+    cluster, lost_nodes = run.cluster, [1, 3, 5, 6]
+    cluster.configure_storage(checkpoint_seconds=6.4)
     cluster.start_nodes(cluster.nodes)
     run.start_traffic()
     for has_stall in (True, False, False):
@@ -260,17 +261,9 @@ def run_recovery(run: Run) -> None:
             cluster.start_nodes(cluster.nodes)
             run.hold_stall()
             cluster.kill_nodes(cluster.nodes)
-        exports = [cluster.directory / f"{node}.votes" for node in intact_nodes]
-        for node, path in zip(intact_nodes, exports, strict=True):
-            path.write_bytes(
-                cluster.run_command("recover", "export-votes", f"--home={cluster.get_home(node)}")
-            )
-        for node in lost_nodes:
-            cluster.run_command(
-                "recover", "vote-log", f"--home={cluster.get_home(node)}", "--from", *map(str, exports)
-            )
+        cluster.rebuild_vote_logs(lost_nodes)
         cluster.start_nodes(cluster.nodes)
-        run.wait_for_progress("4 vote logs rebuilt", block_count=30)
+        run.wait_for_progress("4 vote logs rebuilt", chain_seconds=6)
     cluster.kill_nodes([2])
     cluster.corrupt_first_receipts(2)
     block_directory = cluster.get_data_directory(2) / "blocks"
@@ -290,4 +283,5 @@ SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "followers": (Layout(4, follower_count=3), run_followers),
     "changes": (Layout(4, joining_count=4), run_changes),
     "recovery": (Layout(7), run_recovery),
+    "replacements": (Layout(4), run_replacements),
 }

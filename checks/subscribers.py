@@ -144,7 +144,7 @@ class Subscribers(Clients):
         stored_height = max(status.get("earliestHeight", 1), self.record.get_restored_height(node) + 1)
         if error == "HistoryPruned" and stored_height > first_height:
             self.expect_replay(node, topic, stored_height, final_height)
-        elif error and not (error == "InternalError" and node in self.record.damaged_nodes):
+        elif error:
             description = f"node {node} replays {topic} from height {first_height}: {error}"
             self.network.record_expectation(description, False)
 

@@ -11,7 +11,7 @@ use jonquil_engine::{Action, Engine, Event, Message};
 use jonquil_node::Protocol;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
-    EngineStatus, Hash, MonotonicTime, Now, Round, Transaction, ValidatorIndex, ValidatorSet, hash_value,
+    EngineStatus, Hash, MonotonicTime, Now, Proposal, Transaction, ValidatorIndex, ValidatorSet, hash_value,
 };
 use signal_hook::consts::{SIGUSR1, SIGUSR2};
 use signal_hook::flag::register_usize;
@@ -34,7 +34,7 @@ pub enum Fault {
     CrashInShards,
     /// The same for the fragments
     CrashInFragments,
-    /// Loses the round 0 proposal of --share [default: 0.1] of the heights. On f + 2 validators, that
+    /// Loses the first round's proposal of --share [default: 0.1] of the heights. On f + 2 validators, that
     /// round fails after the others have executed its block
     LostProposal,
     /// Loses all messages from and to --peers, while the sockets stay open
@@ -135,10 +135,16 @@ impl FaultyEngine {
             (Fault::LostProposal, Message::Propagation(message)) => {
                 let period = self.config.share.recip().round() as u64;
                 message.get_height().0.is_multiple_of(period)
-                    && message.get_proposal().is_some_and(|signed| signed.proposal.round == Round(0))
+                    && message.get_proposal().is_some_and(|signed| self.is_first_round(&signed.proposal))
             }
             _ => false,
         }
+    }
+
+    /// Only a proposal of the first round precedes the commit of its parent, and so can overtake that block.
+    fn is_first_round(&self, proposal: &Proposal) -> bool {
+        let parent = self.engine.find_block(proposal.parent_id);
+        parent.is_none_or(|parent| parent.get_child_round() == proposal.round)
     }
 
     fn drop_recipients(&mut self, actions: &mut [Action]) {
