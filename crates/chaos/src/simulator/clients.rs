@@ -29,15 +29,15 @@ use super::{Defect, Fault, ViolationKind};
 const ACCOUNT_COUNT: usize = 6;
 /// Enough for a snapshot of several chunks.
 const IDLE_ACCOUNT_COUNT: usize = 8_500;
-/// The fee of every second run. It is high enough that accounts run out of funds.
-pub(super) const FEE: u64 = 20;
+/// Every second run has one of these fees. With the highest, accounts run out of funds and most submissions are refused.
+pub(super) const FEES: [u64; 3] = [1, 1, 20];
 const ASSET_COUNT: u16 = 2;
 /// Orders reuse few IDs and prices, so that they cross, collide and get cancelled.
 const ORDER_ID_COUNT: u64 = 4;
 /// Transactions that are submitted after the healing and must all commit.
 const RECOVERY_TRANSACTION_COUNT: usize = 3;
 
-/// The last keys sign only the transactions after the healing, for which they have ample funds.
+/// On a chain with a fee, the last keys sign the transactions after the healing. They have ample funds.
 static ACCOUNT_KEYS: LazyLock<[SigningKey; ACCOUNT_COUNT + RECOVERY_TRANSACTION_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| derive_account_key(0, index as u64)));
 
@@ -52,6 +52,7 @@ pub(super) struct Clients {
     /// The highest height that the clients were shown.
     shown_height: Height,
     recovery_transactions: Vec<Transaction>,
+    first_recovery_account: usize,
 }
 
 pub(super) fn build_genesis_state(is_large: bool, fee: u64, rng: &mut ChaCha8Rng) -> State {
@@ -94,7 +95,7 @@ fn draw_operation(rng: &mut ChaCha8Rng) -> Operation {
 }
 
 impl Clients {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, fee: u64) -> Self {
         Self {
             verifier: Verifier::new(genesis),
             verdicts: BTreeMap::new(),
@@ -103,6 +104,8 @@ impl Clients {
             confirmed_heights: BTreeSet::new(),
             shown_height: Height(0),
             recovery_transactions: Vec::new(),
+            // An account that was used during the faults also shows that its queue is not blocked.
+            first_recovery_account: if fee == 0 { 0 } else { ACCOUNT_COUNT },
         }
     }
 
@@ -189,7 +192,8 @@ impl Simulation<'_> {
         let block_time = self.checker.get_block_time();
         transactions.retain(|it| !is_pending(&self.checker, it) || block_time < it.get_window().expires_at);
         transactions.resize_with(RECOVERY_TRANSACTION_COUNT, || {
-            let account = ACCOUNT_COUNT + self.clients.submitted.len() % RECOVERY_TRANSACTION_COUNT;
+            let account = self.clients.first_recovery_account
+                + self.clients.submitted.len() % RECOVERY_TRANSACTION_COUNT;
             self.create_account_transaction(account, Duration::from_secs(100))
         });
         self.clients.recovery_transactions = transactions.clone();

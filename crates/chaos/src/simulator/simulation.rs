@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use super::checker::Checker;
-use super::clients::{Clients, FEE, build_genesis_state};
+use super::clients::{Clients, FEES, build_genesis_state};
 use super::healing::Healing;
 use super::measurement::{LatencyReport, MeasureArguments, Measurement};
 use super::network::Network;
@@ -108,7 +108,8 @@ impl<'a> Simulation<'a> {
             None => Plan::new(options, &mut rng),
         };
         // The accounts of a measurement have no balance.
-        let fee = rng.random_range(0..2_u64) * if arguments.is_none() { FEE } else { 0 };
+        let has_fee = rng.random_range(0..2_u64) == 1 && arguments.is_none();
+        let fee = if has_fee { FEES[options.seed as usize % FEES.len()] } else { 0 };
         let genesis_state = build_genesis_state(plan.has_fault(Fault::LargeState), fee, &mut rng);
         let genesis = build_genesis(
             options.seed,
@@ -126,7 +127,7 @@ impl<'a> Simulation<'a> {
             possible_sets: vec![(Epoch(0), genesis.validators.clone())],
             verifier: Verifier::new(genesis.to_committee()),
             network: Network::new(&plan, &genesis, &nodes, &mut rng),
-            clients: Clients::new(&genesis),
+            clients: Clients::new(&genesis, fee),
             checker: Checker::new(&genesis, genesis_state.clone(), plan.roles.len(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,

@@ -116,6 +116,8 @@ async fn a_damaged_block_hides_no_later_transaction_and_is_not_forgotten_by_a_re
         assert_eq!(look_up_height(&client, last).await, Some(tip));
         let parameters = json!({"id": transactions[1].get_id()});
         assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "InternalError");
+        let error = client.get_transaction(transactions[1].get_id()).await.unwrap_err();
+        assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::InternalError);
         let directory = node.stop_server().await;
         chain.set_damaged_height(next_damaged_height);
         node = chain.restart_node(directory, 0, tip).await;
