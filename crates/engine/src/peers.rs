@@ -156,8 +156,8 @@ impl Peers {
         }
     }
 
-    /// A new vote shows that its signer is alive, also when a relay delivered it.
-    pub(crate) fn record_vote(&mut self, signed: SignedVote, now: MonotonicTime) {
+    /// Keeps `signed` for its signer's next handshake. If it is new, returns the highest height of that signer.
+    pub(crate) fn keep_vote(&mut self, signed: SignedVote) -> Option<Height> {
         let (vote, height_window) = (signed.vote, self.height_window);
         let votes = &mut self.get_peer_mut(signed.signer).newest_votes;
         let highest_height = votes.iter().map(|old| old.vote.height).fold(vote.height, Height::max);
@@ -165,9 +165,17 @@ impl Peers {
         let supersedes = |old: &SignedVote| {
             old.vote.height != vote.height || old.vote.get_position() < vote.get_position()
         };
-        if is_in_window(vote.height) && votes.iter().all(supersedes) {
+        (is_in_window(vote.height) && votes.iter().all(supersedes)).then(|| {
             votes.retain(|old| old.vote.height != vote.height && is_in_window(old.vote.height));
             votes.push(signed);
+            highest_height
+        })
+    }
+
+    /// A new vote shows that its signer is alive, also when a relay delivered it.
+    pub(crate) fn record_vote(&mut self, signed: SignedVote, now: MonotonicTime) {
+        let (vote, height_window) = (signed.vote, self.height_window);
+        if let Some(highest_height) = self.keep_vote(signed) {
             self.get_peer_mut(signed.signer).voted_at = Some((now, highest_height - height_window));
             self.set_catching_up(signed.signer, false, now);
         }

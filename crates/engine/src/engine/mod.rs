@@ -61,6 +61,16 @@ impl Engine {
         let certificates = (history.get_proofs().iter().map(|proof| &proof.certificate))
             .chain(recent_blocks.iter().map(|certified| &certified.certificate));
         certificates.for_each(|certificate| _ = context.record_commit_certificate(certificate));
+        // After a restart of all validators, only the stored votes can reveal a peer's rollback in its handshake.
+        let locks = signing_state.iter().flat_map(|state| &state.locks).map(|lock| &lock.certificate);
+        let commits = recent_blocks
+            .iter()
+            .flat_map(|it| it.block.get_metadata().certificate.iter().chain([&it.certificate]));
+        for signed in commits.chain(locks).flat_map(|certificate| certificate.iter_votes()) {
+            if context.is_in_epoch(signed.vote.height) {
+                context.peers.keep_vote(signed);
+            }
+        }
         let pipeline = BlockPipeline::new(recent_blocks, &context);
         let mut engine = Self {
             ingress: Ingress::new(mempool, key.clone(), &context),

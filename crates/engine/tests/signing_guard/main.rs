@@ -259,3 +259,14 @@ fn the_locked_block_is_never_precommitted_with_another_result() {
         );
     }
 }
+
+#[test]
+fn an_answer_after_a_restart_has_the_stored_votes_of_the_challenger() {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    node.deliver_answers(&PEERS, node.build_answer(0));
+    node.sync_chain(3);
+    node.restart_process();
+    assert!(node.request_answer());
+    let votes = node.sent_answers[0].votes.iter().map(|signed| (signed.signer, signed.vote.height.0));
+    assert_eq!(Vec::from_iter(votes), [1, 2, 3].map(|height| (PEERS[0], height)));
+}

@@ -40,7 +40,7 @@ pub struct Node {
     pub sent_votes: Vec<Vote>,
     pub sent_proposals: Vec<Proposal>,
     pub challenge: Hash,
-    sent_answer_count: usize,
+    pub sent_answers: Vec<ChallengeAnswer>,
     unsynced_writes: Vec<Action>,
     pub genesis: Genesis,
     now: Now,
@@ -79,7 +79,7 @@ impl Node {
             sent_votes: Vec::new(),
             sent_proposals: Vec::new(),
             challenge: Hash::default(),
-            sent_answer_count: 0,
+            sent_answers: Vec::new(),
             unsynced_writes: Vec::new(),
             genesis,
             now: Now::default(),
@@ -150,7 +150,7 @@ impl Node {
         let state = self.disk.signing_state.clone().unwrap_or_default();
         match message {
             Message::Challenge(challenge) => self.challenge = challenge,
-            Message::ChallengeAnswer(_) => self.sent_answer_count += 1,
+            Message::ChallengeAnswer(answer) => self.sent_answers.push(*answer),
             Message::Votes(votes) => {
                 for SignedVote { vote, .. } in votes.into_iter().filter(|it| it.signer == OWN_INDEX) {
                     let is_logged = vote.height <= state.committed_height
@@ -216,9 +216,9 @@ impl Node {
 
     /// Sends a challenge, and returns whether the node answers it.
     pub fn request_answer(&mut self) -> bool {
-        let earlier_count = self.sent_answer_count;
+        let earlier_count = self.sent_answers.len();
         self.deliver_message(PEERS[0], Message::Challenge(Hash([1; 32])));
-        self.sent_answer_count > earlier_count
+        self.sent_answers.len() > earlier_count
     }
 
     pub fn get_chain_id(&self) -> ChainId {
