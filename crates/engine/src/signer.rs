@@ -121,10 +121,13 @@ impl Signer {
 
     /// `block_log_sequence` is that of the commit record, for which all later messages wait.
     pub(crate) fn record_commit(&mut self, block: &Block, block_log_sequence: u64) {
+        // A log that has passed the end of the epoch may be ahead of the block log, and hold a later epoch.
+        let ends_epoch = self.ended_epoch_height.take_if(|height| *height <= block.get_height())
+            > Some(self.state.committed_height);
         self.state.record_commit(block.get_height(), block.get_id());
         self.released_votes.retain(|signed| signed.vote.height > block.get_height());
         self.block_log_sequence = self.block_log_sequence.max(block_log_sequence);
-        if self.ended_epoch_height.take_if(|height| *height <= block.get_height()).is_some() {
+        if ends_epoch {
             self.forget_ended_epoch();
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{BlockId, MonotonicTime, PeerRateLimiter, Topology, ValidatorIndex, hash_value};
 
 use crate::serving::SERVING_LIMIT;
@@ -75,10 +76,11 @@ impl Environment {
         }
     }
 
-    /// Returns whether `peer` has recently voted for the block of `key` or for a higher one.
+    /// Returns whether `peer` has recently voted for the block of `key` or for one that implies its commit.
     pub fn is_holder(&self, peer: ValidatorIndex, key: BlockKey, now: MonotonicTime) -> bool {
         self.holdings.get(&peer).is_some_and(|&(held_key, time)| {
-            now - time < HOLDING_DURATION && (held_key == key || held_key.height > key.height)
+            now - time < HOLDING_DURATION
+                && (held_key == key || held_key.height >= key.height + MAX_HEIGHT_WINDOW)
         })
     }
 

@@ -8,9 +8,9 @@ use jonquil_engine::Verifier;
 use jonquil_exchange::{Exchange, FailureReason, Receipt, compute_asset_totals};
 use jonquil_state::{State, execute_block};
 use jonquil_types::{
-    Ballot, Block, BlockId, CertifiedBlock, ChainId, ChangeError, ExecutionOutput, Genesis, Hash, Height,
-    NonceKey, Proposal, Round, SignedProposal, SignedVote, Timestamp, TransactionId, ValidatorHistory,
-    ValidatorIndex, Vote, VoteKind,
+    Ballot, Block, BlockId, CertifiedBlock, ChainId, ChangeError, Epoch, ExecutionOutput, Genesis, Hash,
+    Height, NonceKey, Proposal, Round, SignedProposal, SignedVote, Timestamp, TransactionId,
+    ValidatorHistory, ValidatorIndex, Vote, VoteKind,
 };
 
 use super::ViolationKind;
@@ -122,7 +122,15 @@ impl Checker {
     fn apply_change(&mut self, certified: &CertifiedBlock) -> Result<(), ChangeError> {
         let Some(signed) = &certified.block.get_metadata().validator_change else { return Ok(()) };
         signed.verify_approvals(self.validator_history.get_latest())?;
+        // What was signed above the change belongs to a lost branch, and verifies under no later epoch.
+        for votes in &mut self.votes {
+            votes.retain(|(height, ..), _| *height <= certified.block.get_height());
+        }
         self.validator_history.add_block(certified).map(drop)
+    }
+
+    pub fn has_epoch_ended(&self, epoch: Epoch, height: Height) -> bool {
+        self.validator_history.get_committee(height).is_some_and(|committee| committee.epoch > epoch)
     }
 
     fn extend_chain(&mut self, CertifiedBlock { block, certificate }: &CertifiedBlock) -> Checked {

@@ -238,13 +238,16 @@ impl Simulation<'_> {
     fn send_checked_message(&mut self, node: NodeIndex, to: &[ValidatorIndex], message: &Message) -> Checked {
         let (validator, is_honest) = (self.nodes[node].validator, self.nodes[node].role == Role::Honest);
         let own_index = self.get_process_mut(node).peer_table.get_own_index();
+        let epoch = self.get_process_mut(node).peer_table.get_committee().epoch;
         let mut has_locked = false;
         match message {
             Message::Votes(_) | Message::RelayVote(_) if is_honest => {
                 for signed in message.get_votes().iter().filter(|signed| signed.signer == own_index) {
                     // The checker names signers by mesh index.
                     let signed = &SignedVote { signer: validator, ..*signed };
-                    if !self.checker.has_vote(signed) {
+                    if !self.checker.has_vote(signed)
+                        && !self.checker.has_epoch_ended(epoch, signed.vote.height)
+                    {
                         self.check_new_vote(node, signed)?;
                         has_locked |= matches!(signed.vote.ballot, Ballot::Precommit(Some(_)));
                     }

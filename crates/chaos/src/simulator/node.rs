@@ -11,8 +11,8 @@ use jonquil_node::Protocol;
 use jonquil_storage::{SimulatedDisk, VoteLog};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
-    Ballot, BlockId, BlockRecord, Height, MonotonicTime, Now, SigningKey, SigningState, Timestamp,
-    ValidatorIndex, Vote,
+    Ballot, BlockId, BlockRecord, Height, MonotonicTime, Now, Round, SigningKey, SigningState, Timestamp,
+    ValidatorIndex, Vote, VoteKind,
 };
 use jonquil_workers::{BootParameters, WorkerError, Workers, boot_workers};
 use rand::RngExt;
@@ -278,7 +278,9 @@ impl Simulation<'_> {
         let sent_vote = self.checker.get_last_vote(validator);
         let vote_height = sent_vote.map_or(Height(0), |(height, ..)| height);
         let stored_vote = signing_state.as_ref().and_then(|state| state.votes.last());
-        let stored_vote = stored_vote.map(|signed| signed.vote.get_position());
+        let closed_position =
+            signing_state.as_ref().map(|it| (it.committed_height, Round(u32::MAX), VoteKind::Precommit));
+        let stored_vote = stored_vote.map(|signed| signed.vote.get_position()).max(closed_position);
         if self.nodes[index].damage.is_some() {
             let trusted_state = signing_state.as_ref().filter(|state| !state.is_rolled_back);
             let witnesses = trusted_state.map(|_| self.list_witnesses(validator, stored_vote));

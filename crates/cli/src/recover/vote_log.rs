@@ -104,7 +104,12 @@ fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<VerifiedEx
         .decode_value()?
         .iter()
         .try_for_each(|proof| history.add_proof(proof).map(drop))?;
-    let state = export.signing_state.decode_value()?;
+    let mut state = export.signing_state.decode_value()?;
+    // What the exporter signed above the end of its epoch belongs to a lost branch.
+    if let Some(ending) = history.get_proofs().iter().find(|it| it.header.height > state.committed_height) {
+        state.votes.retain(|signed| signed.vote.height <= ending.header.height);
+        state.locks.retain(|lock| lock.get_height() <= ending.header.height);
+    }
     state.locks.iter().try_for_each(|lock| history.verify_certificate(&lock.certificate))?;
     for signed in &state.votes {
         let check = history.get_committee(signed.vote.height).and_then(|it| signed.build_signature_check(it));

@@ -21,7 +21,9 @@ impl Consensus {
     /// Returns the undecided blocks, from a child of the tip upward, on which this validator may build or vote.
     pub(super) fn list_branch(&self, Parts { context, pipeline, .. }: &Parts) -> Vec<Arc<Block>> {
         let mut branch: Vec<Arc<Block>> = Vec::new();
-        if !self.current.machine.is_started() || !context.config.consensus.pipelining {
+        // A vote above the bound of a rollback would tell an operator too early that this validator counts again.
+        let is_bounded = self.current.height <= self.signer.get_state().vote_bound;
+        if is_bounded || !self.current.machine.is_started() || !context.config.consensus.pipelining {
             return branch;
         }
         for state in self.iter_heights().take(self.later.len()) {

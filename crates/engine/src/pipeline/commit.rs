@@ -82,6 +82,9 @@ impl BlockPipeline {
         if output.is_some() {
             (self.executed_height, self.last_commit_at) =
                 (certified.block.get_height(), Some(context.now.monotonic));
+        } else {
+            self.decisions.clear();
+            self.reset_candidates(context);
         }
         self.block_log.write_record(BlockRecord::Commit { certified: certified.clone(), output }, context);
         self.propagator.commit_block(certified.block.clone());

@@ -29,7 +29,7 @@ impl BlockPipeline {
 
     pub(super) fn advance_candidate(&mut self, key: BlockKey, mempool: &mut Mempool, context: &mut Context) {
         self.changed_keys.push_back(key);
-        let Some(block) = self.get_block(key).cloned() else { return };
+        let Some(block) = self.get_block(key).cloned().filter(|_| !self.is_state_stale()) else { return };
         let (is_next, is_attached) = (key.height == self.get_next_height(), self.is_attached(&block));
         match self.decisions.get(&key.height).map(|decided| decided.key == key) {
             Some(false) => {}
@@ -120,6 +120,16 @@ impl BlockPipeline {
                 context.metrics.discarded_overlays += u64::from(std::mem::take(&mut candidate.has_overlay));
                 (candidate.verdict, candidate.output) = (Verdict::Unchecked, None);
             }
+        }
+    }
+
+    /// Takes the verdict and the overlay from each block, because a restore replaces the state below them.
+    pub(super) fn reset_candidates(&mut self, context: &mut Context) {
+        for (key, candidate) in &mut self.candidates {
+            if std::mem::take(&mut candidate.has_overlay) {
+                context.push_action(Action::Execute(ExecutionJob::Discard(key.block_id)));
+            }
+            (candidate.verdict, candidate.checked, candidate.output) = (Verdict::Unchecked, None, None);
         }
     }
 
