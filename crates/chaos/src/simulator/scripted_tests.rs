@@ -41,9 +41,10 @@ impl Simulation<'_> {
         self.add_rule(LinkRule { fault, effect, senders, receivers, until: MonotonicTime(u64::MAX) });
     }
 
-    /// Returns the newest vote in the vote log of a running node, if the node has sent it.
+    /// Returns the newest logged vote of a running node at the lowest undecided height, if the node has sent it.
     fn get_sent_vote(&self, index: NodeIndex) -> Option<Vote> {
-        let signed = self.nodes[index].process.as_ref()?.durable.signing_state.votes.last()?;
+        let state = &self.nodes[index].process.as_ref()?.durable.signing_state;
+        let signed = state.iter_votes(self.checker.get_height() + 1).next_back()?;
         self.checker.has_vote(signed).then_some(signed.vote)
     }
 }
@@ -80,26 +81,30 @@ fn flip_vote_log_bit(simulation: &mut Simulation, index: NodeIndex) {
 /// A node prevotes a block, all nodes lose power, and the node restarts on a disk without that prevote.
 /// A bit flips, `edit_node` runs, and the node prevotes nil in the same round.
 fn equivocate_after_rollback(simulation: &mut Simulation, edit_node: fn(&mut Node)) -> Checked {
-    let height = INITIAL_HEIGHT + 1;
+    // A failed round empties the window, so that the snapshots lack no vote of a lower height.
+    simulation.add_rule_to_all_links(Fault::ProposalLoss, LinkEffect::DropProposals);
+    let find_nil_precommit = |simulation: &Simulation| {
+        let vote = simulation.get_sent_vote(0).filter(|vote| vote.ballot == Ballot::Precommit(None));
+        vote.filter(|_| (1..VALIDATOR_COUNT).all(|index| simulation.get_sent_vote(index) == vote))
+    };
+    simulation.run_until(|it| find_nil_precommit(it).is_some())?;
+    let Vote { height, round: failed_round, .. } = find_nil_precommit(simulation).unwrap();
+    simulation.network.rules.clear();
     let old_disks: Vec<_> = simulation.nodes.iter().map(|node| node.disk.take_snapshot()).collect();
     // Without prevotes the round does not end, and no stored certificate reveals the rollback.
     simulation.add_rule_to_all_links(Fault::VoteLoss, LinkEffect::DropVotes(VoteKind::Prevote));
-    let is_precommit = |vote: Vote| vote.ballot.get_kind() == VoteKind::Precommit;
-    let mut candidates: Vec<_> = (0..VALIDATOR_COUNT).collect();
-    candidates.retain(|index| {
-        simulation
-            .get_sent_vote(*index)
-            .is_some_and(|vote| vote.height == INITIAL_HEIGHT && is_precommit(vote))
-    });
-    let has_prevoted = |it: &Simulation, index| it.get_sent_vote(index).is_some_and(|it| it.height == height);
+    let has_prevoted =
+        |it: &Simulation, index| it.get_sent_vote(index).is_some_and(|it| it.round > failed_round);
     simulation.run_until(|it| (0..VALIDATOR_COUNT).all(|index| has_prevoted(it, index)))?;
 
     // A proposer would repeat its logged proposal, and with it the same prevote.
-    candidates.retain(|index| {
+    let is_voter_only = |index: &NodeIndex| {
         let proposals = &simulation.get_process_mut(*index).durable.signing_state.proposals;
-        proposals.iter().all(|signed| signed.proposal.height < height)
-    });
-    let index = candidates[0];
+        proposals
+            .iter()
+            .all(|signed| signed.proposal.height != height || signed.proposal.round <= failed_round)
+    };
+    let index = (0..VALIDATOR_COUNT).find(is_voter_only).unwrap();
     let lost_vote = simulation.get_sent_vote(index).unwrap();
     assert!(matches!(lost_vote.ballot, Ballot::Prevote(Some(_))), "{lost_vote:?}");
     (0..VALIDATOR_COUNT).for_each(|index| simulation.stop_process(index, true));
@@ -154,7 +159,7 @@ fn send_precommit_after_truncation(simulation: &mut Simulation, edit_node: fn(&m
 
     simulation.run_until(|it| it.checker.has_vote(&precommit))?;
     let durable = &simulation.get_process_mut(index).durable;
-    assert_eq!(durable.commit_height + 1, precommit.vote.height);
+    assert!(durable.commit_height < precommit.vote.height);
     assert!(!durable.bodies.contains(&precommit.vote.ballot.get_block_id().unwrap()));
     Ok(())
 }

@@ -276,7 +276,7 @@ mod tests {
             let vote = Vote { height: Height(9), round: Round(0), ballot: Ballot::Prevote(None) };
             let votes =
                 vec![vote.sign_as(ValidatorIndex(index), &get_key(index), history.get_latest().epoch_id)];
-            let state = SigningState { votes, ..SigningState::default() };
+            let state = SigningState { committed_height: Height(8), votes, ..SigningState::default() };
             VerifiedExport { public_key: get_key(index).get_public_key(), state, locked_change: None }
         });
         let (state, _) = derive_state(&exports, &history, &get_key(4)).unwrap();

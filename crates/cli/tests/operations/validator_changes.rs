@@ -80,7 +80,7 @@ fn set_changes_under_load_without_a_halt() {
     rotated.start_node(workspace);
     wait_for_vote(&rotated, &set);
     wait_until("the removed validators are refused", || {
-        rotated.read_metric("height") > Some(set["firstHeight"].as_f64().unwrap() + 20.0)
+        rotated.read_metric("height") > Some(set["firstHeight"].as_f64().unwrap() + 44.0)
             && added.read_metric("network_rejected_handshakes_total") > Some(0.0)
     });
 
