@@ -26,16 +26,16 @@ pub struct EngineConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConsensusConfig {
-    /// Wait for the proposal of round 0, counted from when it is due.
+    /// Wait for the first proposal of a height, counted from when it is due and its parent has committed.
     #[serde(with = "humantime_serde")]
     pub propose_timeout: Duration,
     /// Longest extension of the propose timeout while a reconstruction makes progress.
     #[serde(with = "humantime_serde")]
     pub propose_extension: Duration,
-    /// Wait in round 0 for the remaining votes after a quorum of differing votes.
+    /// Wait in the first round for the remaining votes after a quorum of differing votes.
     #[serde(with = "humantime_serde")]
     pub vote_timeout: Duration,
-    /// Added to each timeout per round.
+    /// Added to each timeout per failed round of the height.
     #[serde(with = "humantime_serde")]
     pub timeout_increment: Duration,
     /// A peer that sends nothing for this long counts as unreachable.
@@ -45,13 +45,13 @@ pub struct ConsensusConfig {
     /// block interval apply if that is longer.
     #[serde(with = "humantime_serde")]
     pub block_work_limit: Duration,
-    /// Relays per group for the votes of round 0. With 0, every vote goes to every validator, which
+    /// Relays per group for the votes of a first round. With 0, every vote goes to every validator, which
     /// saves a hop but nearly doubles all frames at 100 validators (`journal/vote-relays.md`).
     pub vote_relay_count: u8,
     /// How long a provably faulty peer is disconnected the first time. Zero keeps all peers connected.
     #[serde(with = "humantime_serde")]
     pub quarantine_duration: Duration,
-    /// Announce the next height after the precommit instead of after the commit.
+    /// Propose and vote at a height before its parent commits.
     pub pipelining: bool,
 }
 
