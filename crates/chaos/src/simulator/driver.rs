@@ -291,7 +291,7 @@ impl Simulation<'_> {
         if let Ballot::Precommit(Some(decision)) = vote.ballot {
             let has_body = durable.bodies.contains(&decision.block_id)
                 || durable.commit_height >= vote.height
-                || durable.inherited_precommit == Some(vote);
+                || durable.inherited_precommits.contains(&vote);
             require!(has_body, NotDurable, "node {node} sent {vote:?} before the fsync of the body");
         }
         self.update_damage(node, vote.height, true);

@@ -104,8 +104,8 @@ pub(super) struct DurableRecords {
     pub signing_state: SigningState,
     pub commit_height: Height,
     pub bodies: BTreeSet<BlockId>,
-    /// A precommit that the start found on a damaged disk, and whose body an earlier process had fsynced.
-    pub inherited_precommit: Option<Vote>,
+    /// The precommits that the start found on a damaged disk, and whose bodies an earlier process had fsynced.
+    pub inherited_precommits: Vec<Vote>,
 }
 
 impl Deref for Replica {
@@ -156,11 +156,14 @@ impl Node {
         self.process.as_deref().filter(|process| process.backlog.is_none())
     }
 
-    fn find_inherited_precommit(&self, signing_state: &SigningState) -> Option<Vote> {
-        self.damage.as_ref()?;
-        signing_state.votes.iter().map(|signed| signed.vote).find(|vote| {
-            matches!(vote.ballot, Ballot::Precommit(Some(it)) if self.synced_bodies.contains(&it.block_id))
-        })
+    fn list_inherited_precommits(&self, signing_state: &SigningState) -> Vec<Vote> {
+        let has_synced_body = |vote: &Vote| matches!(vote.ballot, Ballot::Precommit(Some(it)) if self.synced_bodies.contains(&it.block_id));
+        signing_state
+            .votes
+            .iter()
+            .map(|signed| signed.vote)
+            .filter(|vote| self.damage.is_some() && has_synced_body(vote))
+            .collect()
     }
 
     pub fn repair_writes(&mut self) {
@@ -224,7 +227,7 @@ impl Simulation<'_> {
         let (started_at, key) = (self.scheduler.now, self.nodes[index].key.clone());
         let signing_state = boot_state.signing_state.clone().unwrap_or_default();
         let durable = DurableRecords {
-            inherited_precommit: self.nodes[index].find_inherited_precommit(&signing_state),
+            inherited_precommits: self.nodes[index].list_inherited_precommits(&signing_state),
             signing_state,
             commit_height: workers.committed_state.read_committed().state.get_height(),
             bodies: boot_state.undecided_blocks.iter().map(|block| block.get_id()).collect(),

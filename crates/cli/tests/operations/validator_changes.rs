@@ -55,6 +55,11 @@ fn set_changes_under_load_without_a_halt() {
     ));
     let load = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
 
+    // A change within two windows of a start repeats the handshake, during which a node answers no read.
+    let min_height = 4 * localnet.get_genesis().get_height_window();
+    wait_until("the start is several windows old", || {
+        workspace.run_json("query block")["height"].as_u64() > Some(min_height)
+    });
     let addition = "--add added/validator.json";
     workspace
         .assert_failure(&sign_change(workspace, "add", addition, &homes[..2]), "2 approvals, but needs 3");
