@@ -101,7 +101,7 @@ impl Rotation {
         u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer than 8 bytes"))
     }
 
-    /// Each rotation has its own order inside each region, so liars cannot hold a long run of turns.
+    /// Each rotation has its own order inside each region, so Byzantine members are seldom adjacent.
     fn shuffle_order(&self, rotation_index: u64) -> Vec<ValidatorIndex> {
         let mut regions = self.regions.clone();
         for members in &mut regions {

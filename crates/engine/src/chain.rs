@@ -10,7 +10,7 @@ use jonquil_types::{
     RulesVersion, SignedVote, Timestamp, ValidatorIndex,
 };
 
-/// Largest accepted difference between a new block's time and the local clock, in round 0.
+/// Largest accepted difference between a new block's time and the local clock, in the first round of a height.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 /// The growth is linear, because lying proposers can fail many rounds in a row to widen the tolerance.
 const CLOCK_TOLERANCE_PER_ROUND: Duration = Duration::from_millis(500);

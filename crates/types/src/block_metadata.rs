@@ -39,8 +39,8 @@ pub struct ReputationEntry {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockMetadata {
     pub rules_version: RulesVersion,
-    /// Commit certificate of the grandparent block, with late precommits; `None` in the first two
-    /// blocks of an epoch.
+    /// Commit certificate of the block one height window below, with late precommits; `None` in the first
+    /// window of an epoch.
     pub certificate: Option<Certificate>,
     /// In ascending order of validator.
     pub reputation: Vec<ReputationEntry>,

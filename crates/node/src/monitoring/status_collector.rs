@@ -70,7 +70,7 @@ fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::R
         ("height", "Highest committed height.", engine.height.0),
         ("earliest_height", "Lowest height from which every block is readable.", status.earliest_height.0),
         ("last_vote_height", "Highest height of an own vote since the start.", engine.last_vote_height.0),
-        ("round", "Round in progress at the next height.", engine.round.0.into()),
+        ("round", "Failed rounds of the next height.", engine.round.0.into()),
         (
             "reachable_validators",
             "Reachable validators, with this one.",
