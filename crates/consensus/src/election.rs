@@ -6,6 +6,7 @@
 //! from the first round of their height.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use jonquil_types::{
     Certificate, Hash, Height, ReputationEntry, Round, ValidatorIndex, ValidatorSet, hash_value,
@@ -15,17 +16,19 @@ use crate::FIRST_PLAIN_ROUND;
 
 /// A Byzantine region proposes at most this many blocks in a row.
 const MAX_RUN_LENGTH: usize = 13;
-/// Consecutive certificates, beyond those of one run, that must lack a validator before it is skipped. The
-/// proposers of one region therefore cannot exclude anybody.
+/// Consecutive certificates, beyond `count_byzantine_turns`, that must lack a validator before it is skipped.
+/// Byzantine regions therefore cannot exclude any validator.
 const ABSENCE_MARGIN: u16 = 2;
 /// From this far above the threshold, a precommit only halves the absence, so rare precommits regain no turn.
 const LONG_ABSENCE_MARGIN: u16 = 5;
 const MAX_FAILURE_COUNT: u8 = 8;
-/// The `complaint_count`, beyond the length of a run, from which a validator is skipped. With a third of the
+/// The `complaint_count`, beyond `count_byzantine_turns`, from which a validator is skipped. With a third of the
 /// turns, Byzantine proposers alone hold a count this high at about one height in 2^16.
 const COMPLAINT_MARGIN: u8 = 15;
 /// How far a count rises above that, which keeps a few Byzantine proposers from ending a justified skip.
 const COMPLAINT_HEADROOM: u8 = 8;
+/// A `complaint_count` has eight bits. Only a set of 700 or more validators in small regions reaches this limit.
+const MAX_COMPLAINT_THRESHOLD: u8 = u8::MAX - COMPLAINT_HEADROOM;
 
 /// Returns the rotations for which a first failure or complaint counts. More heights pass in the same time when
 /// more are in flight.
@@ -65,6 +68,26 @@ pub struct Schedule {
     thresholds: Thresholds,
 }
 
+/// Returns the most consecutive `turns` that Byzantine regions can hold: those of one run, or of adjacent regions
+/// with at most `fault_tolerance` members in total.
+fn count_byzantine_turns(
+    turns: &[(usize, u16)],
+    regions: &[Vec<ValidatorIndex>],
+    fault_tolerance: usize,
+) -> usize {
+    let count_turns_from = |start: usize| {
+        let (mut seen_regions, mut member_count) = (BTreeSet::new(), 0);
+        let is_byzantine = |turn: &&(usize, u16)| {
+            if seen_regions.insert(turn.0) {
+                member_count += regions[turn.0].len();
+            }
+            **turn == turns[start] || member_count <= fault_tolerance
+        };
+        turns[start..].iter().chain(&turns[..start]).take_while(is_byzantine).count()
+    };
+    (0..turns.len()).map(count_turns_from).max().unwrap_or(1)
+}
+
 impl Rotation {
     pub fn new(validators: &ValidatorSet, height_window: u64) -> Self {
         let (regions, mut runs) = (validators.group_by_region(), Vec::new());
@@ -76,24 +99,20 @@ impl Rotation {
             runs.extend((0..run_count).map(build_run));
         }
         runs.sort_unstable();
-        let run_length = runs.iter().map(|(.., length)| *length).max().unwrap_or(1);
-        let turns = runs
+        let turns: Vec<_> = runs
             .into_iter()
             .zip(0..)
-            .flat_map(|((_, region, length), number)| vec![(region, number); length]);
+            .flat_map(|((_, region, length), number)| vec![(region, number); length])
+            .collect();
+        let turn_count = count_byzantine_turns(&turns, &regions, fault_tolerance);
         let keys: Vec<_> = validators.as_slice().iter().map(|validator| validator.public_key).collect();
         let thresholds = Thresholds {
-            absence_count: run_length as u16 + ABSENCE_MARGIN,
-            complaint_count: run_length as u8 + COMPLAINT_MARGIN,
+            absence_count: turn_count as u16 + ABSENCE_MARGIN,
+            complaint_count: (turn_count + usize::from(COMPLAINT_MARGIN)).min(MAX_COMPLAINT_THRESHOLD.into())
+                as u8,
             suspension_heights: compute_penalty_rotations(height_window) * keys.len() as u64,
         };
-        Self {
-            regions,
-            turns: turns.collect(),
-            seed: hash_value("rotation", &keys),
-            fault_tolerance,
-            thresholds,
-        }
+        Self { regions, turns, seed: hash_value("rotation", &keys), fault_tolerance, thresholds }
     }
 
     fn derive_number(&self, purpose: &str, inputs: (u64, u16)) -> u64 {

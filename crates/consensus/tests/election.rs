@@ -84,30 +84,38 @@ fn healthy_rotation_gives_equal_turns_in_bounded_regional_runs() {
     assert_eq!(run_lengths, BTreeSet::from([RUN_LENGTH - 1, RUN_LENGTH]));
 }
 
+/// The Byzantine proposers complain about all other validators and omit them from each certificate.
+fn assert_no_validator_is_skipped(validators: &ValidatorSet, is_byzantine: impl Fn(ValidatorIndex) -> bool) {
+    let rotation = Rotation::new(validators, MAX_HEIGHT_WINDOW);
+    let is_signing = |height, validator| {
+        is_byzantine(validator) || !is_byzantine(rotation.build_schedule(height, &[]).get_proposer(Round(0)))
+    };
+    let is_accusing = |proposer, _, accused| is_byzantine(proposer) && !is_byzantine(accused);
+    let heights =
+        run_chain_with_complaints(validators, MAX_HEIGHT_WINDOW, 1000, is_signing, |_, _| true, is_accusing);
+    for (schedule, _) in heights {
+        let skipped = validators.iter_indexes().find(|validator| schedule.is_skipped(*validator));
+        assert_eq!(skipped, None, "height {}", schedule.get_height());
+    }
+}
+
 #[test]
 fn byzantine_region_skips_no_honest_validator() {
-    let validators = build_validators(100);
-    let rotation = Rotation::new(&validators, MAX_HEIGHT_WINDOW);
     for region in 0..4 {
-        let is_byzantine = |validator| get_region(validator) == region;
-        // Its proposers complain about all other validators and omit them from each certificate.
-        let is_signing = |height, validator| {
-            is_byzantine(validator)
-                || !is_byzantine(rotation.build_schedule(height, &[]).get_proposer(Round(0)))
-        };
-        let is_accusing = |proposer, _, accused| is_byzantine(proposer) && !is_byzantine(accused);
-        let heights = run_chain_with_complaints(
-            &validators,
-            MAX_HEIGHT_WINDOW,
-            1000,
-            is_signing,
-            |_, _| true,
-            is_accusing,
-        );
-        for (schedule, _) in heights {
-            let skipped = validators.iter_indexes().find(|validator| schedule.is_skipped(*validator));
-            assert_eq!(skipped, None, "region {region}, height {}", schedule.get_height());
+        assert_no_validator_is_skipped(&build_validators(100), |validator| get_region(validator) == region);
+    }
+}
+
+#[test]
+fn adjacent_byzantine_regions_skip_no_honest_validator() {
+    for (region_size, byzantine_count) in [(1, 33), (11, 33), (13, 26)] {
+        let mut members = build_validators(100).as_slice().to_vec();
+        for (index, member) in members.iter_mut().enumerate() {
+            member.region = format!("region-{}", index / region_size);
         }
+        assert_no_validator_is_skipped(&members.try_into().unwrap(), |validator| {
+            validator.0 < byzantine_count
+        });
     }
 }
 
