@@ -10,7 +10,9 @@ use std::time::Duration;
 use jonquil_consensus::compute_penalty_rotations;
 use jonquil_mempool::Mempool;
 use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex};
+use jonquil_types::{Block, Height, MonotonicTime, Now, Timestamp, ValidatorIndex, scale_block_count};
+
+use crate::context::Context;
 
 /// A block is late if its delay exceeds the median by this much. The reference network explains 113 ms.
 const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
@@ -20,8 +22,8 @@ const OVERDUE_AGE: Duration = Duration::from_millis(150);
 /// the honest load to get an honest proposer blamed for transactions that they hid from it.
 const OMISSION_RATIO: usize = 2;
 const MIN_OMITTED_COUNT: usize = 8;
-/// Blocks that form the median, and whose omissions later blocks can reveal.
-const WINDOW_BLOCK_COUNT: usize = 32;
+/// Blocks that form the median, and whose omissions later blocks can reveal, before `scale_block_count`.
+const WINDOW_BLOCK_COUNT: u64 = 32;
 /// Transactions of a block that are looked up in the mempool.
 const SAMPLE_COUNT: usize = 64;
 /// In the duration of a complaint, a rotation counts as at least this many heights.
@@ -73,6 +75,7 @@ pub(crate) struct Complaints {
     /// In heights.
     base_duration: u64,
     overdue_age: Duration,
+    window_block_count: usize,
     /// Hides from proposers which transactions are sampled.
     seed: u64,
     delays: VecDeque<Duration>,
@@ -103,12 +106,18 @@ impl Sample {
 }
 
 impl Complaints {
-    /// `min_age` is that of the mempool's configuration.
-    pub(crate) fn new(validator_count: usize, height_window: u64, min_age: Duration, seed: u64) -> Self {
-        let (delays, partial_blocks, complaints) = Default::default();
-        let base_duration =
-            compute_penalty_rotations(height_window) * MIN_ROTATION_HEIGHTS.max(validator_count as u64);
-        Self { base_duration, overdue_age: OVERDUE_AGE + min_age, seed, delays, partial_blocks, complaints }
+    pub(crate) fn new(context: &Context) -> Self {
+        let rotation_heights =
+            MIN_ROTATION_HEIGHTS.max(context.get_committee().validators.get_count() as u64);
+        Self {
+            base_duration: compute_penalty_rotations(context.height_window) * rotation_heights,
+            overdue_age: OVERDUE_AGE + context.config.mempool.min_age,
+            window_block_count: scale_block_count(WINDOW_BLOCK_COUNT, context.block_interval) as usize,
+            seed: context.get_seed(),
+            delays: VecDeque::new(),
+            partial_blocks: VecDeque::new(),
+            complaints: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn has_complaint(&self, validator: ValidatorIndex, height: Height) -> bool {
@@ -136,7 +145,7 @@ impl Complaints {
             && sample.byte_count < MAX_BLOCK_BYTES / 2
             && sample.cost < MAX_BLOCK_COST / 2
         {
-            self.partial_blocks.truncate(WINDOW_BLOCK_COUNT - 1);
+            self.partial_blocks.truncate(self.window_block_count - 1);
             let partial = PartialBlock { proposer, completed_at, included_count, omitted_count: 0 };
             self.partial_blocks.push_front(partial);
         }
@@ -158,10 +167,10 @@ impl Complaints {
     fn record_delay(&mut self, delay: Duration) -> bool {
         let mut delays = Vec::from(self.delays.clone());
         delays.sort_unstable();
-        self.delays.truncate(WINDOW_BLOCK_COUNT - 1);
+        self.delays.truncate(self.window_block_count - 1);
         self.delays.push_front(delay);
         // Missing samples count as zero, so that late blocks at the start do not set the median.
-        let median = delays.len().checked_sub(WINDOW_BLOCK_COUNT / 2 + 1).map(|index| delays[index]);
+        let median = delays.len().checked_sub(self.window_block_count / 2 + 1).map(|index| delays[index]);
         delay > median.unwrap_or_default() + DELAY_TOLERANCE
     }
 

@@ -12,8 +12,8 @@ use crate::pull::{PullKey, PullTarget};
 use crate::reconstruction::Reconstruction;
 use crate::serving::HeldBlock;
 
-/// A backstop behind the engine's own limits. Admitting one more drops the proposal of the lowest round.
-const MAX_PROPOSALS: usize = 64;
+/// The engine admits at most six proposals per height. Admitting one more drops the proposal of the lowest round.
+const MAX_PROPOSALS: usize = 6 * MAX_HEIGHT_WINDOW as usize;
 /// Committed heights that are still served. A peer that is further behind uses block sync.
 const SERVED_COMMIT_COUNT: u64 = MAX_HEIGHT_WINDOW;
 

@@ -26,6 +26,7 @@ const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
 const CATCH_UP_PEER_COUNT: usize = 3;
 /// About this many validators send a new commit certificate to the next proposer.
 const COMMIT_SENDER_COUNT: usize = 8;
+/// Honest requests follow `CATCH_UP_INTERVAL` and failed rounds, so their rate does not depend on the block interval.
 pub(super) const CERTIFICATE_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(50), burst: 4 };
 
 #[derive(Default)]

@@ -108,12 +108,7 @@ fn build_epoch_components(context: &Context) -> (Complaints, VoteRelay) {
     let (config, validators) = (&context.config, &context.get_committee().validators);
     let (topology, relay_count) = (context.get_topology().clone(), config.consensus.vote_relay_count.into());
     (
-        Complaints::new(
-            validators.get_count(),
-            context.height_window,
-            config.mempool.min_age,
-            context.get_seed(),
-        ),
+        Complaints::new(context),
         VoteRelay::new(
             topology,
             context.get_topology_index(),
