@@ -55,8 +55,8 @@ pub struct ChallengeAnswer {
     pub certificate: Option<Certificate>,
     /// The newest vote that the sender holds from the challenger, for each height of the challenger's last window.
     pub votes: Vec<SignedVote>,
-    /// The newest proposal that the sender holds from the challenger.
-    pub proposal: Option<SignedProposal>,
+    /// Likewise, the challenger's newest proposal of each height.
+    pub proposals: Vec<SignedProposal>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

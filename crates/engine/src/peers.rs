@@ -43,7 +43,8 @@ pub(crate) struct Peer {
     /// Returned to the peer in its start-up handshake, where they reveal a rollback.
     /// It has the newest vote of each height in the window that ends with the highest one.
     pub(crate) newest_votes: Vec<SignedVote>,
-    pub(crate) newest_proposal: Option<SignedProposal>,
+    /// Likewise, the newest proposal of each height.
+    pub(crate) newest_proposals: Vec<SignedProposal>,
     /// For the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
@@ -60,6 +61,26 @@ impl Peer {
         self.voted_at
             .is_some_and(|(time, committed)| now - time < VOTE_EVIDENCE_DURATION && committed >= height)
     }
+}
+
+/// Keeps one message for each height in the window that ends with the highest one. If `message` is kept, returns
+/// that highest height.
+fn keep_newest_message<T>(
+    messages: &mut Vec<T>,
+    message: T,
+    height_window: u64,
+    get_height: impl Fn(&T) -> Height,
+    is_superseded: impl Fn(&T) -> bool,
+) -> Option<Height> {
+    let height = get_height(&message);
+    let highest_height = messages.iter().map(&get_height).fold(height, Height::max);
+    let is_in_window = |height: Height| height > highest_height - height_window;
+    let is_newest = messages.iter().all(|old| get_height(old) != height || is_superseded(old));
+    (is_in_window(height) && is_newest).then(|| {
+        messages.retain(|old| get_height(old) != height && is_in_window(get_height(old)));
+        messages.push(message);
+        highest_height
+    })
 }
 
 pub(crate) struct Peers {
@@ -158,18 +179,14 @@ impl Peers {
 
     /// Keeps `signed` for its signer's next handshake. If it is new, returns the highest height of that signer.
     pub(crate) fn keep_vote(&mut self, signed: SignedVote) -> Option<Height> {
-        let (vote, height_window) = (signed.vote, self.height_window);
-        let votes = &mut self.get_peer_mut(signed.signer).newest_votes;
-        let highest_height = votes.iter().map(|old| old.vote.height).fold(vote.height, Height::max);
-        let is_in_window = |height: Height| height > highest_height - height_window;
-        let supersedes = |old: &SignedVote| {
-            old.vote.height != vote.height || old.vote.get_position() < vote.get_position()
-        };
-        (is_in_window(vote.height) && votes.iter().all(supersedes)).then(|| {
-            votes.retain(|old| old.vote.height != vote.height && is_in_window(old.vote.height));
-            votes.push(signed);
-            highest_height
-        })
+        let votes = &mut self.peers[signed.signer.to_usize()].newest_votes;
+        keep_newest_message(
+            votes,
+            signed,
+            self.height_window,
+            |it| it.vote.height,
+            |old| old.vote.get_position() < signed.vote.get_position(),
+        )
     }
 
     /// A new vote shows that its signer is alive, also when a relay delivered it.
@@ -195,11 +212,14 @@ impl Peers {
     }
 
     pub(crate) fn record_proposal(&mut self, signed: &SignedProposal) {
-        let get_position = |signed: &SignedProposal| (signed.proposal.height, signed.proposal.round);
-        let newest = &mut self.get_peer_mut(signed.signer).newest_proposal;
-        if newest.as_ref().is_none_or(|newest| get_position(newest) <= get_position(signed)) {
-            *newest = Some(*signed);
-        }
+        let proposals = &mut self.peers[signed.signer.to_usize()].newest_proposals;
+        keep_newest_message(
+            proposals,
+            *signed,
+            self.height_window,
+            |it| it.proposal.height,
+            |old| old.proposal.round <= signed.proposal.round,
+        );
     }
 
     /// Includes silent peers: a peer that this validator cannot hear may still hear it.

@@ -274,10 +274,14 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             statements.extend(message.get_votes().iter().copied().map(Signed::Vote))
         }
         Message::Certificate(certificate) => certificates.push(certificate),
-        Message::ChallengeAnswer(answer) if answer.votes.len() > MAX_HEIGHT_WINDOW as usize => return None,
+        Message::ChallengeAnswer(answer)
+            if answer.votes.len().max(answer.proposals.len()) > MAX_HEIGHT_WINDOW as usize =>
+        {
+            return None;
+        }
         Message::ChallengeAnswer(answer) => {
             statements.extend(answer.votes.iter().copied().map(Signed::Vote));
-            statements.extend(answer.proposal.map(Signed::Proposal));
+            statements.extend(answer.proposals.iter().copied().map(Signed::Proposal));
             certificates.extend(&answer.certificate);
         }
         Message::SyncResponse(SyncResponse::Block(certified)) => {

@@ -27,7 +27,7 @@ fn count_page_requests(mut fixture: Fixture) -> usize {
                             challenge,
                             certificate: None,
                             votes: Vec::new(),
-                            proposal: None,
+                            proposals: Vec::new(),
                         };
                         events.extend(deliver_from_all(Message::ChallengeAnswer(Box::new(answer))));
                     }

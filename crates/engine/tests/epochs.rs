@@ -49,10 +49,19 @@ impl Fixture {
 
     /// Starts validator 0 without a vote log, connected to validators 1 to 3.
     fn start_engine(&self) -> Engine {
+        self.boot_engine(Arc::new(ValidatorHistory::from_genesis(&self.genesis)), None, Vec::new())
+    }
+
+    fn boot_engine(
+        &self,
+        history: Arc<ValidatorHistory>,
+        signing_state: Option<SigningState>,
+        recent_blocks: Vec<CertifiedBlock>,
+    ) -> Engine {
         let boot = BootState {
-            history: Arc::new(ValidatorHistory::from_genesis(&self.genesis)),
-            signing_state: None,
-            recent_blocks: Vec::new(),
+            history,
+            signing_state,
+            recent_blocks,
             undecided_blocks: Vec::new(),
             mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
         };
@@ -78,6 +87,49 @@ fn find_challenge(actions: &[Action]) -> Option<Hash> {
         Action::Send { message: Message::Challenge(challenge), .. } => Some(*challenge),
         _ => None,
     })
+}
+
+fn find_stored_state(actions: &[Action]) -> Option<&SigningState> {
+    actions.iter().rev().find_map(|action| match action {
+        Action::WriteVoteLog { state, .. } => Some(state),
+        _ => None,
+    })
+}
+
+/// Returns the vote log of validator 0 after its precommit at `height` as a member of `committee`.
+fn build_locked_state(committee: &Committee, committed_height: Height, height: Height) -> SigningState {
+    let commit = build_commit(committee, height);
+    let decision = commit.get_decision().unwrap();
+    let prevote = Vote { ballot: Ballot::Prevote(Some(decision.block_id)), ..commit.vote };
+    let certificate = sign_certificate(0, committee.epoch_id, prevote, commit.iter_signers());
+    let locks = vec![Lock { certificate, decision, undecided_parent_id: None }];
+    SigningState {
+        committed_height,
+        votes: commit.iter_votes().take(1).collect(),
+        locks,
+        ..Default::default()
+    }
+}
+
+/// The block log ends with epoch 0. One vote log is from a lost branch of that epoch, and one is from epoch 2.
+#[test]
+fn start_forgets_the_votes_of_an_ended_epoch_and_keeps_those_of_a_later_one() {
+    let fixture = Fixture::new();
+    fixture.verify_messages([fixture.build_proof_message()]);
+    let tip = certify_empty_block(0, &fixture.old, LAST_HEIGHT, Some(fixture.proof.change.clone()));
+    let change =
+        ValidatorChange::new(&fixture.new, Vec::new(), vec![build_added_validator(0, 5, "host:2".into())]);
+    let later = change.build_next_committee(&fixture.new, LAST_HEIGHT + 10).unwrap();
+    let ended_state = build_locked_state(&fixture.old, LAST_HEIGHT - 1, LAST_HEIGHT + 2);
+    let later_state = build_locked_state(&later, LAST_HEIGHT + 20, LAST_HEIGHT + 21);
+    for (state, expected) in [(ended_state, SigningState::default()), (later_state.clone(), later_state)] {
+        let mut engine = fixture.boot_engine(fixture.verifier.get_history(), Some(state), vec![tip.clone()]);
+        // An unrecorded own vote makes the engine write its state.
+        fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.new, LAST_HEIGHT + 30));
+        let actions = engine.drain_actions();
+        let stored = find_stored_state(&actions).unwrap();
+        assert_eq!((&stored.votes, &stored.locks), (&expected.votes, &expected.locks));
+    }
 }
 
 #[test]
@@ -121,18 +173,15 @@ fn handshake_is_repeated_only_if_the_next_epoch_may_have_begun() {
         let mut engine = fixture.start_engine();
         let challenge = find_challenge(&engine.drain_actions()).unwrap();
         let certificate = Some(build_commit(&fixture.old, certified_height));
-        let answer = Box::new(ChallengeAnswer { challenge, certificate, votes: Vec::new(), proposal: None });
+        let answer =
+            Box::new(ChallengeAnswer { challenge, certificate, votes: Vec::new(), proposals: Vec::new() });
         (1..4).for_each(|peer| {
             fixture.deliver_message(&mut engine, peer, Message::ChallengeAnswer(answer.clone()))
         });
         fixture.deliver_message(&mut engine, 1, fixture.build_proof_message());
 
         let actions = engine.drain_actions();
-        let stored_state = actions.iter().rev().find_map(|action| match action {
-            Action::WriteVoteLog { state, .. } => Some(state),
-            _ => None,
-        });
-        assert_eq!(stored_state.unwrap().is_rolled_back, is_repeated);
+        assert_eq!(find_stored_state(&actions).unwrap().is_rolled_back, is_repeated);
         assert_eq!(find_challenge(&actions).is_some_and(|new| new != challenge), is_repeated);
     }
 }

@@ -63,7 +63,7 @@ pub fn run_message(input: &[u8]) -> bool {
         Message::ChallengeAnswer(answer) => {
             answer.certificate.iter().for_each(|certificate| certificate.verify_quorum(&committee).unwrap());
             checks.extend(answer.votes.iter().map(|vote| vote.build_signature_check(&committee)));
-            checks.extend(answer.proposal.map(|proposal| proposal.build_signature_check(&committee)));
+            checks.extend(answer.proposals.iter().map(|proposal| proposal.build_signature_check(&committee)));
         }
         Message::SyncResponse(SyncResponse::Block(certified)) => {
             assert_eq!(certified.block, RECORDING.heights[&certified.block.get_height()].contents.0);

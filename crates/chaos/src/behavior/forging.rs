@@ -252,7 +252,7 @@ impl LyingEngine {
             }
             Message::ChallengeAnswer(answer) => {
                 let mut answer = answer.clone();
-                (answer.votes, answer.proposal) = (Vec::new(), None);
+                (answer.votes, answer.proposals) = Default::default();
                 Message::ChallengeAnswer(answer)
             }
             _ => return Some(event),

@@ -86,8 +86,8 @@ impl LyingEngine {
             (ReplayedVote, Message::ChallengeAnswer(answer)) if answer.certificate.is_some() => {
                 // Conceals a rollback, which the replayed votes reveal after the handshake.
                 let oldest_vote = self.voting.recorded_votes.get(&outgoing.to[0]).and_then(VecDeque::front);
-                (answer.certificate, answer.votes, answer.proposal) =
-                    (None, Vec::from_iter(oldest_vote.copied()), None);
+                (answer.certificate, answer.votes, answer.proposals) =
+                    (None, Vec::from_iter(oldest_vote.copied()), Vec::new());
                 self.record_fault();
             }
             (_, Message::Votes(votes)) => match votes[..] {

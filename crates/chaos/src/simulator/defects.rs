@@ -128,7 +128,7 @@ impl DefectiveEngine {
                     challenge,
                     certificate: None,
                     votes: Vec::new(),
-                    proposal: None,
+                    proposals: Vec::new(),
                 });
             }
             _ => {}

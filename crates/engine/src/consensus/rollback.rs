@@ -22,16 +22,16 @@ impl Consensus {
         }
         let peer = context.peers.get_peer_mut(from);
         if peer.certificate_limiter.try_acquire(CERTIFICATE_LIMIT, context.now.monotonic) {
-            let (votes, proposal) = (peer.newest_votes.clone(), peer.newest_proposal);
+            let (votes, proposals) = (peer.newest_votes.clone(), peer.newest_proposals.clone());
             let certificate = context.get_highest_certificate().cloned();
-            let answer = ChallengeAnswer { challenge, certificate, votes, proposal };
+            let answer = ChallengeAnswer { challenge, certificate, votes, proposals };
             context.send_message(vec![from], Message::ChallengeAnswer(Box::new(answer)));
         }
     }
 
     pub(crate) fn handle_challenge_answer(&mut self, answer: ChallengeAnswer, parts: &mut Parts) {
         answer.votes.iter().for_each(|signed| self.check_own_vote(signed, parts));
-        answer.proposal.inspect(|signed| self.record_proposal(signed, parts));
+        answer.proposals.iter().for_each(|signed| self.record_proposal(signed, parts));
         if let Some(certificate) = answer.certificate {
             self.handle_certificate(certificate, parts);
         }

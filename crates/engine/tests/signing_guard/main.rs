@@ -151,13 +151,17 @@ fn a_revealed_vote_or_proposal_sets_the_bounds() {
     finish_handshake(&mut earlier, 0);
     earlier.advance_time(LONG_DELAY);
     let state = earlier.disk.signing_state.clone().unwrap();
-    for (vote, proposal) in [(Some(state.votes[0]), None), (None, Some(state.proposals[0]))] {
+    for (votes, proposals) in [(&state.votes[..1], &[][..]), (&[], &state.proposals[..1])] {
         for (disk, expected_bounds) in [(Disk::for_new_key(), (BOUND, BOUND)), (earlier.disk.clone(), (0, 0))]
         {
             let mut node = Node::start_validator(disk);
             node.deliver_answers(
                 &PEERS,
-                ChallengeAnswer { votes: Vec::from_iter(vote), proposal, ..node.build_answer(0) },
+                ChallengeAnswer {
+                    votes: votes.to_vec(),
+                    proposals: proposals.to_vec(),
+                    ..node.build_answer(0)
+                },
             );
             assert_eq!(get_bounds(&node), Some(expected_bounds));
         }
@@ -269,4 +273,28 @@ fn an_answer_after_a_restart_has_the_stored_votes_of_the_challenger() {
     assert!(node.request_answer());
     let votes = node.sent_answers[0].votes.iter().map(|signed| (signed.signer, signed.vote.height.0));
     assert_eq!(Vec::from_iter(votes), [1, 2, 3].map(|height| (PEERS[0], height)));
+}
+
+#[test]
+fn a_proposal_at_a_later_height_does_not_hide_an_earlier_one_in_the_answer() {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    let sign_proposal = |(height, round)| {
+        let (parent_id, block_id, announcement) = Default::default();
+        let proposal = Proposal {
+            height: Height(height),
+            round: Round(round),
+            parent_id,
+            block_id,
+            valid_round: None,
+            announcement,
+        };
+        proposal.sign_as(PEERS[0], &derive_validator_key(0, PEERS[0]), node.get_chain_id())
+    };
+    let proposals = [(1, 0), (2, 0), (HEIGHT_WINDOW + 1, 0), (2, 1)].map(sign_proposal);
+    node.deliver_answers(
+        &PEERS[1..2],
+        ChallengeAnswer { proposals: proposals.into(), ..node.build_answer(0) },
+    );
+    assert!(node.request_answer());
+    assert_eq!(node.sent_answers[0].proposals, proposals[2..]);
 }

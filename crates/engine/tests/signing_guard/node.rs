@@ -205,7 +205,7 @@ impl Node {
     /// Returns an answer to the current challenge that reveals nothing.
     pub fn build_answer(&self, certified_height: u64) -> ChallengeAnswer {
         let certificate = self.build_chain(certified_height).pop().map(|certified| certified.certificate);
-        ChallengeAnswer { challenge: self.challenge, certificate, votes: Vec::new(), proposal: None }
+        ChallengeAnswer { challenge: self.challenge, certificate, votes: Vec::new(), proposals: Vec::new() }
     }
 
     pub fn deliver_answers(&mut self, peers: &[ValidatorIndex], answer: ChallengeAnswer) {

@@ -121,12 +121,12 @@ fn votes_and_proposals_get_the_same_verdicts_in_the_engine() {
         let signed_bytes =
             build_signed_bytes(SignatureDomain::Proposal, committee.chain_id, &encode_value(&proposal));
         assert_engine_verdicts(&committee, &key.list_cases(&signed_bytes), |signature| {
-            let proposal = Some(SignedProposal { proposal, signer: SIGNER, signature });
+            let proposals = vec![SignedProposal { proposal, signer: SIGNER, signature }];
             let answer = ChallengeAnswer {
                 challenge: Hash::default(),
                 certificate: None,
                 votes: Vec::new(),
-                proposal,
+                proposals,
             };
             Message::ChallengeAnswer(Box::new(answer))
         });
