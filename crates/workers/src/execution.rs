@@ -83,7 +83,7 @@ impl Restore {
 }
 
 impl<A: Application> ExecutionWorker<A> {
-    pub(crate) fn new(committed: CommittedState, checkpoint_interval: NonZeroU64) -> Self {
+    pub fn new(committed: CommittedState, checkpoint_interval: NonZeroU64) -> Self {
         Self {
             checkpoint_height: committed.state.get_height(),
             defers_checkpoints: false,

@@ -3,21 +3,25 @@
 //! Addresses are hashes and signatures are zeros: execution reads neither as a curve point, and deriving
 //! 2 million keys would take longer than the measurement.
 
+use std::collections::VecDeque;
 use std::hint::black_box;
-use std::sync::Mutex;
+use std::num::NonZeroU64;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Parser;
+use jonquil_engine::{Event, ExecutionJob};
 use jonquil_exchange::{
     Allocation, BatchMode, Exchange, MAX_BATCH_ITEMS, Operation, Parameters, Payload, QUOTE_ASSET, Side,
     TimeInForce, build_genesis_state,
 };
-use jonquil_state::{Application, OverlayBuilder, State, execute_block};
+use jonquil_state::{Application, OverlayBuilder, State};
 use jonquil_types::{
-    Address, Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, Priority, Receipts, Round,
-    RulesVersion, Transaction, Vote, encode_value, hash_value,
+    Address, Ballot, Block, BlockId, BlockMetadata, BlockPosition, Certificate, CertifiedBlock, Decision,
+    Height, Priority, Receipts, Round, RulesVersion, Transaction, Vote, encode_value, hash_value,
 };
+use jonquil_workers::{CommittedState, ExecutionOutcome, ExecutionWorker};
 use jonquil_workload::trace::{TraceHeader, TraceRecord};
 use jonquil_workload::{Allocations, Generator, GeneratorConfig, LoadOptions};
 use rustix::time::{ClockId, clock_gettime};
@@ -25,9 +29,8 @@ use rustix::time::{ClockId, clock_gettime};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BLOCKS_PER_SECOND: u32 = 5;
 /// The number of resting orders is stable after 10 s.
-const WARM_UP_BLOCK_COUNT: u32 = 12 * BLOCKS_PER_SECOND;
+const WARM_UP_SECONDS: u32 = 12;
 /// Read before each phase, because a validator's other threads evict the state from the caches.
 const EVICTION_BYTES: usize = 64 << 20;
 const BOOK_ORDER_COUNT: u64 = 1_000_000;
@@ -44,6 +47,13 @@ struct Arguments {
     transaction_count: u32,
     #[arg(long, default_value_t = 60)]
     block_count: u32,
+    #[arg(long, default_value_t = 5)]
+    blocks_per_second: u32,
+    /// The number of undecided ancestors on which each block is executed.
+    #[arg(long, default_value_t = 0)]
+    depth: usize,
+    #[arg(long, default_value_t = 0)]
+    fee: u64,
     /// Keeps a snapshot live during the measured blocks.
     #[arg(long)]
     snapshot: bool,
@@ -87,7 +97,7 @@ fn derive_address(account: u32) -> Address {
 }
 
 /// Has one market more than the generator uses, for the sweeps. Returns that market too.
-fn build_state(account_count: u32) -> Result<(State, u16)> {
+fn build_state(account_count: u32, fee: u64) -> Result<(State, u16)> {
     let Allocations { header, holdings, .. } = Allocations::for_generator(account_count)?;
     let TraceHeader { market_count: market, .. } = header;
     let maker_holdings = (0..account_count / 20).map(|account| (account, market + 1));
@@ -96,12 +106,8 @@ fn build_state(account_count: u32) -> Result<(State, u16)> {
     let amount = header.initial_balance;
     let allocations =
         balances.map(|(account, asset)| Allocation { address: derive_address(account), asset, amount });
-    let parameters = Parameters {
-        asset_count: market + 2,
-        market_count: market + 1,
-        fee: 0,
-        fee_account: derive_address(0),
-    };
+    let parameters =
+        Parameters { asset_count: market + 2, market_count: market + 1, fee, fee_account: derive_address(0) };
     Ok((build_genesis_state(parameters, allocations.collect())?, market))
 }
 
@@ -131,28 +137,54 @@ fn build_requote(account: u32, market: u16, step: u64) -> Result<Transaction> {
     build_transaction(account, &Operation::Batch { mode: BatchMode::PerItem, items }.into())
 }
 
-/// Returns the times of the application, the roots, `State::apply_overlay` and their sum, and the CPU time of all threads.
-fn commit_block(state: &mut State, block: &Block, eviction_buffer: &[u8]) -> Result<[Duration; 5]> {
-    let evict_caches = || black_box(eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
-    evict_caches();
-    let (execution_start, cpu_start) = (Instant::now(), read_process_time());
-    let (overlay, _) = execute_block::<TimedExchange>(state, block)?;
-    let (execution_time, execution_cpu_time) = (execution_start.elapsed(), read_process_time() - cpu_start);
-    let application_time = APPLICATION_END.lock().unwrap().expect("the application ran") - execution_start;
-    let ballot = Ballot::Precommit(Some(overlay.get_decision()));
-    let vote = Vote { height: block.get_height(), round: Round(0), ballot };
-    evict_caches();
-    let (apply_start, cpu_start) = (Instant::now(), read_process_time());
-    state.apply_overlay(overlay, &Certificate { vote, signatures: Vec::new() })?;
-    let (apply_time, cpu_time) =
-        (apply_start.elapsed(), execution_cpu_time + read_process_time() - cpu_start);
-    Ok([
-        application_time,
-        execution_time - application_time,
-        apply_time,
-        execution_time + apply_time,
-        cpu_time,
-    ])
+/// Gives the execution worker the jobs that the engine would.
+struct Pipeline {
+    worker: ExecutionWorker<TimedExchange>,
+    depth: usize,
+    undecided: VecDeque<CertifiedBlock>,
+    eviction_buffer: Vec<u8>,
+}
+
+impl Pipeline {
+    /// Returns the outcomes of `job`, its start, its wall time and the CPU time of all threads.
+    fn time_job(
+        &mut self,
+        job: ExecutionJob,
+    ) -> Result<(Vec<ExecutionOutcome>, Instant, Duration, Duration)> {
+        black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+        let (start, cpu_start) = (Instant::now(), read_process_time());
+        let outcomes = self.worker.handle_job(job)?;
+        Ok((outcomes, start, start.elapsed(), read_process_time() - cpu_start))
+    }
+
+    /// Executes `block` and commits its ancestor at `depth`. Returns the times of the application, the roots, the
+    /// commit and their sum, and the CPU time of all threads.
+    fn push_block(&mut self, block: Arc<Block>) -> Result<[Duration; 5]> {
+        let (outcomes, start, execution_time, execution_cpu_time) =
+            self.time_job(ExecutionJob::Execute(block.clone()))?;
+        let application_time = APPLICATION_END.lock().unwrap().expect("the application ran") - start;
+        let [ExecutionOutcome::Event(Event::Executed { block_id, output })] = &outcomes[..] else {
+            bail!("the execution of height {} gave no output", block.get_height());
+        };
+        let decision = Decision { block_id: *block_id, result_hash: output.result.compute_hash() };
+        let vote =
+            Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+        self.undecided
+            .push_back(CertifiedBlock { block, certificate: Certificate { vote, signatures: Vec::new() } });
+        let (mut apply_time, mut apply_cpu_time) = Default::default();
+        if self.undecided.len() > self.depth
+            && let Some(oldest) = self.undecided.pop_front()
+        {
+            (_, _, apply_time, apply_cpu_time) = self.time_job(ExecutionJob::Commit(oldest))?;
+        }
+        Ok([
+            application_time,
+            execution_time - application_time,
+            apply_time,
+            execution_time + apply_time,
+            execution_cpu_time + apply_cpu_time,
+        ])
+    }
 }
 
 fn main() -> Result<()> {
@@ -160,6 +192,9 @@ fn main() -> Result<()> {
         account_count,
         transaction_count,
         block_count,
+        blocks_per_second,
+        depth,
+        fee,
         snapshot,
         sweep_count,
         helper_count,
@@ -171,24 +206,30 @@ fn main() -> Result<()> {
     let mut generator = Generator::new(GeneratorConfig {
         seed: 1,
         account_count,
-        rate: transaction_count * BLOCKS_PER_SECOND,
+        rate: transaction_count * blocks_per_second,
         read_rate: 0,
         burst_factor: 1.0,
-        ..LoadOptions::default().to_generator_config(Duration::from_secs(1) / BLOCKS_PER_SECOND)
+        ..LoadOptions::default().to_generator_config(Duration::from_secs(1) / blocks_per_second)
     })?;
-    let (mut state, market) = build_state(account_count)?;
-    let (mut parent_id, eviction_buffer) = (BlockId::default(), vec![1; EVICTION_BYTES]);
-    let mut commit_next_block = |state: &mut State, mut transactions: Vec<Transaction>| {
+    let (state, market) = build_state(account_count, fee)?;
+    let worker = ExecutionWorker::new(CommittedState { state, certified: None }, NonZeroU64::MAX);
+    let committed = worker.get_shared_state().clone();
+    let mut pipeline =
+        Pipeline { worker, depth, undecided: VecDeque::new(), eviction_buffer: vec![1; EVICTION_BYTES] };
+    let (mut parent_id, mut height) = (BlockId::default(), Height(0));
+    let warm_up_block_count = WARM_UP_SECONDS * blocks_per_second;
+    let mut commit_next_block = |mut transactions: Vec<Transaction>| {
         for record in generator.by_ref().take(transaction_count as usize) {
             transactions.push(convert_record(record)?);
         }
         for account in 0..requote_count {
-            transactions.push(build_requote(account, market, state.get_height().0)?);
+            transactions.push(build_requote(account, market, height.0)?);
         }
-        let position = BlockPosition { height: state.get_height() + 1, parent_id, ..Default::default() };
+        height = height + 1;
+        let position = BlockPosition { height, parent_id, ..Default::default() };
         let block = Block::new(position, BlockMetadata { rules_version, ..Default::default() }, transactions);
         parent_id = block.get_id();
-        commit_block(state, &block, &eviction_buffer)
+        pipeline.push_block(Arc::new(block))
     };
     let build_order = |account, index, side, price, quantity| {
         let (order_id, time_in_force) = (FIRST_BOOK_ORDER_ID + index, TimeInForce::Gtc);
@@ -202,22 +243,21 @@ fn main() -> Result<()> {
         build_order(maker, index, Side::Sell, 1000 + index % 997, 1)
     };
     let mut asks = (0..if sweep_count > 0 { BOOK_ORDER_COUNT } else { 0 }).map(build_ask);
-    for _ in 0..WARM_UP_BLOCK_COUNT {
-        let batch = asks.by_ref().take(BOOK_ORDER_COUNT.div_ceil(WARM_UP_BLOCK_COUNT.into()) as usize);
-        commit_next_block(&mut state, batch.collect::<Result<_>>()?)?;
+    for _ in 0..warm_up_block_count {
+        let batch = asks.by_ref().take(BOOK_ORDER_COUNT.div_ceil(warm_up_block_count.into()) as usize);
+        commit_next_block(batch.collect::<Result<_>>()?)?;
     }
-    let _snapshot = snapshot.then(|| state.begin_snapshot());
+    let _snapshot = snapshot.then(|| committed.read_committed().state.begin_snapshot());
     let mut samples = Vec::new();
     for _ in 0..block_count {
         let build_sweep = |index| build_order(account_count - 1, index, Side::Buy, 2000, SWEEP_ORDER_COUNT);
-        samples
-            .push(commit_next_block(&mut state, (0..sweep_count).map(build_sweep).collect::<Result<_>>()?)?);
+        samples.push(commit_next_block((0..sweep_count).map(build_sweep).collect::<Result<_>>()?)?);
     }
     for (phase, name) in ["application", "roots", "apply", "total", "cpu"].into_iter().enumerate() {
         samples.sort_unstable_by_key(|times| times[phase]);
         let median = samples.get(samples.len() / 2).map_or(Duration::ZERO, |times| times[phase]);
         print!("{name} {:.2} ms, ", median.as_secs_f64() * 1e3);
     }
-    println!("state root {:?}", state.get_root());
+    println!("state root {:?}", committed.read_committed().state.get_root());
     Ok(())
 }
