@@ -290,6 +290,7 @@ impl ExecutionStage {
                 ExecutionOutcome::Checkpoint(job) => _ = self.checkpoints.send(job),
             }
         }
+        self.worker.prepare_next_block();
         Ok(())
     }
 }

@@ -47,6 +47,15 @@ impl OverlayTree {
         self.overlays.iter().find(|overlay| overlay.get_block_id() == block_id)
     }
 
+    /// Returns the overlays of `block_id` and of its ancestors, in ascending order of height.
+    fn list_branch(&self, block_id: BlockId) -> Vec<Arc<Overlay>> {
+        let last = self.find_overlay(block_id);
+        let mut branch: Vec<_> =
+            std::iter::successors(last, |child| self.find_overlay(child.parent_id)).cloned().collect();
+        branch.reverse();
+        branch
+    }
+
     fn find_or_execute<A: Application>(
         &mut self,
         block: &Block,
@@ -55,10 +64,7 @@ impl OverlayTree {
         if let Some(overlay) = self.find_overlay(block.get_id()) {
             return Ok(overlay.clone());
         }
-        let parent = self.find_overlay(block.get_header().parent_id);
-        let mut branch: Vec<_> =
-            std::iter::successors(parent, |child| self.find_overlay(child.parent_id)).cloned().collect();
-        branch.reverse();
+        let branch = self.list_branch(block.get_header().parent_id);
         let state = if branch.is_empty() {
             committed
         } else {
@@ -79,6 +85,15 @@ impl OverlayTree {
         committed: &State,
     ) -> Result<Arc<ExecutionOutput>, ParentMismatch> {
         Ok(self.find_or_execute::<A>(block, committed)?.committed_output.output.clone())
+    }
+
+    /// Prepares for a child of the newest overlay, and affects no result. Right after an execution, the entries to
+    /// write are still in the processor's caches, and no block waits for them.
+    pub fn prepare_next_block(&mut self, committed: &State) {
+        let branch = self.overlays.last().map(|newest| self.list_branch(newest.get_block_id()));
+        if let Some((speculative, branch)) = self.speculative.as_mut().zip(branch) {
+            speculative.move_to(&branch, committed);
+        }
     }
 
     /// Drops the overlays of `block_id` and of its descendants.

@@ -14,6 +14,7 @@ enum Step {
     Extend(Vec<Operation>),
     /// Executes a child of the committed block or of any undecided one.
     Fork(Index, Vec<Operation>),
+    PrepareNextBlock,
     Discard(Index),
     Commit(Index),
     /// Commits a block that has no overlay, as block sync does.
@@ -49,6 +50,7 @@ impl Fixture {
         match step {
             Step::Extend(operations) => self.execute_child(count.saturating_sub(1), &operations),
             Step::Fork(index, operations) => self.execute_child(index.index(count + 1), &operations),
+            Step::PrepareNextBlock => self.tree.prepare_next_block(&self.committed),
             Step::Discard(_) | Step::Commit(_) if count == 0 => {}
             Step::Discard(index) => {
                 let discarded = self.undecided.remove(index.index(count));
@@ -126,6 +128,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
     prop_oneof![
         6 => generate_block().prop_map(Step::Extend),
         4 => (any::<Index>(), generate_block()).prop_map(|(index, operations)| Step::Fork(index, operations)),
+        4 => Just(Step::PrepareNextBlock),
         1 => any::<Index>().prop_map(Step::Discard),
         3 => any::<Index>().prop_map(Step::Commit),
         1 => generate_block().prop_map(Step::CommitUnexecuted),

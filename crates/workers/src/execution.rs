@@ -151,6 +151,11 @@ impl<A: Application> ExecutionWorker<A> {
         Ok(outcomes)
     }
 
+    /// Shortens the next execution, and affects no result. Call it once the outcomes of a job have been delivered.
+    pub fn prepare_next_block(&mut self) {
+        self.overlays.prepare_next_block(&self.committed.read_committed().state);
+    }
+
     fn is_checkpoint_due(&self, height: Height) -> bool {
         let interval_count = height.0.saturating_sub(self.checkpoint_height.0) / self.checkpoint_interval;
         height.0 % self.checkpoint_interval == 0

@@ -146,7 +146,7 @@ struct Pipeline {
 }
 
 impl Pipeline {
-    /// Returns the outcomes of `job`, its start, its wall time and the CPU time of all threads.
+    /// Returns the outcomes of `job`, its start, the time until its outcomes and the CPU time of all threads.
     fn time_job(
         &mut self,
         job: ExecutionJob,
@@ -154,7 +154,9 @@ impl Pipeline {
         black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
         let (start, cpu_start) = (Instant::now(), read_process_time());
         let outcomes = self.worker.handle_job(job)?;
-        Ok((outcomes, start, start.elapsed(), read_process_time() - cpu_start))
+        let outcome_time = start.elapsed();
+        self.worker.prepare_next_block();
+        Ok((outcomes, start, outcome_time, read_process_time() - cpu_start))
     }
 
     /// Executes `block` and commits its ancestor at `depth`. Returns the times of the application, the roots, the
