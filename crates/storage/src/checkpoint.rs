@@ -72,6 +72,8 @@ impl CheckpointWriter {
         let needs_sync = self.writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES;
         if needs_sync {
             self.writer.sync_data()?;
+            // The next chunk then reuses these pages. In a virtual machine, each untouched page faults in the host.
+            self.writer.evict_cached_pages();
         }
         Ok(needs_sync)
     }

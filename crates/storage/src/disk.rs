@@ -54,6 +54,8 @@ pub trait DiskFile: Send + Sync {
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
+    /// A hint that the durable bytes will not be read soon.
+    fn evict_cached_pages(&self) {}
 }
 
 pub(crate) fn get_parent_directory(path: &str) -> &str {
@@ -150,5 +152,10 @@ impl DiskFile for File {
 
     fn sync_data(&self) -> io::Result<()> {
         File::sync_data(self)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cached_pages(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -141,6 +141,10 @@ impl FrameWriter {
         Ok(())
     }
 
+    pub fn evict_cached_pages(&self) {
+        self.file.evict_cached_pages();
+    }
+
     fn run_operation(
         &mut self,
         operation: &'static str,

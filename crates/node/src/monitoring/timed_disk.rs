@@ -71,6 +71,10 @@ impl DiskFile for TimedFile {
         self.file.append_bytes(bytes)
     }
 
+    fn evict_cached_pages(&self) {
+        self.file.evict_cached_pages();
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let started_at = Instant::now();
         let result = self.file.sync_data();
