@@ -9,9 +9,9 @@ use crate::record::{MAX_RECORD_BYTES, Record, Slot, get_record_length};
 const CACHE_LINE_BYTES: usize = 64;
 const PAGE_ELEMENTS: usize = 4096;
 /// Small, because a record that changes its length moves the rest of its page.
-pub(crate) const PAGE_SLOTS: usize = 64;
+pub(crate) const PAGE_SLOTS: usize = 16;
 /// Pages grow by this much at a time: doubling would waste a third of the largest array.
-const PAGE_GROWTH_BYTES: usize = 256;
+const PAGE_GROWTH_BYTES: usize = 128;
 const _: () = assert!(PAGE_SLOTS * MAX_RECORD_BYTES <= u16::MAX as usize);
 
 /// Runs of records that are prefetched together; they fit in the first-level cache.
@@ -25,6 +25,11 @@ pub(crate) fn iter_with_lookahead<T>(items: &[T]) -> impl Iterator<Item = (&T, &
         .iter()
         .enumerate()
         .map(|(index, item)| (item, items.get(index + LOOKAHEAD_DISTANCE).unwrap_or(item)))
+}
+
+fn prefetch_bytes(bytes: &[u8]) {
+    (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_index(bytes, offset));
+    prefetch_index(bytes, bytes.len().saturating_sub(1));
 }
 
 #[derive(Clone, Default)]
@@ -59,11 +64,20 @@ impl<T: Copy + Default> PagedArray<T> {
     }
 }
 
-/// Consecutive encoded records. Record `i` is `bytes[offsets[i]..offsets[i + 1]]`.
-#[derive(Clone)]
+/// Consecutive encoded records. Record `i` is `bytes[offsets[i]..offsets[i + 1]]`. The header fills one cache line.
+#[repr(align(64))]
 struct RecordPage {
     bytes: Vec<u8>,
     offsets: [u16; PAGE_SLOTS + 1],
+}
+
+/// Keeps the spare capacity, without which the first write to a page of the copy would reallocate it.
+impl Clone for RecordPage {
+    fn clone(&self) -> Self {
+        let mut bytes = Vec::with_capacity(self.bytes.capacity());
+        bytes.extend_from_slice(&self.bytes);
+        Self { bytes, offsets: self.offsets }
+    }
 }
 
 /// Variable-length records by slot, packed without padding.
@@ -120,16 +134,26 @@ impl RecordArray {
 
     /// Prefetches the page headers of `runs` and then their records. Each run is inside one page.
     pub fn prefetch_runs(&self, runs: impl Iterator<Item = Range<Slot>> + Clone) {
-        for slots in runs.clone() {
-            if let Some(page) = self.pages.get(slots.start as usize / PAGE_SLOTS) {
-                prefetch_index(std::slice::from_ref(&page.bytes), 0);
-                prefetch_index(&page.offsets[..], slots.start as usize % PAGE_SLOTS);
-            }
+        runs.clone().for_each(|slots| self.prefetch_header(slots.start));
+        runs.for_each(|slots| prefetch_bytes(self.get_encoded_run(slots)));
+    }
+
+    /// Prefetches what `set_encoded_run` touches for each run and its new length in bytes.
+    pub fn prefetch_writes(&self, writes: impl Iterator<Item = (Range<Slot>, usize)> + Clone) {
+        writes.clone().for_each(|(slots, _)| self.prefetch_header(slots.start));
+        for (slots, length) in writes {
+            let (old_bytes, page_end) =
+                (self.get_encoded_run(slots.clone()), slots.end.next_multiple_of(PAGE_SLOTS as Slot));
+            prefetch_bytes(if old_bytes.len() == length {
+                old_bytes
+            } else {
+                self.get_encoded_run(slots.start..page_end)
+            });
         }
-        for bytes in runs.map(|slots| self.get_encoded_run(slots)) {
-            (0..bytes.len()).step_by(CACHE_LINE_BYTES).for_each(|offset| prefetch_index(bytes, offset));
-            prefetch_index(bytes, bytes.len().saturating_sub(1));
-        }
+    }
+
+    fn prefetch_header(&self, slot: Slot) {
+        prefetch_index(&self.pages, slot as usize / PAGE_SLOTS);
     }
 
     pub fn get_record(&self, slot: Slot) -> Record<'_> {
@@ -141,7 +165,8 @@ impl RecordArray {
         let page_index = slots.start as usize / PAGE_SLOTS;
         if page_index == self.pages.len() {
             // Neighbouring pages tend to have the same size.
-            let bytes = Vec::with_capacity(self.pages.last().map_or(0, |page| page.bytes.len()));
+            let length = self.pages.last().map_or(0, |page| page.bytes.len());
+            let bytes = Vec::with_capacity((length + 1).next_multiple_of(PAGE_GROWTH_BYTES));
             self.pages.push(RecordPage { bytes, offsets: [0; PAGE_SLOTS + 1] });
         }
         self.slot_count = self.slot_count.max(slots.end);
