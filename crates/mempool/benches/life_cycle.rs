@@ -1,0 +1,163 @@
+//! The pool's CPU time per gossiped transaction on a validator that does not propose, from arrival to commit.
+//!
+//! It makes the calls of the engine, for 100 origins and 24,000 transactions per second. The caches are evicted
+//! before each stage, as the other threads of a validator do.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use jonquil_exchange::{Operation, Payload, Side, TimeInForce, classify_payload, compute_cost};
+use jonquil_mempool::{CheckedBlock, Mempool, MempoolConfig};
+use jonquil_types::testing::derive_account_key;
+use jonquil_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const ORIGIN_COUNT: usize = 100;
+const BATCH_LENGTH: usize = 6;
+const JOBS_PER_BLOCK: usize = 2;
+const BLOCK_LENGTH: usize = ORIGIN_COUNT * BATCH_LENGTH * JOBS_PER_BLOCK;
+const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+const WINDOW_BLOCK_COUNT: u32 = 600;
+const ANCESTOR_COUNT: usize = 5;
+const BLOCK_COUNT: usize = 100;
+const EVICTION_BYTES: usize = 32 << 20;
+const STAGE_NAMES: [&str; 7] = ["hold", "start_job", "insert", "reconstruct", "check", "commit", "remove"];
+
+struct Validator {
+    mempool: Mempool,
+    now: Now,
+    rng: ChaCha8Rng,
+    ancestors: VecDeque<(Arc<Block>, CheckedBlock)>,
+    eviction_buffer: Vec<u8>,
+    /// For the current block, in the order of `STAGE_NAMES`.
+    durations: [Duration; STAGE_NAMES.len()],
+}
+
+/// A few accounts sign most transactions.
+fn sign_random_transaction(seed: u64, time: Timestamp) -> Transaction {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let key = derive_account_key(0, 2e6_f64.powf(rng.random()) as u64);
+    let (market, order_id, side, price, quantity) = (0, seed, Side::Buy, 1, 1);
+    let time_in_force = if rng.random() { TimeInForce::Gtc } else { TimeInForce::PostOnly };
+    let operation = match rng.random_range(0..4) {
+        0 => Operation::Transfer { to: key.get_public_key(), asset: 0, amount: 1 },
+        1 => Operation::Place { market, order_id, side, price, quantity, time_in_force },
+        2 => Operation::Replace { market, order_id, new_order_id: 0, price, quantity, post_only: true },
+        _ => Operation::Cancel { market, order_id },
+    };
+    let payload = Payload { memo: vec![0; rng.random_range(0..190)], ..operation.into() };
+    let window = ValidityWindow { valid_from: time, expires_at: time + BLOCK_INTERVAL * WINDOW_BLOCK_COUNT };
+    Transaction::sign_payload(&key, ChainId::default(), seed, window, &payload.to_bytes()).unwrap()
+}
+
+impl Validator {
+    fn new() -> Self {
+        let mut mempool =
+            Mempool::new(MempoolConfig::default(), classify_payload, 1).with_cost_function(compute_cost);
+        let (mut rng, now) = (ChaCha8Rng::seed_from_u64(1), Now::default());
+        let build_nonce =
+            |index| (NonceKey(rng.random()), now.wall + BLOCK_INTERVAL * (1 + index % WINDOW_BLOCK_COUNT));
+        let nonces: Vec<_> = (0..WINDOW_BLOCK_COUNT * BLOCK_LENGTH as u32).map(build_nonce).collect();
+        mempool.set_fee(1);
+        mempool.restore_nonces(&nonces, now.wall);
+        // Each commit brings one shard of the replay set to its steady size.
+        let empty_block = Block::new(Default::default(), Default::default(), Vec::new());
+        (0..WINDOW_BLOCK_COUNT).for_each(|_| mempool.commit_block(&empty_block));
+        let (ancestors, durations) = Default::default();
+        Self { mempool, now, rng, ancestors, eviction_buffer: vec![1; EVICTION_BYTES], durations }
+    }
+
+    fn measure_stage<T>(&mut self, name: &str, stage: impl FnOnce(&mut Self) -> T) -> T {
+        black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+        let (index, started_at) = (STAGE_NAMES.iter().position(|item| *item == name), Instant::now());
+        let result = stage(self);
+        self.durations[index.expect("name is in STAGE_NAMES")] += started_at.elapsed();
+        result
+    }
+
+    /// Receives and verifies one batch of each origin, and returns the IDs of the transactions.
+    fn receive_gossip(&mut self) -> Vec<TransactionId> {
+        let now = self.now;
+        let seeds: Vec<u64> = (0..ORIGIN_COUNT * BATCH_LENGTH).map(|_| self.rng.random()).collect();
+        let signed: Vec<_> = seeds.par_iter().map(|seed| sign_random_transaction(*seed, now.wall)).collect();
+        let decoded: Vec<_> =
+            signed.iter().flat_map(|item| Transaction::from_bytes(item.as_bytes())).collect();
+        let batches: Vec<_> = self.measure_stage("hold", |Self { mempool, .. }| {
+            let hold_batch = |batch: &[Transaction]| {
+                let transactions = mempool.filter_unverified(batch.to_vec());
+                black_box(transactions.iter().map(|item| mempool.compute_work(item)).sum::<u64>());
+                transactions.iter().for_each(|item| _ = mempool.hold_unverified(item));
+                transactions
+            };
+            decoded.chunks(BATCH_LENGTH).map(hold_batch).collect()
+        });
+        let job = self.measure_stage("start_job", |Self { mempool, .. }| {
+            batches.into_iter().flat_map(|batch| mempool.filter_unverified(batch)).collect()
+        });
+        let results = verify_transactions(ChainId::default(), job);
+        self.measure_stage("insert", |Self { mempool, .. }| {
+            results.iter().flatten().for_each(|item| mempool.release_unverified(&item.get_id()));
+            let mut results = results.into_iter();
+            for origin in (0..ORIGIN_COUNT as u16).map(ValidatorIndex) {
+                mempool.insert_transactions(
+                    results.by_ref().take(BATCH_LENGTH).flatten().collect(),
+                    origin,
+                    now,
+                );
+            }
+        });
+        decoded.iter().map(Transaction::get_id).collect()
+    }
+
+    fn run_block(&mut self) -> [Duration; STAGE_NAMES.len()] {
+        self.now =
+            Now { monotonic: self.now.monotonic + BLOCK_INTERVAL, wall: self.now.wall + BLOCK_INTERVAL };
+        let ids: Vec<_> = (0..JOBS_PER_BLOCK).flat_map(|_| self.receive_gossip()).collect();
+        let prefixes: Vec<_> =
+            ids.iter().map(|id| u32::from_le_bytes(*id.0.first_chunk().unwrap())).collect();
+        let mut transactions = Vec::with_capacity(BLOCK_LENGTH);
+        self.measure_stage("reconstruct", |Self { mempool, .. }| {
+            mempool.visit_candidates(&prefixes, |index, item| {
+                transactions.extend((item.get_id() == ids[index]).then(|| Transaction::clone(item)))
+            })
+        });
+        assert_eq!(transactions.len(), BLOCK_LENGTH);
+        let position = BlockPosition { time: self.now.wall, ..Default::default() };
+        let block = Arc::new(Block::new(position, Default::default(), transactions));
+        let checked = self.measure_stage("check", |Self { mempool, ancestors, .. }| {
+            let checked =
+                mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)));
+            black_box(block.get_transactions().iter().map(|item| mempool.compute_work(item)).sum::<u64>());
+            checked
+        });
+        self.ancestors.push_back((block, checked.expect("the block is valid")));
+        if self.ancestors.len() > ANCESTOR_COUNT
+            && let Some((block, _)) = self.ancestors.pop_front()
+        {
+            self.measure_stage("commit", |Self { mempool, .. }| mempool.begin_commit(block.clone()));
+            self.measure_stage("remove", |Self { mempool, .. }| mempool.remove_committed(usize::MAX));
+        }
+        assert_eq!(self.mempool.get_transaction_count(), self.ancestors.len() * BLOCK_LENGTH);
+        std::mem::take(&mut self.durations)
+    }
+}
+
+fn main() {
+    let mut validator = Validator::new();
+    let mut samples: Vec<_> = (0..BLOCK_COUNT).map(|_| validator.run_block()).collect();
+    let mut total_ns = 0;
+    for (index, name) in STAGE_NAMES.iter().enumerate() {
+        samples.sort_by_key(|durations| durations[index]);
+        let median_ns = samples[BLOCK_COUNT / 2][index].as_nanos() / BLOCK_LENGTH as u128;
+        total_ns += median_ns;
+        print!("{name} {median_ns}, ");
+    }
+    println!("total {total_ns} ns per transaction");
+}
