@@ -132,10 +132,7 @@ impl Validator {
         let position = BlockPosition { time: self.now.wall, ..Default::default() };
         let block = Arc::new(Block::new(position, Default::default(), transactions));
         let checked = self.measure_stage("check", |Self { mempool, ancestors, .. }| {
-            let checked =
-                mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)));
-            black_box(block.get_transactions().iter().map(|item| mempool.compute_work(item)).sum::<u64>());
-            checked
+            mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)))
         });
         self.ancestors.push_back((block, checked.expect("the block is valid")));
         if self.ancestors.len() > ANCESTOR_COUNT

@@ -67,10 +67,9 @@ impl BlockPipeline {
             is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
         let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };
         let candidate = self.track_candidate(key, context.now);
+        candidate.work = checked.get_work();
         (candidate.verdict, candidate.checked) =
             (Verdict::VerifyingCertificate { fresh_round }, Some(checked));
-        candidate.work =
-            block.get_transactions().iter().map(|transaction| mempool.compute_work(transaction)).sum();
         match &metadata.certificate {
             // The usual case, which saves the prevote two hand-offs between threads.
             Some(certificate) if self.chain.has_all_signatures(certificate) => {

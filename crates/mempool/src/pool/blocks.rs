@@ -7,7 +7,7 @@ use hashbrown::HashMap;
 use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::{Block, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
 
-use super::{Mempool, PREFETCH_COUNT};
+use super::{Mempool, PREFETCH_COUNT, compute_base_work};
 
 /// One commit expires at most this many transactions.
 const MAX_EXPIRY_COUNT: usize = 4096;
@@ -29,6 +29,14 @@ pub enum BlockValidityError {
 pub struct CheckedBlock {
     /// The `expires_at` of each nonce.
     pub(super) nonces: HashMap<NonceKey, Timestamp, FixedState>,
+    work: u64,
+}
+
+impl CheckedBlock {
+    /// Returns the sum of [`Mempool::compute_work`] over the transactions.
+    pub fn get_work(&self) -> u64 {
+        self.work
+    }
 }
 
 impl Mempool {
@@ -51,11 +59,12 @@ impl Mempool {
             self.replay_set.is_nonce_used(key, time)
                 || ancestors.iter().any(|ancestor| ancestor.nonces.get(&key) > Some(&time))
         };
-        let mut cost = 0;
+        let (mut cost, mut base_work) = (0, 0);
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
             for transaction in chunk {
                 cost += self.compute_cost(transaction);
+                base_work += compute_base_work(transaction);
                 if !transaction.get_window().contains_time(time) {
                     return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
                 }
@@ -70,7 +79,7 @@ impl Mempool {
         if cost > MAX_BLOCK_COST && block.get_rules_version() >= RulesVersion::V2 {
             return Err(BlockValidityError::ExcessiveCost(cost));
         }
-        Ok(CheckedBlock { nonces })
+        Ok(CheckedBlock { nonces, work: base_work + u64::from(cost) })
     }
 
     /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.

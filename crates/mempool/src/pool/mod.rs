@@ -147,6 +147,11 @@ pub struct Mempool {
     miss_filter: MissFilter,
 }
 
+/// Returns the part of [`Mempool::compute_work`] that needs no decoding of the payload.
+fn compute_base_work(transaction: &Transaction) -> u64 {
+    BASE_WORK + (transaction.get_size() / BYTES_PER_WORK) as u64
+}
+
 impl Mempool {
     /// `classify` takes the payload. `seed` keys the hashers, so a node keeps it secret.
     pub fn new(config: MempoolConfig, classify: fn(&[u8]) -> Priority, seed: u64) -> Self {
@@ -188,9 +193,7 @@ impl Mempool {
 
     /// Estimates the CPU time that `transaction` costs each validator, in the units of [`Self::compute_cost`].
     pub fn compute_work(&self, transaction: &Transaction) -> u64 {
-        BASE_WORK
-            + (transaction.get_size() / BYTES_PER_WORK) as u64
-            + u64::from(self.compute_cost(transaction))
+        compute_base_work(transaction) + u64::from(self.compute_cost(transaction))
     }
 
     pub fn classify_transaction(&self, transaction: &Transaction) -> Priority {

@@ -13,7 +13,7 @@ use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction};
 use super::containers::Slot;
 use super::ordering::order_transactions;
 use super::queues::{Entry, Lane};
-use super::{CheckedBlock, Mempool};
+use super::{CheckedBlock, Mempool, compute_base_work};
 
 /// `High` accounts that are served per `Normal` account, so that neither lane can starve the other.
 const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
@@ -211,12 +211,13 @@ impl<'a> Selection<'a> {
 
     /// Charges the size and the cost of `entry` to the block if the result is `Selected`.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
-        let (size, cost) = (entry.transaction.get_size(), self.mempool.compute_cost(&entry.transaction));
-        if self.request.ancestors.iter().any(|it| it.nonces.contains_key(&entry.transaction.get_nonce_key()))
-        {
+        let nonce_key = entry.transaction.get_nonce_key();
+        if self.request.ancestors.iter().any(|ancestor| ancestor.nonces.contains_key(&nonce_key)) {
             // The size of the ancestors bounds how often this happens.
-            Offer::Skipped
-        } else if !entry.transaction.get_window().contains_time(self.request.block_time) {
+            return Offer::Skipped;
+        }
+        let (size, cost) = (entry.transaction.get_size(), self.mempool.compute_cost(&entry.transaction));
+        if !entry.transaction.get_window().contains_time(self.request.block_time) {
             self.skipped_count += 1;
             Offer::Skipped
         } else if !self.has_min_age(entry) {
@@ -230,7 +231,7 @@ impl<'a> Selection<'a> {
             Offer::Postponed
         } else {
             self.selected_bytes += size;
-            self.selected_work += self.mempool.compute_work(&entry.transaction);
+            self.selected_work += compute_base_work(&entry.transaction) + u64::from(cost);
             self.selected_cost += cost;
             Offer::Selected
         }
