@@ -151,7 +151,10 @@ impl Mempool {
                     self.queues.entries.prefetch_value(slot);
                     self.expiry_index.prefetch_slot(slot);
                 }
-                self.queues.prefetch_account(transaction.get_signer());
+            }
+            if self.queues.queued_count > 0 {
+                chunk.iter().for_each(|item| self.queues.prefetch_account_index(item.get_signer()));
+                chunk.iter().for_each(|item| self.queues.prefetch_account(item.get_signer()));
             }
             for transaction in chunk {
                 if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jonquil_types::{Funding, Now, Transaction, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{Funding, Now, Priority, Transaction, ValidatorIndex, VerifiedTransaction};
 
 use super::containers::Slot;
 use super::queues::{Entry, Location};
@@ -43,7 +43,7 @@ impl Mempool {
         self.arrival_count += 1;
         self.store_entry(Entry {
             origin,
-            priority: (self.classify)(transaction.get_payload()),
+            priority: Priority::Normal,
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
             valid_from: transaction.get_window().valid_from,
@@ -68,15 +68,22 @@ impl Mempool {
         if lead.saturating_sub(tolerance) > self.config.max_valid_from_lead {
             return Err(AdmissionError::NotYetValid);
         }
-        let (location, account_weight) = if lead > POST_DATING_MARGIN {
-            (Location::PostDated, self.post_dated.get_signer_weight(signer))
-        } else {
-            (Location::Queue, self.queues.get_account_weight(signer))
+        let check_usage = |quota: &Quota, account_weight| {
+            let transaction_weight = quota.get_weight(transaction.get_size());
+            quota.check_usage(Usage { transaction_weight, account_weight, origin, is_local })
         };
-        let quota = self.get_quota_mut(location);
-        let transaction_weight = quota.get_weight(transaction.get_size());
-        quota.check_usage(Usage { transaction_weight, account_weight, origin, is_local })?;
-        Ok(location)
+        if lead > POST_DATING_MARGIN {
+            check_usage(&self.post_dated_quota, self.post_dated.get_signer_weight(signer))?;
+            return Ok(Location::PostDated);
+        }
+        // While one account may hold all that is pending, admission does not need the account's weight.
+        if check_usage(&self.quota, self.quota.get_used_weight()).is_ok() {
+            self.enqueue_overdue(now.monotonic);
+            return Ok(Location::Deferred(self.deferred.get_next_position()));
+        }
+        self.enqueue_deferred(usize::MAX);
+        check_usage(&self.quota, self.queues.get_account_weight(signer))?;
+        Ok(Location::Queue)
     }
 
     fn get_quota_mut(&mut self, location: Location) -> &mut Quota {
@@ -97,10 +104,24 @@ impl Mempool {
             fees.record_insertion(slot, &self.queues.entries[slot]);
         }
         match location {
-            Location::Queue => self.queues.enqueue_entry(slot, weight),
-            Location::PostDated => self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight),
+            Location::Deferred(_) => self.deferred.push_slot(slot),
+            Location::Queue => self.enqueue_slot(slot),
+            Location::PostDated => {
+                self.classify_entry(slot);
+                self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight);
+            }
             Location::Suspended => {}
         }
+    }
+
+    fn classify_entry(&mut self, slot: Slot) {
+        let entry = &mut self.queues.entries[slot];
+        entry.priority = (self.classify)(entry.transaction.get_payload());
+    }
+
+    pub(super) fn enqueue_slot(&mut self, slot: Slot) {
+        self.classify_entry(slot);
+        self.queues.enqueue_entry(slot, self.quota.get_weight(self.get_slot_transaction(slot).get_size()));
     }
 
     pub(super) fn remove_slot(&mut self, slot: Slot) {
@@ -109,6 +130,7 @@ impl Mempool {
         let weight = quota.get_weight(size);
         quota.subtract_weight(origin, weight);
         match location {
+            Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
             Location::PostDated => self.post_dated.remove_slot(slot, &self.queues.entries[slot], weight),
             Location::Suspended => {}
@@ -127,8 +149,12 @@ impl Mempool {
         let Entry { ref transaction, location, .. } = self.queues.entries[slot];
         let weight = self.quota.get_weight(transaction.get_size());
         match (location, is_suspended) {
+            (Location::Deferred(position), true) => {
+                self.deferred.take_slot(position);
+                self.queues.entries[slot].location = Location::Suspended;
+            }
             (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),
-            (Location::Suspended, false) => self.queues.enqueue_entry(slot, weight),
+            (Location::Suspended, false) => self.enqueue_slot(slot),
             _ => {}
         }
     }

@@ -6,6 +6,7 @@
 mod blocks;
 mod conflicts;
 mod containers;
+mod deferred;
 mod expiry;
 mod fees;
 mod insertion;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::blocks::{BlockValidityError, CheckedBlock};
 use self::conflicts::ConflictStore;
 use self::containers::{Slot, SlotIndex};
+use self::deferred::DeferredList;
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
@@ -130,6 +132,7 @@ pub struct Mempool {
     gossip_tick: Duration,
     arrival_count: u64,
     queues: AccountQueues,
+    deferred: DeferredList,
     post_dated: PostDatedSet,
     prefix_index: SlotIndex,
     nonce_index: SlotIndex,
@@ -163,6 +166,7 @@ impl Mempool {
             gossip_tick: Duration::ZERO,
             arrival_count: 0,
             queues: AccountQueues::new(seed),
+            deferred: DeferredList::default(),
             post_dated: PostDatedSet::new(seed),
             prefix_index: SlotIndex::new(seed),
             nonce_index: SlotIndex::new(seed),
@@ -212,7 +216,7 @@ impl Mempool {
 
     /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity.
     pub fn get_selectable_count(&self) -> usize {
-        self.queues.queued_count
+        self.queues.queued_count + self.deferred.get_count()
     }
 
     pub fn get_prefix_bits(&self) -> u32 {
@@ -279,7 +283,6 @@ impl Mempool {
     fn prefetch_indexes(&self, transaction: &Transaction) {
         self.nonce_index.prefetch_key(transaction.get_nonce_key());
         self.prefix_index.prefetch_key(self.get_prefix(&transaction.get_id()));
-        self.queues.prefetch_account_index(transaction.get_signer());
     }
 
     /// Calls [`Self::insert_transaction`] for each of `transactions`, and overlaps their cache misses.
@@ -293,7 +296,6 @@ impl Mempool {
         while let Some(chunk) = remaining.as_slice().chunks(PREFETCH_COUNT).next() {
             self.prefetch_nonces(chunk);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
-            chunk.iter().for_each(|item| self.queues.prefetch_account(item.get_signer()));
             let chunk = remaining.by_ref().take(PREFETCH_COUNT);
             results.extend(chunk.map(|item| self.insert_transaction(item, origin, now)));
         }

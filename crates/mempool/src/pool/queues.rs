@@ -20,6 +20,8 @@ pub type SortKey = (Timestamp, u64);
 /// The structure through which selection reaches an entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Location {
+    /// This position of the `DeferredList`, from which the entry moves to its queue.
+    Deferred(u16),
     /// The queue of its signer.
     Queue,
     /// The `PostDatedSet`, which the entry leaves only with the pool.
@@ -31,6 +33,7 @@ pub enum Location {
 pub struct Entry {
     pub transaction: VerifiedTransaction,
     pub origin: ValidatorIndex,
+    /// Computed when the entry enters its queue or the `PostDatedSet`.
     pub priority: Priority,
     pub arrived_at: MonotonicTime,
     /// Position in the order of arrival.

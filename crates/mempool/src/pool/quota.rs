@@ -58,6 +58,10 @@ impl Quota {
         self.used_weight -= weight;
     }
 
+    pub fn get_used_weight(&self) -> usize {
+        self.used_weight
+    }
+
     pub fn get_weight(&self, size: usize) -> usize {
         size.max(self.min_weight)
     }

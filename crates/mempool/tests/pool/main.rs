@@ -1,6 +1,7 @@
 //! Admission, lookup and replay protection, and a comparison with a reference model.
 
 mod cost;
+mod deferred;
 mod fees;
 mod fixture;
 mod selection;
