@@ -15,7 +15,6 @@ use std::time::Duration;
 use jonquil_types::{
     Committee, Counters, MonotonicTime, Now, SigningKey, Topology, Transaction, ValidatorIndex,
 };
-use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -28,9 +27,9 @@ use self::stream::Stream;
 
 const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
-/// One in this many relayed messages has the signature of one batch verified, so that a relay cannot keep
-/// spending another origin's share.
-const SAMPLING_INTERVAL: u32 = 4;
+/// The signature of one random batch is verified per this many relayed bytes, so a relay spends about this much
+/// of other origins' shares before it is convicted.
+const SAMPLING_INTERVAL_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -156,26 +155,26 @@ impl Gossip {
         if let GossipMessage::Pull(digests) = &message {
             return publisher.answer_pull(from, digests, context);
         }
-        let mut new_batches = Vec::new();
         for batch in message.get_batches().iter().take(MAX_MESSAGE_ITEMS) {
-            if context.check_batch(from, batch) {
-                let digest = batch.compute_digest();
-                let is_duplicate = streams[batch.origin.to_usize()].contains_batch(digest);
-                context.statistics.gossip_duplicate_batches += u64::from(is_duplicate);
-                new_batches.extend((!is_duplicate).then_some((digest, batch)));
+            if !context.check_batch(from, batch) {
+                continue;
             }
-        }
-        if let Some((_, sample)) = new_batches.choose(rng).filter(|(_, batch)| batch.origin != from)
-            && rng.random_ratio(1, SAMPLING_INTERVAL)
-            && !sample.build_signature_check(&membership.committee).is_valid()
-        {
-            return context.report_forgery(from);
-        }
-        for (digest, batch) in new_batches {
-            if matches!(message, GossipMessage::Publish(_)) && batch.origin == from {
+            let (digest, stream) = (batch.compute_digest(), &mut streams[batch.origin.to_usize()]);
+            let is_published = matches!(message, GossipMessage::Publish(_)) && batch.origin == from;
+            if is_published && !stream.relayed.contains_digest(digest) {
+                stream.relayed.add_digest(digest);
                 relay.enqueue_batch(batch.clone(), context);
             }
-            let stream = &mut streams[batch.origin.to_usize()];
+            if stream.received.contains_digest(digest) {
+                context.statistics.gossip_duplicate_batches += 1;
+                continue;
+            }
+            if batch.origin != from
+                && rng.random_range(0..SAMPLING_INTERVAL_BYTES) < batch.get_size()
+                && !batch.build_signature_check(&membership.committee).is_valid()
+            {
+                return context.report_forgery(from);
+            }
             stream.handle_batch(digest, Delivery { sender: from, batch: batch.clone() }, context);
             stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, batch.origin)));
         }

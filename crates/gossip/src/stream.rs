@@ -18,8 +18,9 @@ const PULL_DELAY: Duration = Duration::from_millis(400);
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(200);
 /// Pulls for one gap, which are shared by retries and by the predecessors that the replies reveal.
 const MAX_PULL_COUNT: u8 = 6;
-/// Beyond this, the held batches are delivered out of order.
+/// Beyond either limit, the held batches are delivered without their predecessors.
 const MAX_HELD_BYTES: usize = 512 << 10;
+const MAX_HELD_COUNT: usize = 64;
 const MAX_GAP_COUNT: usize = 64;
 /// Five seconds of batches at the default tick.
 const MAX_RECENT_COUNT: usize = 256;
@@ -31,28 +32,47 @@ struct Gap {
     pull_count: u8,
 }
 
+struct HeldBatch {
+    delivery: Delivery,
+    size: usize,
+    /// Later gaps do not extend the wait, because any group member can open them by replaying old batches.
+    expires_at: MonotonicTime,
+}
+
+/// The newest digest is first.
+#[derive(Default)]
+pub(crate) struct RecentDigests(VecDeque<Digest>);
+
+impl RecentDigests {
+    pub(crate) fn contains_digest(&self, digest: Digest) -> bool {
+        self.0.contains(&digest)
+    }
+
+    pub(crate) fn add_digest(&mut self, digest: Digest) {
+        self.0.truncate(MAX_RECENT_COUNT - 1);
+        self.0.push_front(digest);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Stream {
-    /// The newest is first.
-    recent_digests: VecDeque<Digest>,
+    pub(crate) received: RecentDigests,
+    /// Separate from `received`, so that a member's earlier copy cannot stop this relay from forwarding a batch.
+    pub(crate) relayed: RecentDigests,
     gaps: Vec<Gap>,
     pulled_at: MonotonicTime,
     /// The batches behind a recent gap, in their order.
-    held: Vec<Delivery>,
+    held: Vec<HeldBatch>,
     release_at: MonotonicTime,
     deadline: Option<MonotonicTime>,
 }
 
 impl Stream {
-    pub(crate) fn contains_batch(&self, digest: Digest) -> bool {
-        self.recent_digests.contains(&digest)
-    }
-
     pub(crate) fn handle_batch(&mut self, digest: Digest, delivery: Delivery, context: &mut Context) {
-        self.recent_digests.truncate(MAX_RECENT_COUNT - 1);
-        self.recent_digests.push_front(digest);
+        self.received.add_digest(digest);
         let (filled_gap, now) = (self.gaps.extract_if(.., |gap| gap.digest == digest).next(), context.now);
-        if let Some(digest) = delivery.batch.previous_digest.filter(|digest| !self.contains_batch(*digest))
+        if let Some(digest) =
+            delivery.batch.previous_digest.filter(|digest| !self.received.contains_digest(*digest))
             && self.gaps.len() < MAX_GAP_COUNT
             && self.gaps.iter().all(|gap| gap.digest != digest)
         {
@@ -66,24 +86,29 @@ impl Stream {
                 pull_count,
             });
         }
-        let successor_index = self.held.iter().position(|held| held.batch.previous_digest == Some(digest));
-        self.held.insert(successor_index.unwrap_or(self.held.len()), delivery);
+        let successor_index =
+            self.held.iter().position(|held| held.delivery.batch.previous_digest == Some(digest));
+        let held = HeldBatch { size: delivery.batch.get_size(), expires_at: now + HOLD_TIMEOUT, delivery };
+        self.held.insert(successor_index.unwrap_or(self.held.len()), held);
         self.release_at = self.gaps.iter().map(|gap| gap.detected_at + HOLD_TIMEOUT).max().unwrap_or(now);
         self.release_batches(context);
     }
 
     fn release_batches(&mut self, context: &mut Context) {
-        if self.release_at <= context.now
-            || self.held.iter().map(|held| held.batch.get_size()).sum::<usize>() > MAX_HELD_BYTES
-        {
-            context.actions.extend(self.held.drain(..).map(GossipAction::Deliver));
+        let is_full = self.held.len() > MAX_HELD_COUNT
+            || self.held.iter().map(|held| held.size).sum::<usize>() > MAX_HELD_BYTES;
+        let is_due = |held: &HeldBatch| is_full || held.expires_at.min(self.release_at) <= context.now;
+        if let Some(last_index) = self.held.iter().rposition(is_due) {
+            let deliveries = self.held.drain(..=last_index).map(|held| held.delivery);
+            context.actions.extend(deliveries.map(GossipAction::Deliver));
         }
     }
 
     /// Returns when to call `handle_timeout`, unless no call is needed or one is scheduled by then.
     pub(crate) fn schedule_timeout(&mut self) -> Option<MonotonicTime> {
         let pull_times = self.gaps.iter().map(|gap| gap.pull_at.max(self.pulled_at + MIN_PULL_INTERVAL));
-        let time = pull_times.chain((!self.held.is_empty()).then_some(self.release_at)).min()?;
+        let release_times = self.held.iter().map(|held| held.expires_at.min(self.release_at));
+        let time = pull_times.chain(release_times).min()?;
         self.deadline.is_none_or(|deadline| time < deadline).then(|| *self.deadline.insert(time))
     }
 

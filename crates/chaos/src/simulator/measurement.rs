@@ -375,7 +375,6 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
     );
     let counter_names = [
         "gossip_pulls",
-        "gossip_forwarded_backups",
         "gossip_relay_suspensions",
         "repaired_txs",
         "announcement_pulls",

@@ -1,5 +1,6 @@
 //! Coverage, order, latency and frame counts of gossip. Run with `--nocapture` to see the figures.
 
+mod byzantine;
 mod network;
 
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use rand_chacha::ChaCha8Rng;
 
 /// One tick, the longest one-way delay, the combine delay, the hop inside the group, and jitter.
 const MAX_HEALTHY_LATENCY_MS: u128 = 20 + 113 + 4 + 2 + 2;
+/// No pull is sent sooner, and only a pulled batch may be delivered after its successors.
+const PULL_DELAY: Duration = Duration::from_millis(400);
 
 fn is_faulty(index: usize) -> bool {
     index % 3 == 1
@@ -104,9 +107,12 @@ fn dropped_batches_are_pulled_and_their_relays_suspended() {
         network.run_until_idle();
         network.print_summary(&format!("{count} validators, a third drop"));
         assert_eq!((network.count_missing(), network.duplicate_count), (0, 0));
+        assert!(network.min_reordered_latency >= PULL_DELAY);
         network.latencies.clear();
+        network.reordered_count = 0;
         network.run_load(&origins, 2000, 600);
         network.run_until_idle();
+        assert_exact_delivery(&network);
         assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
     }
 }
@@ -126,6 +132,18 @@ fn the_last_batch_before_silence_is_recovered() {
 }
 
 #[test]
+fn a_single_transaction_is_recovered_from_any_tick_while_a_third_drop() {
+    for tick_index in 0..25 {
+        let mut network = Network::new(100);
+        network.filter = Box::new(drop_relayed);
+        network.run_for(Duration::from_millis(20) * tick_index);
+        network.publish_transaction(0);
+        network.run_for(Duration::from_millis(1700));
+        assert_exact_delivery(&network);
+    }
+}
+
+#[test]
 fn lossy_links_lose_almost_nothing_and_replay_exactly() {
     let run_network = |count: usize| {
         let (mut network, mut rng) = (Network::new(count), ChaCha8Rng::seed_from_u64(3));
@@ -135,6 +153,7 @@ fn lossy_links_lose_almost_nothing_and_replay_exactly() {
         network.run_until_idle();
         network.print_summary(&format!("{count} validators, 5% loss"));
         assert!(network.count_missing() * 500 <= network.latencies.len());
+        assert!(network.min_reordered_latency >= PULL_DELAY);
         (network.frame_count, network.latencies)
     };
     for count in [4, 16, 100] {

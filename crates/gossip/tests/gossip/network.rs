@@ -38,6 +38,10 @@ pub struct Network {
     pub latencies: Vec<Duration>,
     pub duplicate_count: usize,
     pub reordered_count: usize,
+    /// The lowest latency among the deliveries of `reordered_count`.
+    pub min_reordered_latency: Duration,
+    /// The summed sizes of the delivered batches, including the forged ones.
+    pub delivered_bytes: usize,
     /// The validators that some node has reported for a forged batch.
     pub forgers: BTreeSet<usize>,
     pub committee: Arc<Committee>,
@@ -72,6 +76,8 @@ impl Network {
             latencies: Vec::new(),
             duplicate_count: 0,
             reordered_count: 0,
+            min_reordered_latency: Duration::MAX,
+            delivered_bytes: 0,
             forgers: BTreeSet::new(),
             committee: committee.clone(),
             topology: Arc::new(Topology::new(validators)),
@@ -189,6 +195,7 @@ impl Network {
                     to.iter().for_each(|to| self.send_message(index, to.to_usize(), message.clone()))
                 }
                 GossipAction::Deliver(delivery) => {
+                    self.delivered_bytes += delivery.batch.get_size();
                     for transaction in &delivery.batch.transactions {
                         self.record_delivery(index, delivery.batch.origin, transaction.get_nonce());
                     }
@@ -212,7 +219,10 @@ impl Network {
         }
         self.latencies.push(self.time - *published_at);
         let highest_nonce = &mut self.highest_nonces[index][origin.to_usize()];
-        self.reordered_count += usize::from(nonce < *highest_nonce);
+        if nonce < *highest_nonce {
+            self.reordered_count += 1;
+            self.min_reordered_latency = self.min_reordered_latency.min(self.time - *published_at);
+        }
         *highest_nonce = nonce.max(*highest_nonce);
     }
 
