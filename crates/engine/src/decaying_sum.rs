@@ -24,6 +24,11 @@ impl DecayingSum {
 
     /// Returns the recent amount per second.
     pub(crate) fn get_rate(&self, now: MonotonicTime) -> f64 {
-        self.get_value(now) / TIME_CONSTANT.as_secs_f64()
+        Self::convert_to_rate(self.get_value(now))
+    }
+
+    /// Returns what adding `amount` now would add to the rate.
+    pub(crate) fn convert_to_rate(amount: f64) -> f64 {
+        amount / TIME_CONSTANT.as_secs_f64()
     }
 }

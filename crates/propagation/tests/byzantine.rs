@@ -154,6 +154,28 @@ fn forged_signature_in_the_block_is_proven_everywhere() {
 }
 
 #[test]
+fn unverified_gossip_needs_no_repair_and_hides_no_forged_signature() {
+    for (announce_full_ids, is_forged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let config = PropagationConfig { announce_full_ids, ..PropagationConfig::default() };
+        let mut network = Network::with_config(16, config, 32);
+        let mut transactions = build_block(get_transactions(300)).get_transactions().to_vec();
+        if is_forged {
+            transactions[100] = forge_transaction(&transactions[100]);
+        }
+        for node in &mut network.nodes {
+            transactions.iter().for_each(|transaction| node.mempool.hold_unverified(transaction));
+        }
+        network.propose_block(0, &build_unverified_block(transactions));
+        network.run_for_millis(2000);
+        assert_eq!(network.sum_counter("repaired_txs") + network.sum_counter("fragment_broadcast_txs"), 0);
+        for node in &network.nodes[1..] {
+            let counts = (node.verified_count, node.ready_blocks.len(), node.invalid_block_ids.len());
+            assert_eq!(counts, (300, usize::from(!is_forged), usize::from(is_forged)));
+        }
+    }
+}
+
+#[test]
 fn header_with_a_false_size_is_invalid() {
     let corruptions: [fn(&mut Announcement); 3] = [
         |announcement| announcement.header.transaction_count = MAX_BLOCK_TRANSACTIONS as u32 + 1,

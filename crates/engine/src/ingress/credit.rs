@@ -20,12 +20,15 @@ pub(super) struct Credit {
     publications: Vec<Publication>,
     /// The work of `publications`, and of the submissions that are being verified.
     outstanding_work: u64,
+    /// The part of `outstanding_work` that is being verified. It is no lasting demand, so that refused
+    /// submissions do not enlarge the share.
+    unpublished_work: u64,
 }
 
 impl Credit {
     pub(super) fn new(own_index: ValidatorIndex, validator_count: usize) -> Self {
         let demands = vec![DecayingSum::default(); validator_count];
-        Self { own_index, demands, publications: Vec::new(), outstanding_work: 0 }
+        Self { own_index, demands, publications: Vec::new(), outstanding_work: 0, unpublished_work: 0 }
     }
 
     pub(super) fn enter_epoch(&mut self, own_index: ValidatorIndex, validator_count: usize) {
@@ -45,19 +48,21 @@ impl Credit {
     /// origin counts for more than this one. A flood therefore leaves at least an equal share, and the busiest
     /// origins yield until all that want more are equal.
     pub(super) fn compute_available_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
-        let own_demand = self.get_demand(self.own_index, now) + 1.0;
+        let unpublished_demand = DecayingSum::convert_to_rate(self.unpublished_work as f64) + 1.0;
+        let own_demand = self.get_demand(self.own_index, now) + unpublished_demand;
         let total_demand: f64 = self.demands.iter().map(|demand| demand.get_rate(now).min(own_demand)).sum();
-        ((total_window * own_demand / (total_demand + 1.0)).ceil() as u64)
+        ((total_window * own_demand / (total_demand + unpublished_demand)).ceil() as u64)
             .saturating_sub(self.outstanding_work)
     }
 
-    pub(super) fn charge_work(&mut self, work: u64, now: MonotonicTime) {
+    pub(super) fn charge_work(&mut self, work: u64) {
         self.outstanding_work += work;
-        self.record_demand(self.own_index, work, now);
+        self.unpublished_work += work;
     }
 
     pub(super) fn refund_work(&mut self, work: u64) {
         self.outstanding_work -= work;
+        self.unpublished_work -= work;
     }
 
     /// Keeps charged `work` outstanding while `id` is pending, and at most until `release_at`.
@@ -66,7 +71,10 @@ impl Credit {
         id: TransactionId,
         work: u64,
         release_at: Option<MonotonicTime>,
+        now: MonotonicTime,
     ) {
+        self.unpublished_work -= work;
+        self.record_demand(self.own_index, work, now);
         self.publications.push(Publication { id, work, release_at });
     }
 

@@ -4,6 +4,8 @@ mod calls;
 mod credit;
 mod queue;
 mod submissions;
+#[cfg(test)]
+mod tests;
 mod unverified;
 
 use std::collections::VecDeque;
@@ -61,6 +63,8 @@ pub(crate) struct Ingress {
     queue: SubmissionQueue,
     /// Set from a timeout in `queue` until a commit returns enough credit to drain it.
     is_saturated: bool,
+    /// The last height whose commit has returned its credit.
+    refunded_height: Height,
     /// The submissions that have credit, then those in the signature job, then those in fee jobs.
     granted: VecDeque<(Ticket, Transaction)>,
     verifying: Vec<Ticket>,
@@ -89,6 +93,7 @@ impl Ingress {
         Self {
             gossip: start_gossip(&mut mempool, &key, context),
             gossip_filter: None,
+            refunded_height: mempool.get_committed_height(),
             mempool,
             key,
             unverified: UnverifiedGossip::default(),
@@ -142,7 +147,7 @@ impl Ingress {
     }
 
     pub(crate) fn get_next_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
-        let removal_deadline = self.mempool.has_unfinished_commit().then_some(now);
+        let removal_deadline = (self.refunded_height != self.mempool.get_committed_height()).then_some(now);
         [removal_deadline, self.gossip.get_next_deadline(), self.unverified.get_deadline()]
             .into_iter()
             .flatten()
@@ -150,9 +155,11 @@ impl Ingress {
     }
 
     pub(crate) fn handle_timeout(&mut self, is_tick: bool, conditions: &Conditions, context: &mut Context) {
-        let was_committing = self.mempool.has_unfinished_commit();
         self.mempool.remove_committed(REMOVAL_STEP_COUNT);
-        let has_committed = was_committing && !self.mempool.has_unfinished_commit();
+        // A selection or a fee check may have finished the removal before this call.
+        let height = self.mempool.get_committed_height();
+        let has_committed = !self.mempool.has_unfinished_commit()
+            && std::mem::replace(&mut self.refunded_height, height) != height;
         if has_committed || is_tick {
             self.serve_queue(has_committed, conditions, context);
         }
@@ -191,7 +198,8 @@ impl Ingress {
             context.metrics.verification_dropped_txs += delivery.batch.transactions.len() as u64;
             return;
         }
-        let mut transactions = delivery.batch.transactions.clone();
+        // Known transactions are no demand, because any relay can replay the batches that an origin has signed.
+        let mut transactions = self.mempool.filter_unverified(delivery.batch.transactions.clone());
         let work = transactions.iter().map(|transaction| self.mempool.compute_work(transaction)).sum();
         self.credit.record_demand(origin, work, now);
         if let Some(filter) = &mut self.gossip_filter {

@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use jonquil_types::{Address, MonotonicTime, Priority, Transaction};
 
+use crate::block_budget::TYPICAL_WORK;
+
 /// Turns of accounts that wait with a `High` transaction per turn of another, so that neither kind starves.
 const HIGH_TURNS_PER_NORMAL: usize = 3;
+/// The work of 32,768 typical transactions, and of at most 48 MiB.
+const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
 
 /// Identifies the result that a submission is waiting for, and what it is charged.
 #[derive(Clone, Copy)]
@@ -38,6 +42,10 @@ pub(super) struct SubmissionQueue {
 impl SubmissionQueue {
     pub(super) fn is_empty(&self) -> bool {
         self.submissions.is_empty()
+    }
+
+    pub(super) fn get_work(&self) -> u64 {
+        self.work
     }
 
     pub(super) fn push_submission(&mut self, submission: Submission) {
@@ -76,6 +84,17 @@ impl SubmissionQueue {
             .flat_map(|queue| queue.submissions)
             .for_each(|it| self.push_submission(it));
         taken
+    }
+
+    /// Removes from a full queue the quarter that would be served last.
+    pub(super) fn remove_overflow(&mut self) -> Vec<Ticket> {
+        if self.work <= MAX_QUEUED_WORK {
+            return Vec::new();
+        }
+        let retained = self.take_submissions(MAX_QUEUED_WORK / 4 * 3);
+        let tickets = self.remove_submissions(|_| true);
+        retained.into_iter().for_each(|submission| self.push_submission(submission));
+        tickets
     }
 
     pub(super) fn remove_submissions(&mut self, is_removed: impl Fn(&Submission) -> bool) -> Vec<Ticket> {

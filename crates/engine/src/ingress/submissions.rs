@@ -12,8 +12,9 @@ use crate::{Action, Refusal, TransactionSource};
 
 /// The longest wait for credit. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
-/// A call that finds this many undecided transactions is refused.
-const MAX_UNDECIDED_COUNT: usize = 32_768;
+/// A call that finds this many undecided transactions is refused. The queue alone holds fewer, so signature
+/// or fee checks are then behind.
+const MAX_UNDECIDED_COUNT: usize = 65_536;
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// Further transactions are not published again in the next epoch; their clients resend them.
 const MAX_REPUBLISHED_TRANSACTIONS: usize = 16_384;
@@ -34,36 +35,41 @@ impl Ingress {
         }
         let call_number = self.calls.open_call(token, transactions.len());
         let is_waiting = !self.queue.is_empty();
+        self.calls.set_height(conditions.height);
         for (index, transaction) in transactions.into_iter().enumerate() {
+            let ticket = Ticket { call_number, index, work: self.mempool.compute_work(&transaction) };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
-            let is_new = self.mempool.needs_verification(&transaction)
-                && self.mempool.get_unverified(&transaction.get_id()).is_none();
-            if is_new {
-                let ticket = Ticket { call_number, index, work: self.mempool.compute_work(&transaction) };
+            if let Some(result) = self.mempool.find_known_result(&transaction) {
+                self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
+            } else {
                 let (priority, arrived_at) =
                     (self.mempool.classify_transaction(&transaction), context.now.monotonic);
                 self.queue.push_submission(Submission { ticket, transaction, priority, arrived_at });
-            } else {
-                self.granted.push_back((Ticket { call_number, index, work: 0 }, transaction));
             }
         }
         // Otherwise the credit is used up until the next commit.
         if !is_waiting {
             self.grant_credit(conditions, context);
         }
+        for ticket in self.queue.remove_overflow() {
+            self.calls.record_result(ticket, Err(Refusal::Overloaded), context);
+        }
         self.verify_granted(context);
     }
 
     fn grant_credit(&mut self, conditions: &Conditions, context: &Context) {
-        let now = context.now.monotonic;
-        // What this origin admits raises its demand, and so its share.
-        while !self.queue.is_empty()
+        let (now, mut reserved_work) = (context.now.monotonic, 0);
+        // What this origin admits raises its demand, and so its share. The queue is ordered only for the final sum.
+        while reserved_work < self.queue.get_work()
             && let available_work @ 1.. = self.credit.compute_available_work(conditions.total_window, now)
         {
-            for Submission { ticket, transaction, .. } in self.queue.take_submissions(available_work) {
-                self.credit.charge_work(ticket.work, now);
-                self.granted.push_back((ticket, transaction));
-            }
+            self.credit.charge_work(available_work);
+            reserved_work += available_work;
+        }
+        self.credit.refund_work(reserved_work);
+        for Submission { ticket, transaction, .. } in self.queue.take_submissions(reserved_work) {
+            self.credit.charge_work(ticket.work);
+            self.granted.push_back((ticket, transaction));
         }
     }
 
@@ -175,7 +181,7 @@ impl Ingress {
     fn publish_transaction(&mut self, transaction: Transaction, work: u64, context: &Context) {
         let is_post_dated = transaction.get_window().valid_from > context.now.wall;
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
-        self.credit.record_publication(transaction.get_id(), work, release_at);
+        self.credit.record_publication(transaction.get_id(), work, release_at, context.now.monotonic);
         if let Some(publications) = &mut self.late_publications
             && publications.len() < MAX_REPUBLISHED_TRANSACTIONS
         {

@@ -13,8 +13,9 @@ use crate::{Action, Misbehavior, TransactionSource};
 
 /// A signature costs half as much in a batch of this size as in one of 90.
 const MIN_JOB_SIGNATURES: usize = 512;
-/// A job ends with the gossip batch that reaches this size.
+/// A job ends with the gossip batch that reaches either size.
 const MAX_JOB_SIGNATURES: usize = 1024;
+const MAX_JOB_BYTES: usize = 2 << 20;
 /// Under a light load, a smaller job starts after this long.
 const MAX_DELAY: Duration = Duration::from_millis(50);
 /// Enough to occupy the verification threads.
@@ -26,9 +27,18 @@ const RESERVED_ORIGIN_BYTES: usize = 256 << 10;
 
 struct HeldBatch {
     delivery: Delivery,
-    /// The transactions of the batch that were new.
+    /// The transactions of the batch that needed verification when it arrived.
     transactions: Vec<Transaction>,
     received_at: MonotonicTime,
+}
+
+type JobResults = Vec<Result<VerifiedTransaction, TransactionId>>;
+
+struct Job {
+    /// Each batch with its number of transactions in the job.
+    batches: Vec<(HeldBatch, usize)>,
+    /// Set while the job waits for an earlier one, so that the pool receives each origin's batches in order.
+    results: Option<JobResults>,
 }
 
 #[derive(Default)]
@@ -43,8 +53,7 @@ pub(super) struct UnverifiedGossip {
     byte_count: usize,
     transaction_count: usize,
     due_at: Option<MonotonicTime>,
-    /// The batches of each job in progress, each with its number of transactions in the job.
-    jobs: BTreeMap<u64, Vec<(HeldBatch, usize)>>,
+    jobs: BTreeMap<u64, Job>,
     job_count: u64,
 }
 
@@ -54,14 +63,16 @@ impl UnverifiedGossip {
         self.queues.get(&origin).is_none_or(|queue| queue.byte_count < limit)
     }
 
+    /// A transaction that several origins gossip waits in each of their queues. Otherwise a flooding origin could
+    /// delay it by sending a copy first.
     pub(super) fn hold_batch(
         &mut self,
         delivery: Delivery,
-        mut transactions: Vec<Transaction>,
+        transactions: Vec<Transaction>,
         mempool: &mut Mempool,
         now: MonotonicTime,
     ) {
-        transactions.retain(|transaction| mempool.hold_unverified(transaction));
+        transactions.iter().for_each(|transaction| mempool.hold_unverified(transaction));
         if transactions.is_empty() {
             return;
         }
@@ -91,7 +102,7 @@ impl UnverifiedGossip {
             }
             if !transactions.is_empty() {
                 self.job_count += 1;
-                self.jobs.insert(self.job_count, batches);
+                self.jobs.insert(self.job_count, Job { batches, results: None });
                 context.metrics.verification_batches += 1;
                 let source = TransactionSource::Gossip { job_number: self.job_count };
                 context.push_action(Action::VerifyTransactions { source, transactions });
@@ -103,20 +114,22 @@ impl UnverifiedGossip {
     fn take_batches(&mut self) -> Vec<HeldBatch> {
         let mut queues: Vec<_> = self.queues.values_mut().collect();
         queues.sort_by_key(|queue| queue.byte_count);
-        let (mut batches, mut taken_count) = (Vec::new(), 0);
+        let (mut batches, mut taken_count, mut taken_bytes) = (Vec::new(), 0, 0);
         for queue in queues {
             while taken_count < MAX_JOB_SIGNATURES
+                && taken_bytes < MAX_JOB_BYTES
                 && let Some(batch) = queue.batches.pop_front()
             {
                 let size = batch.delivery.batch.get_size();
                 queue.byte_count -= size;
-                self.byte_count -= size;
+                taken_bytes += size;
                 taken_count += batch.transactions.len();
                 batches.push(batch);
             }
         }
         self.queues.retain(|_, queue| !queue.batches.is_empty());
         self.transaction_count -= taken_count;
+        self.byte_count -= taken_bytes;
         self.due_at.take_if(|_| self.queues.is_empty());
         batches
     }
@@ -124,32 +137,37 @@ impl UnverifiedGossip {
     pub(super) fn finish_job(
         &mut self,
         job_number: u64,
-        results: Vec<Result<VerifiedTransaction, TransactionId>>,
+        results: JobResults,
         mempool: &mut Mempool,
         context: &mut Context,
     ) {
-        for result in &results {
-            mempool.release_unverified(
-                &result.as_ref().map_or_else(|id| *id, |transaction| transaction.get_id()),
-            );
-        }
-        let mut results = results.into_iter();
-        for (HeldBatch { delivery, received_at, .. }, count) in
-            self.jobs.remove(&job_number).unwrap_or_default()
+        self.jobs.entry(job_number).and_modify(|job| job.results = Some(results));
+        while let Some(mut entry) = self.jobs.first_entry()
+            && let Some(results) = entry.get_mut().results.take()
         {
-            let transactions: Vec<_> = results.by_ref().take(count).flatten().collect();
-            if transactions.len() < count && delivery.batch.epoch == context.get_committee().epoch {
-                context.quarantine_peer(
-                    delivery.find_forger(context.get_committee()),
-                    Misbehavior::ForgedGossip,
-                );
-            }
-            // A refused transaction is repaired from peers if a block includes it.
-            mempool.insert_transactions(
-                transactions,
-                delivery.batch.origin,
-                Now { monotonic: received_at, ..context.now },
-            );
+            insert_batches(entry.remove().batches, results, mempool, context);
         }
+    }
+}
+
+fn insert_batches(
+    batches: Vec<(HeldBatch, usize)>,
+    results: JobResults,
+    mempool: &mut Mempool,
+    context: &mut Context,
+) {
+    for result in &results {
+        mempool
+            .release_unverified(&result.as_ref().map_or_else(|id| *id, |transaction| transaction.get_id()));
+    }
+    let mut results = results.into_iter();
+    for (HeldBatch { delivery, received_at, .. }, count) in batches {
+        let transactions: Vec<_> = results.by_ref().take(count).flatten().collect();
+        if transactions.len() < count && delivery.batch.epoch == context.get_committee().epoch {
+            context.quarantine_peer(delivery.find_forger(context.get_committee()), Misbehavior::ForgedGossip);
+        }
+        // A refused transaction is repaired from peers if a block includes it.
+        let arrival_time = Now { monotonic: received_at, ..context.now };
+        mempool.insert_transactions(transactions, delivery.batch.origin, arrival_time);
     }
 }

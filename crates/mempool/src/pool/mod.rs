@@ -210,6 +210,10 @@ impl Mempool {
         (self.own_index, self.gossip_tick) = (Some(own_index), gossip_tick);
     }
 
+    pub fn get_committed_height(&self) -> Height {
+        self.committed_height
+    }
+
     pub fn get_transaction_count(&self) -> usize {
         self.queues.entries.get_count()
     }
@@ -318,12 +322,20 @@ impl Mempool {
         transactions
     }
 
-    /// Returns false if `transaction` is expired or already stored, or its nonce is committed.
-    pub fn needs_verification(&self, transaction: &Transaction) -> bool {
+    /// Returns the result of inserting `transaction` if no signature check can change it: `transaction` is
+    /// expired or already stored, or its nonce is committed.
+    pub fn find_known_result(&self, transaction: &Transaction) -> Option<Result<Inserted, AdmissionError>> {
         match self.check_novelty(transaction) {
-            Err(AdmissionError::NonceConflict) => self.find_conflicting(&transaction.get_id()).is_none(),
-            verdict => verdict == Ok(Inserted::New),
+            Ok(Inserted::New) => None,
+            Err(AdmissionError::NonceConflict) if self.find_conflicting(&transaction.get_id()).is_none() => {
+                None
+            }
+            result => Some(result),
         }
+    }
+
+    pub fn needs_verification(&self, transaction: &Transaction) -> bool {
+        self.find_known_result(transaction).is_none()
     }
 
     /// Adds `transaction`, which validator `origin` admitted. It evicts nothing, and does not check the fee.

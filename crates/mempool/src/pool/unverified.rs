@@ -27,9 +27,8 @@ impl UnverifiedStore {
 }
 
 impl Mempool {
-    /// Makes `transaction` available to reconstruction, unless its prefix has too many candidates. Returns
-    /// false if it is already held.
-    pub fn hold_unverified(&mut self, transaction: &Transaction) -> bool {
+    /// Makes `transaction` available to reconstruction, unless its prefix has too many candidates.
+    pub fn hold_unverified(&mut self, transaction: &Transaction) {
         let (id, prefix) = (transaction.get_id(), self.get_prefix(&transaction.get_id()));
         let is_new = self.get_unverified(&id).is_none();
         if is_new && self.unverified.iter_candidates(prefix).count() < MAX_PREFIX_CANDIDATES {
@@ -38,7 +37,6 @@ impl Mempool {
                 hasher.hash_one(entry.0)
             });
         }
-        is_new
     }
 
     pub fn release_unverified(&mut self, id: &TransactionId) {

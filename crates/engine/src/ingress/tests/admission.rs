@@ -1,0 +1,152 @@
+//! Credit, and the order in which waiting submissions get it.
+
+use jonquil_mempool::AdmissionError;
+
+use super::*;
+
+#[test]
+fn credit_returns_whenever_a_transaction_leaves_the_pool() {
+    type Removal = fn(&mut Fixture, &[Transaction]);
+    let removals: [(&str, Removal, usize); 6] = [
+        ("none", |_, _| {}, 0),
+        ("commit", Fixture::commit_block, 10),
+        ("nonce conflict", |fixture, _| fixture.commit_block(&sign_payloads(0, 0..10, b"other")), 10),
+        ("partial commit", |fixture, transactions| fixture.commit_block(&transactions[..4]), 4),
+        ("expiry", |fixture, _| fixture.advance_time(Duration::from_secs(60)), 10),
+        ("unpayable fee", |fixture, _| fixture.balance = 0, 10),
+    ];
+    for (cause, remove_transactions, expected_count) in removals {
+        let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..30, b""));
+        fixture.ingress.mempool.set_fee(1);
+        fixture.submit_transactions(&transactions[..10]);
+        remove_transactions(&mut fixture, &transactions[..10]);
+        fixture.advance_time(Duration::from_secs(2));
+        fixture.commit_block(&[]);
+        fixture.balance = 100;
+        let valid_from = fixture.context.now.wall;
+        let later = Vec::from_iter(
+            (0..20).map(|nonce| sign_transaction(ChainId::default(), 1, nonce, valid_from, b"")),
+        );
+        fixture.submit_transactions(&later);
+        assert_eq!(fixture.list_pending(&later), later[..expected_count], "cause {cause}");
+    }
+}
+
+#[test]
+fn credit_returns_if_a_selection_finishes_the_commit() {
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..20, b""));
+    let token = fixture.submit_transactions(&transactions);
+    fixture.begin_commit(&transactions[..10]);
+    fixture.ingress.mempool.remove_committed(usize::MAX);
+    fixture.run_due_timeouts();
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 20]);
+}
+
+#[test]
+fn post_dated_transactions_hold_credit_for_one_window() {
+    let (mut fixture, valid_from) = (Fixture::new(1), Timestamp(0) + Duration::from_secs(60));
+    fixture.submit_transactions(&[sign_transaction(ChainId::default(), 1, 0, valid_from, b"")]);
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.commit_block(&[]);
+    let token = fixture.submit_transactions(&sign_payloads(0, 0..1, b""));
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New)]);
+}
+
+#[test]
+fn cancels_go_first_and_accounts_take_turns() {
+    let (mut fixture, flood) = (Fixture::new(4), sign_payloads(0, 0..100, b""));
+    let (payments, cancels) = (sign_payloads(1, 0..2, b""), sign_payloads(2, 0..2, CANCEL_PAYLOAD));
+    for transactions in [&flood, &payments, &cancels] {
+        fixture.submit_transactions(transactions);
+    }
+    fixture.commit_block(&flood[..2]);
+    assert_eq!((fixture.list_pending(&cancels), fixture.list_pending(&payments).len()), (cancels.clone(), 0));
+    fixture.commit_block(&[&flood[2..4], &cancels].concat());
+    assert_eq!(
+        (fixture.list_pending(&flood), fixture.list_pending(&payments)),
+        (flood[4..6].to_vec(), payments)
+    );
+}
+
+#[test]
+fn full_queue_refuses_only_the_flooding_account() {
+    let (mut fixture, transactions) = (Fixture::new(4), sign_payloads(0, 0..4, CANCEL_PAYLOAD));
+    fixture.submit_transactions(&transactions);
+    let (flood, payments) = (forge_transactions(&transactions[0], 4..1004), sign_payloads(1, 0..1, b""));
+    for call_index in 0..200 {
+        fixture.submit_transactions(if call_index == 100 { &payments } else { &flood });
+        assert!(fixture.ingress.calls.get_undecided_count() < 40_000);
+    }
+    fixture.commit_block(&transactions);
+    assert_eq!(fixture.list_pending(&payments), payments);
+}
+
+#[test]
+fn overload_refuses_and_answers_resends_without_a_signature_check() {
+    let (mut fixture, transactions) = (Fixture::new(2), sign_payloads(0, 0..5, b""));
+    fixture.commit_block(&transactions[..1]);
+    fixture.submit_transactions(&transactions[1..3]);
+    let (resend_token, token) =
+        (fixture.submit_transactions(&transactions[..2]), fixture.submit_transactions(&transactions[3..4]));
+    assert_eq!(
+        fixture.answers[&resend_token],
+        [Err(AdmissionError::NonceUsed.into()), Ok(Inserted::AlreadyPending)]
+    );
+    fixture.advance_time(Duration::from_millis(550));
+    assert!(!fixture.answers.contains_key(&token));
+    fixture.advance_time(Duration::from_millis(50));
+    assert_eq!(fixture.answers[&token], [Err(Refusal::Overloaded)]);
+    assert_eq!(fixture.context.metrics.verification_batches, 1);
+
+    fixture.commit_block(&transactions[1..3]);
+    let token = fixture.submit_transactions(&transactions[3..]);
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 2]);
+}
+
+/// On each of 40 ticks, submits `own_count` transactions and records `other_counts` as the gossip of the other
+/// origins. A transaction commits after 8 ticks, and the window holds 10 ticks of 100. Returns the number that the
+/// last 16 ticks admit, and the number of all refusals.
+fn run_origins(own_count: u64, other_counts: [u64; 9]) -> (usize, u64) {
+    let (mut fixture, mut waiting, mut blocks) = (Fixture::new(1000), Vec::new(), vec![Vec::new(); 8]);
+    for tick_index in 0..40 {
+        for (origin, count) in (1..).zip(other_counts) {
+            let now = fixture.context.now.monotonic;
+            fixture.ingress.credit.record_demand(ValidatorIndex(origin), count * WORK, now);
+        }
+        fixture.commit_block(&blocks[tick_index]);
+        let transactions = sign_payloads(tick_index as u64, 0..own_count, b"");
+        fixture.submit_transactions(&transactions);
+        waiting.extend(transactions);
+        let admitted = fixture.list_pending(&waiting);
+        waiting.retain(|transaction| !admitted.contains(transaction));
+        blocks.push(admitted);
+        fixture.advance_time(TICK_INTERVAL);
+    }
+    (blocks.iter().rev().take(16).map(Vec::len).sum(), fixture.context.metrics.verification_refused_txs)
+}
+
+#[test]
+fn three_origins_take_85_percent_of_the_capacity() {
+    assert_eq!(run_origins(29, [29, 28, 2, 2, 2, 2, 2, 2, 2]), (16 * 29, 0));
+}
+
+#[test]
+fn any_demand_of_the_other_origins_leaves_an_equal_share() {
+    assert_eq!(run_origins(10, [1 << 40; 9]), (16 * 10, 0));
+    let (admitted_count, refused_count) = run_origins(50, [1 << 40; 9]);
+    assert!((200..=202).contains(&admitted_count) && refused_count > 0, "admitted_count {admitted_count}");
+}
+
+#[test]
+fn refused_submissions_do_not_enlarge_the_share() {
+    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..100, b""));
+    for origin in 1..VALIDATOR_COUNT {
+        fixture.deliver_transactions(origin, &sign_payloads(origin.into(), 0..20, b""));
+    }
+    for _ in 0..100 {
+        let token = fixture.submit_transactions(&forge_transactions(&transactions[0], 100..110));
+        assert_eq!(fixture.answers[&token], [Err(Refusal::InvalidSignature); 10]);
+    }
+    fixture.submit_transactions(&transactions);
+    assert_eq!(fixture.list_pending(&transactions), transactions[..10]);
+}

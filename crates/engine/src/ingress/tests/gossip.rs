@@ -1,0 +1,108 @@
+//! Gossip between its arrival and its signature check.
+
+use std::sync::Weak;
+
+use super::*;
+
+fn list_quarantined(fixture: &Fixture) -> Vec<u16> {
+    (0..VALIDATOR_COUNT).filter(|index| fixture.context.is_quarantined(ValidatorIndex(*index))).collect()
+}
+
+fn count_held(fixture: &Fixture, transactions: &[Transaction]) -> usize {
+    transactions.iter().filter_map(|item| fixture.ingress.mempool.get_unverified(&item.get_id())).count()
+}
+
+#[test]
+fn forged_transaction_convicts_the_signer_of_its_batch_or_else_the_relay() {
+    for (is_altered, expected_forger) in [(false, 5), (true, 1)] {
+        let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..3, b""));
+        let content = [transactions.clone(), forge_transactions(&transactions[0], 3..4)].concat();
+        let signed_batch = fixture.sign_batch(5, if is_altered { &transactions } else { &content });
+        fixture.deliver_batch(2, fixture.sign_batch(4, &sign_payloads(1, 0..2, b"")));
+        fixture.deliver_batch(1, Batch { transactions: content.clone(), ..signed_batch });
+        fixture.deliver_batch(2, fixture.sign_batch(6, &sign_payloads(2, 0..9, b"")));
+        fixture.run_jobs();
+        assert_eq!(list_quarantined(&fixture), [expected_forger]);
+        assert_eq!((fixture.list_pending(&content), count_held(&fixture, &content)), (transactions, 0));
+        assert_eq!(fixture.ingress.mempool.get_transaction_count(), 2 + 3 + 9);
+    }
+}
+
+#[test]
+fn unverified_transaction_is_not_selectable_and_takes_no_nonce() {
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..2, b""));
+    let forged = forge_transactions(&transactions[0], 1..600);
+    fixture.deliver_transactions(1, &forged);
+    assert_eq!(fixture.context.drain_actions().len(), 1, "the signature job is left unfinished");
+    assert_eq!((count_held(&fixture, &forged), fixture.ingress.mempool.get_selectable_count()), (599, 0));
+    let token = fixture.submit_transactions(&transactions);
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 2]);
+}
+
+#[test]
+fn gossip_that_commits_or_expires_before_its_job_is_released() {
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..4, b""));
+    fixture.deliver_transactions(1, &transactions[..3]);
+    assert_eq!(count_held(&fixture, &transactions), 3);
+    fixture.context.now.wall = transactions[0].get_window().expires_at;
+    fixture.commit_block(&transactions[..2]);
+    fixture.deliver_transactions(1, &transactions[3..]);
+    fixture.run_jobs();
+    assert_eq!((count_held(&fixture, &transactions), fixture.context.metrics.verification_batches), (0, 0));
+}
+
+#[test]
+fn flooding_origins_hold_bounded_memory_and_delay_no_other_origin() {
+    let (mut fixture, honest) = (Fixture::new(10), sign_payloads(0, 0..10, b""));
+    // The pool refuses this `valid_from`, so each copy of the filler needs a signature check.
+    let valid_from = Timestamp(0) + Duration::from_secs(3600);
+    let filler = sign_transaction(ChainId::default(), 1, 0, valid_from, &[0; 8000]);
+    let flood = [vec![filler; 30], honest.clone()].concat();
+    let mut batches = Vec::new();
+    for origin in 1..=3 {
+        let (filler, copy) = (fixture.sign_batch(origin, &flood[..30]), fixture.sign_batch(origin, &flood));
+        // A copy of the honest transactions waits in the middle of each backlog.
+        for index in 0..1000 {
+            let batch = Arc::new(if index == 100 { copy.clone() } else { filler.clone() });
+            batches.push(Arc::downgrade(&batch));
+            fixture.deliver_batch(origin, batch);
+        }
+    }
+    let sum_held_bytes =
+        || batches.iter().filter_map(Weak::upgrade).map(|batch| batch.get_size()).sum::<usize>();
+    assert!((96 << 20..=106 << 20).contains(&sum_held_bytes()), "{} bytes", sum_held_bytes());
+
+    fixture.deliver_transactions(4, &honest);
+    for _ in 0..2 {
+        fixture.context.drain_actions().into_iter().for_each(|action| fixture.perform_action(action));
+        fixture.ingress.start_due_jobs(false, &mut fixture.context);
+    }
+    assert_eq!(fixture.list_pending(&honest), honest);
+    fixture.run_jobs();
+    assert_eq!((sum_held_bytes(), count_held(&fixture, &flood)), (0, 0));
+}
+
+#[test]
+fn origin_above_its_rate_is_dropped_but_replays_do_not_count() {
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..300, b""));
+    fixture.conditions.max_work_rate = 100.0;
+    fixture.commit_block(&transactions[..100]);
+    for _ in 0..100 {
+        fixture.deliver_batch(1, fixture.sign_batch(5, &transactions[..100]));
+    }
+    fixture.deliver_transactions(5, &transactions[100..200]);
+    fixture.deliver_transactions(5, &transactions[200..]);
+    fixture.run_jobs();
+    assert_eq!(fixture.list_pending(&transactions), transactions[100..200]);
+}
+
+#[test]
+fn jobs_that_finish_out_of_order_enter_the_pool_in_order() {
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..1024, b""));
+    transactions.chunks(512).for_each(|chunk| fixture.deliver_transactions(1, chunk));
+    let [first_job, second_job] = fixture.context.drain_actions().try_into().unwrap();
+    fixture.perform_action(second_job);
+    assert_eq!((fixture.list_pending(&transactions).len(), count_held(&fixture, &transactions)), (0, 1024));
+    fixture.perform_action(first_job);
+    assert_eq!(fixture.list_pending(&transactions), transactions);
+}
