@@ -1,5 +1,7 @@
 # Gossip: relay schedule and recovery
 
+The relay schedule is still in use. [transaction-path.md](transaction-path.md) has replaced the recovery, the lanes and the backups.
+
 ## Problem
 
 A frame costs about 100 µs of CPU and bytes cost little. Fixed relays (each validator serves the origins at its own

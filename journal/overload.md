@@ -8,8 +8,8 @@ Figures are from four validators pinned to two cores each, with emulated latency
 a shared 32-core machine. Its load average was 25-90, and the other work was not kept off those cores. Nothing here was
 run on more than four validators, except the model.
 
-The sections up to [A standing limit](#a-standing-limit) describe the throttle that is in use. That section describes a
-replacement, which is commit `4d075c0` and was reverted.
+The sections up to [A standing limit](#a-standing-limit) describe the throttle that [credit](transaction-path.md) has replaced. That section describes an
+earlier replacement, which is commit `4d075c0` and was reverted.
 
 ## Design
 
