@@ -29,7 +29,8 @@ pub(crate) struct Relay {
     message_limiter: TokenBucket,
     /// The late batches of a tick share one more message, after this interval.
     late_interval: Duration,
-    forwarded_at: Option<MonotonicTime>,
+    /// By the origin's group, because a substitute relay also serves a region whose batches are not late.
+    forward_times: Vec<Option<MonotonicTime>>,
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
@@ -43,7 +44,7 @@ impl Relay {
             message_interval: tick * recipient_count as u32 / MAX_FRAMES_PER_TICK,
             message_limiter: TokenBucket::default(),
             late_interval: tick * 3 / 4,
-            forwarded_at: None,
+            forward_times: vec![None; topology.get_groups().len()],
             origin_limiters: vec![TokenBucket::default(); topology.get_validator_count()],
             queue: Vec::new(),
             queue_bytes: 0,
@@ -60,13 +61,14 @@ impl Relay {
         }
         limiter.add_bytes(size * peer_count, MAX_ORIGIN_BYTES_PER_SECOND, now);
         limiter.add_cost(BATCH_COST, now);
+        let forwarded_at = self.forward_times[context.membership.topology.get_group_index(batch.origin)];
         self.queue.push(batch);
         self.queue_bytes += size;
         let debt =
             self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
-        let earliest_time = self.forwarded_at.map_or(now, |time| time + self.late_interval);
-        self.deadline
-            .get_or_insert(earliest_time.max(now + debt.min(self.message_interval).max(COMBINE_DELAY)));
+        let earliest_time = forwarded_at.map_or(now, |time| time + self.late_interval);
+        let deadline = earliest_time.max(now + debt.min(self.message_interval).max(COMBINE_DELAY));
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
             self.forward_queue(context);
         }
@@ -81,10 +83,11 @@ impl Relay {
 
     fn forward_queue(&mut self, context: &mut Context) {
         let Membership { committee, topology, own_index } = context.membership;
-        (self.queue_bytes, self.deadline, self.forwarded_at) = (0, None, Some(context.now));
+        (self.queue_bytes, self.deadline) = (0, None);
         let checks: Vec<_> = self.queue.iter().map(|batch| batch.build_signature_check(committee)).collect();
         let mut batches = Vec::new();
         for (batch, is_valid) in self.queue.drain(..).zip(verify_signatures(&checks)) {
+            self.forward_times[topology.get_group_index(batch.origin)] = Some(context.now);
             if is_valid { batches.push(batch) } else { context.report_forgery(batch.origin) }
         }
         let is_recipient = |member: &ValidatorIndex| batches.iter().any(|batch| batch.origin != *member);
