@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_propagation::*;
-use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
+use jonquil_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_HEIGHT_WINDOW};
 use jonquil_types::{Block, BlockId, Round, encode_value};
 use support::fixtures::*;
 use support::{Network, deliver_message, to_index};
@@ -337,7 +337,7 @@ fn votes_for_random_block_ids_cost_a_bounded_number_of_requests() {
     network.propose_block(0, &block);
     network.run_for_millis(2000);
     network.assert_ready(&block, 1..4);
-    assert_eq!(network.sum_counter("announcement_pulls"), 3 * 4);
+    assert_eq!(network.sum_counter("announcement_pulls"), 3 * MAX_HEIGHT_WINDOW);
     assert!(network.nodes.iter().all(|node| node.propagator.get_next_deadline().is_none()));
 }
 

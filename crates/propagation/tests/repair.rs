@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_propagation::{PropagationConfig, PropagationMessage};
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{Block, BlockMetadata, BlockPosition, Height, Round, verify_transactions};
 use support::fixtures::*;
@@ -269,12 +270,12 @@ fn only_the_last_committed_blocks_are_served() {
     };
     network.is_voting_enabled = false;
     network.nodes[0].propagator.commit_block(block.clone());
-    commit_empty_block(&mut network, 4);
+    commit_empty_block(&mut network, MAX_HEIGHT_WINDOW);
     network.nodes[0].propagator.retain_proposals(|_| false, |_| false);
     network.require_block(1, block.get_id(), [0]);
     network.run_for_millis(1000);
     network.assert_ready(&block, [1]);
-    commit_empty_block(&mut network, 5);
+    commit_empty_block(&mut network, MAX_HEIGHT_WINDOW + 1);
     network.require_block(2, block.get_id(), [0]);
     network.run_for_millis(1000);
     assert!(network.nodes[2].ready_blocks.is_empty());

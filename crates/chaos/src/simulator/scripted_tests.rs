@@ -126,10 +126,12 @@ fn equivocate_after_rollback(simulation: &mut Simulation, edit_node: fn(&mut Nod
 /// Returns a precommit for a block above `INITIAL_HEIGHT` that waits for the vote log, if its body is durable.
 fn find_queued_precommit(node: &Node) -> Option<SignedVote> {
     let process = node.process.as_ref()?;
-    let signed = *process.vote_log_queue.last()?.1.votes.last()?;
-    let Ballot::Precommit(Some(decision)) = signed.vote.ballot else { return None };
-    (signed.vote.height > INITIAL_HEIGHT && process.durable.bodies.contains(&decision.block_id))
-        .then_some(signed)
+    process.vote_log_queue.last()?.1.votes.iter().copied().find(|signed| {
+        let Ballot::Precommit(Some(decision)) = signed.vote.ballot else { return false };
+        signed.vote.height > INITIAL_HEIGHT
+            && process.durable.bodies.contains(&decision.block_id)
+            && !process.durable.signing_state.votes.contains(signed)
+    })
 }
 
 /// A node fsyncs a body and its precommit, and crashes before the send. A bit flip truncates its block
