@@ -19,6 +19,7 @@ The figures are network floors on 100 machines in four regions, p50 / p99 in ms.
 
 Each height stays one Tendermint instance with its own certificate and the same signed bytes, so clients and the old chain need no change.
 [protocol.md](../docs/protocol.md#streaming-heights) has the rules, and [model.md](model.md) how they were checked.
+Its main cost is memory: a validator executes the children of undecided blocks on a second copy of the state.
 
 ## Where the code differs from the first plan
 
@@ -45,10 +46,8 @@ A language model that had not written the code read it against the rules. The ru
 | A block's delay counted from the first shard of its parent | A slow proposer got the next one skipped | Count from when the parent was complete |
 | A proposal for a later round of the following height was dropped | A validator one commit behind missed that round | Defer it |
 | A child's certificate counted as lag | A restore at the head of the chain | Use the height that it proves, one window lower |
-
-Two findings are open. The thresholds for absence and complaints allow for one run, so with eight or more equal regions, two or three adjacent
-Byzantine ones can get honest validators skipped. And a handshake answer has only one proposal, so an undetected rollback can sign a second one at
-a lower height. Neither can fork the chain.
+| The thresholds for absence and complaints allowed for one run | With eight equal regions, two adjacent Byzantine ones got honest validators skipped | Allow for the longest stretch of turns whose regions have at most `f` members |
+| A handshake answer had only one proposal | It hid a forgotten one at a lower height, which allowed a second proposal | Answer with one per height |
 
 ## What the simulator found
 
