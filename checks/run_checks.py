@@ -4,6 +4,7 @@ Example: python checks/run_checks.py target/release/jonquil target/release/jonqu
 """
 
 import argparse
+import gc
 import shutil
 import sys
 import tempfile
@@ -72,6 +73,8 @@ def judge_record(name: str, record: Record) -> bool:
 def run_scenario(
     name: str, binaries: Binaries, output_directory: Path, base_port: int, block_interval: str
 ) -> bool:
+    # A full collection traverses the whole record, and pauses every client beyond its connect timeout.
+    gc.set_threshold(*gc.get_threshold()[:2], 10**9)
     directory = output_directory / name
     has_passed = judge_record(name, record_scenario(name, binaries, directory, base_port, block_interval))
     if has_passed:
