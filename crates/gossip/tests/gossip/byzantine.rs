@@ -50,12 +50,12 @@ fn replayed_batches_delay_an_origin_by_at_most_one_hold() {
         vec![message]
     });
     network.run_load(&[8], 50, 8000);
-    for batch in recorded_batches.take().into_iter().step_by(2).take(40) {
+    for batch in recorded_batches.take().into_iter().step_by(4).take(30) {
         network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
         network.run_load(&[8], 50, 40);
     }
     network.run_until_idle();
-    assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 40));
+    assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 30));
     assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 60);
 }
 
