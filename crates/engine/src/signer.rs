@@ -281,7 +281,10 @@ impl Signer {
         let synced_sequence = self.synced_vote_log_sequence;
         let (_, message) =
             self.awaiting_vote_log.pop_front_if(|(sequence, _)| *sequence <= synced_sequence)?;
-        if let SignedMessage::Vote(signed) = message {
+        // A height can commit during the fsync. Keeping its votes would exceed the size limit of a retransmission.
+        if let SignedMessage::Vote(signed) = message
+            && signed.vote.height > self.state.committed_height
+        {
             replace_vote(&mut self.released_votes, signed);
         }
         Some(message)

@@ -107,6 +107,18 @@ fn a_vote_waits_for_the_previous_commit_and_for_the_vote_log() {
     assert_eq!(list_vote_heights(&mut node, 2), [2]);
 }
 
+/// Peers reject a batch with the votes of more than one window of heights.
+#[test]
+fn votes_whose_heights_commit_during_the_fsync_are_not_retransmitted() {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    finish_handshake(&mut node, 0);
+    node.is_vote_log_paused = true;
+    assert_eq!(list_vote_heights(&mut node, 3), [0; 0]);
+    node.is_vote_log_paused = false;
+    assert_eq!(list_vote_heights(&mut node, 3), [1, 2, 3]);
+    assert_eq!(list_vote_heights(&mut node, 3), [3]);
+}
+
 #[test]
 fn an_intact_log_counts_itself_after_a_delay() {
     let mut node = Node::start_validator(Disk::for_new_key());
