@@ -21,13 +21,16 @@ fn build_options(behavior: Behavior, validator_count: usize, seed: u64) -> RunOp
 fn get_expected_effect(behavior: Behavior) -> Option<&'static str> {
     Some(match behavior {
         ForgedSignature | ReplayedNonce | ExpiredTransaction | OversizedBlock | FalseReputation
-        | UnapprovedChange | HiddenQuorum | HiddenCommit => "invalid_blocks",
+        | ExcessiveCost | EarlyCertificate | UnapprovedChange | HiddenQuorum | HiddenCommit => {
+            "invalid_blocks"
+        }
         InvalidCertificate | ForgedSync | ForgedFlood | BoundaryFlood => "invalid_messages",
         InconsistentFragments | InconsistentShards | WrongRepair => "rejected_copies",
         WithheldBodies | WrongParent | ExtremeTime | SilentRepair => "failed_rounds",
         FalseShortIds | StuffedPrefix => "short_id_collisions",
         UnseenBlock | NonceRival | RepeatedRepair | TricklingRepair => "repaired_txs",
         SplitProposal | TimeOnlyRival | UnspreadProposal => "announcement_pulls",
+        HiddenParent => "discarded_overlays",
         Equivocation => "equivocations",
         FalseRefusal => "refused_submissions",
         _ => return None,
@@ -66,12 +69,30 @@ fn two_liars_of_seven_break_nothing() {
 /// The plan disables the quarantine in `SEEDS`, and gives these seeds a long and a short one.
 #[test]
 fn provable_lies_lead_to_a_quarantine() {
-    for behavior in
-        [Equivocation, SplitBrain, WrongResult, ReplayedNonce, ForgedFlood, FutureFlood, BoundaryFlood]
-    {
+    for behavior in [
+        Equivocation,
+        LateRival,
+        SplitBrain,
+        WrongResult,
+        ReplayedNonce,
+        ForgedFlood,
+        FutureFlood,
+        BoundaryFlood,
+    ] {
         let runs = [4, 12].map(|seed| simulate_seed(&build_options(behavior, 7, seed)));
         assert!(runs.iter().all(|run| run.violation.is_none()), "{behavior}: {runs:?}");
         assert!(runs.iter().any(|run| run.effects["quarantines"] > 0), "{behavior}");
+    }
+}
+
+#[test]
+fn byzantine_region_breaks_nothing() {
+    for behavior in [OmittedSigners, CensoringProposal, HiddenParent, EarlyCertificate] {
+        let mut options = build_options(behavior, 13, 0);
+        options.faults.push(Fault::ByzantineRegion);
+        let run = simulate_seed(&options);
+        assert_eq!(run.violation, None, "{behavior}");
+        assert!(run.effects[&format!("lies: {behavior}")] > 0, "{behavior}");
     }
 }
 

@@ -30,6 +30,8 @@ pub enum Behavior {
     MarginalProposal,
     /// Sends its proposal to too few validators for a quorum.
     UnspreadProposal,
+    /// Sends its block only to the next proposers, so that they build on a parent that loses.
+    HiddenParent,
     /// Proposes only transactions that it never gossiped.
     UnseenBlock,
     /// Announces transactions that it never sends to anyone.
@@ -48,6 +50,8 @@ pub enum Behavior {
     ExpiredTransaction,
     /// Proposes a block above the size limits.
     OversizedBlock,
+    /// Proposes a block above the cost limit.
+    ExcessiveCost,
     /// Proposes a block whose header names another parent.
     WrongParent,
     /// Proposes block times at and far beyond the clock tolerance.
@@ -68,6 +72,10 @@ pub enum Behavior {
     HiddenQuorum,
     /// Completes a commit certificate at one honest validator only, and claims a huge height.
     HiddenCommit,
+    /// Precommits nil at every second height, and the child of that height's block.
+    ChildOnlyPrecommit,
+    /// Completes the certificates of its block and of the child alone, and shows only that of the child.
+    EarlyCertificate,
     /// Precommits a false result hash.
     WrongResult,
     /// Sends heartbeats but no votes.

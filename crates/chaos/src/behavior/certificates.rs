@@ -2,7 +2,7 @@
 
 use jonquil_consensus::update_reputation;
 use jonquil_engine::Message;
-use jonquil_types::{Ballot, BlockId, Certificate, Decision, Hash, Vote};
+use jonquil_types::{Ballot, BlockId, Certificate, CertifiedBlock, Decision, Hash, Vote};
 use rand::RngExt;
 
 use super::forging::{Draft, corrupt_bytes};
@@ -66,6 +66,15 @@ impl LyingEngine {
 
     pub(super) fn generate_decision(&mut self) -> Decision {
         Decision { block_id: BlockId(self.rng.random()), result_hash: Hash(self.rng.random()) }
+    }
+
+    /// Sends the certificate of `child` if a liar proposed its parent, whose certificate the liars withhold.
+    pub(super) fn send_early_certificate(&mut self, child: &CertifiedBlock) {
+        let parent_proposer = self.last_commit.as_ref().map(|parent| parent.block.get_header().proposer);
+        if self.is_active(Behavior::EarlyCertificate) && parent_proposer.is_some_and(|it| !self.is_honest(it))
+        {
+            self.inject_broadcast(Message::Certificate(child.certificate.clone()));
+        }
     }
 
     pub(super) fn send_invalid_certificate(&mut self) {

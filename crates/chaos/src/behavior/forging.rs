@@ -150,10 +150,17 @@ impl LyingEngine {
         memo_bytes: usize,
     ) -> Transaction {
         let operation = Operation::Transfer { to: self.key.get_public_key(), asset: 0, amount: 1 };
-        let payload = Payload { delegation: None, operation, memo: vec![0; memo_bytes] }.to_bytes();
+        self.sign_payload(
+            nonce,
+            valid_from,
+            &Payload { delegation: None, operation, memo: vec![0; memo_bytes] },
+        )
+    }
+
+    pub(super) fn sign_payload(&self, nonce: u64, valid_from: Timestamp, payload: &Payload) -> Transaction {
         let window = ValidityWindow { valid_from, expires_at: valid_from + VALIDITY_WINDOW };
-        Transaction::sign_payload(&self.key, self.committee.chain_id, nonce, window, &payload)
-            .expect("memo_bytes is within the size limit")
+        Transaction::sign_payload(&self.key, self.committee.chain_id, nonce, window, &payload.to_bytes())
+            .expect("payload is within the size limit")
     }
 
     pub(super) fn generate_transaction(&mut self, valid_from: Timestamp) -> Transaction {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_exchange::MAX_MEMO_BYTES;
-use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_VALIDITY_WINDOW};
+use jonquil_exchange::{BatchMode, MAX_BATCH_ITEMS, MAX_MEMO_BYTES, Operation, Payload, compute_cost};
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS, MAX_VALIDITY_WINDOW};
 use jonquil_types::{BlockId, Height, ReputationEntry, SignedChange, Timestamp, ValidatorChange};
 use rand::RngExt;
 
@@ -32,6 +32,7 @@ impl LyingEngine {
                 draft.transactions.push(self.generate_transaction(valid_from));
             }
             Behavior::OversizedBlock => return Some(self.forge_oversized_block(draft)),
+            Behavior::ExcessiveCost => self.append_expensive_batches(&mut draft),
             Behavior::WrongParent => draft.position.parent_id = BlockId(self.rng.random()),
             Behavior::ExtremeTime => {
                 let (offset, parent) =
@@ -80,6 +81,17 @@ impl LyingEngine {
         }
         let (nonce, time) = (self.generate_nonce(), draft.position.time);
         draft.transactions.extend([0, 1].map(|memo_bytes| self.sign_transaction(nonce, time, memo_bytes)));
+    }
+
+    /// Appends the fewest batches whose cost exceeds `MAX_BLOCK_COST`.
+    fn append_expensive_batches(&mut self, draft: &mut Draft) {
+        let items = vec![Operation::CancelAll { market: None, from_order_id: 0 }; MAX_BATCH_ITEMS];
+        let operation = Operation::Batch { mode: BatchMode::PerItem, items };
+        let payload = Payload { delegation: None, operation, memo: Vec::new() };
+        for _ in 0..=MAX_BLOCK_COST / compute_cost(&payload.to_bytes()) {
+            let nonce = self.generate_nonce();
+            draft.transactions.push(self.sign_payload(nonce, draft.position.time, &payload));
+        }
     }
 
     /// Receivers must refuse the header alone, so one repeated transaction is enough.

@@ -278,6 +278,7 @@ impl LyingEngine {
                 }
                 Action::Execute(ExecutionJob::Commit(ref certified)) => {
                     self.corrupter.record_commit(certified);
+                    self.send_early_certificate(certified);
                     self.last_commit = Some(certified.clone());
                     self.actions.push(action);
                     self.forger.discard_old_blocks(self.get_next_height());

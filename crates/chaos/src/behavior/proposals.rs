@@ -21,6 +21,8 @@ const LATE_PROPOSAL_DELAYS_MS: std::ops::Range<u64> = 150..450;
 /// With the network delay, this still precedes the default propose timeout at most validators.
 const LONGEST_SAFE_DELAY: Duration = Duration::from_millis(250);
 const MARGINAL_DELAY: Duration = Duration::from_millis(120);
+/// The following heights whose proposers get a hidden parent.
+const HIDDEN_PARENT_CHILD_COUNT: u64 = 2;
 
 impl LyingEngine {
     /// Returns whether `message` spreads a proposal of the engine that a behaviour has replaced.
@@ -56,6 +58,8 @@ impl LyingEngine {
             Behavior::SplitProposal
             | Behavior::TimeOnlyRival
             | Behavior::SplitBrain
+            | Behavior::HiddenParent
+            | Behavior::EarlyCertificate
             | Behavior::HiddenQuorum
             | Behavior::HiddenCommit => self.send_rival_proposal(behavior, draft),
             Behavior::LateProposal => {
@@ -122,10 +126,19 @@ impl LyingEngine {
                 self.append_private_transactions(&mut rival, 1);
             }
             // An invalid rival makes its recipients prevote nil, so that only the liars complete a quorum.
-            Behavior::HiddenQuorum | Behavior::HiddenCommit => {
+            Behavior::HiddenQuorum | Behavior::HiddenCommit | Behavior::EarlyCertificate => {
                 rival.position.time = Default::default();
                 rival.transactions.clear();
                 rival_recipients = self.split_at_quorum().1.to_vec();
+            }
+            // Without a rival, the other validators would pull the block from the next proposers.
+            Behavior::HiddenParent => {
+                self.append_private_transactions(&mut rival, 1);
+                let schedules = (1..=HIDDEN_PARENT_CHILD_COUNT)
+                    .filter_map(|it| self.engine.get_schedule(draft.position.height + it));
+                let proposers: Vec<_> = schedules.map(|schedule| schedule.get_proposer(Round(0))).collect();
+                rival_recipients = self.honest_validators.clone();
+                rival_recipients.retain(|validator| !proposers.contains(validator));
             }
             _ => rival.position.time = rival.position.time + Duration::from_micros(1),
         }

@@ -123,7 +123,7 @@ impl LyingEngine {
     /// Returns whether the engine must not see `message`.
     pub(super) fn stall_request(&mut self, from: ValidatorIndex, message: &Message) -> bool {
         let is_stalled = matches!(message, Message::SyncRequest(_) | Message::CatchUpRequest(_))
-            && self.is_active(Behavior::StalledSync)
+            && (self.is_active(Behavior::StalledSync) || self.is_active(Behavior::EarlyCertificate))
             && self.is_honest(from);
         if is_stalled {
             self.record_fault();

@@ -76,10 +76,15 @@ impl LyingEngine {
     }
 
     pub(super) fn rewrite_consensus(&mut self, behavior: Behavior, outgoing: &mut Outgoing) {
-        use Behavior::{DroppingRelay, HiddenCommit, HiddenQuorum, ReplayedVote, SplitBrain, WithheldVotes};
+        use Behavior::{
+            DroppingRelay, EarlyCertificate, HiddenCommit, HiddenQuorum, ReplayedVote, SplitBrain,
+            WithheldVotes,
+        };
         match (behavior, &mut outgoing.message) {
             (SplitBrain | WithheldVotes, Message::Votes(_) | Message::Certificate(_))
-            | (HiddenQuorum | HiddenCommit, Message::Certificate(_)) => self.drop_honest_recipients(outgoing),
+            | (HiddenQuorum | HiddenCommit | EarlyCertificate, Message::Certificate(_)) => {
+                self.drop_honest_recipients(outgoing)
+            }
             (DroppingRelay, Message::Votes(votes)) if votes.iter().any(|it| it.signer != self.own_index) => {
                 self.drop_honest_recipients(outgoing)
             }
@@ -93,7 +98,9 @@ impl LyingEngine {
             (_, Message::Votes(votes)) => match votes[..] {
                 [signed] if signed.signer == self.own_index => self.rewrite_vote(behavior, signed, outgoing),
                 // An answer to a catch-up request would undo the selective delivery.
-                _ if matches!(behavior, HiddenQuorum | HiddenCommit) => self.drop_honest_recipients(outgoing),
+                _ if matches!(behavior, HiddenQuorum | HiddenCommit | EarlyCertificate) => {
+                    self.drop_honest_recipients(outgoing)
+                }
                 _ => {}
             },
             _ => {}
@@ -115,12 +122,16 @@ impl LyingEngine {
                 outgoing.delay += Duration::from_millis(self.rng.random_range(0..MAX_HIDDEN_VOTE_DELAY_MS));
             }
             (Behavior::HiddenQuorum, Ballot::Precommit(Some(_))) => self.show_vote_to(&[], vote, outgoing),
-            (Behavior::HiddenCommit, Ballot::Prevote(Some(_))) => {
+            (Behavior::HiddenCommit | Behavior::EarlyCertificate, Ballot::Prevote(Some(_))) => {
                 let supporters = self.split_at_quorum().0.to_vec();
                 self.show_vote_to(&supporters, vote, outgoing);
             }
             (Behavior::HiddenCommit, Ballot::Precommit(Some(_))) => {
                 self.show_vote_to(self.choose_target(vote).as_slice(), vote, outgoing);
+            }
+            (Behavior::EarlyCertificate, Ballot::Precommit(Some(_))) => self.drop_honest_recipients(outgoing),
+            (Behavior::ChildOnlyPrecommit, Ballot::Precommit(Some(_))) if vote.height.0.is_multiple_of(2) => {
+                self.show_vote_to(&[], vote, outgoing)
             }
             (Behavior::LateRival | Behavior::OrphanProposal, _) => {
                 self.propose_after_vote(behavior, vote);

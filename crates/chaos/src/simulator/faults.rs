@@ -32,6 +32,7 @@ impl Simulation<'_> {
             Fault::SmallMempool,
             Fault::Retention,
             Fault::LargeState,
+            Fault::ByzantineRegion,
         ];
         for fault in faults {
             self.fault_counts[fault as usize] += u64::from(self.plan.has_fault(fault));

@@ -49,6 +49,8 @@ pub enum Placement {
     Spread,
     /// One run of `f` turns, which begins shortly after the load does.
     Consecutive,
+    /// The turns of the first region and of a part of the second, in every rotation.
+    Regional,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -190,6 +192,7 @@ impl MeasureArguments {
             Placement::Random => order.shuffle(rng),
             Placement::Spread => order = order.into_iter().step_by(3).collect(),
             Placement::Consecutive => {}
+            Placement::Regional => order.sort_unstable(),
         }
         let mut roles = vec![Role::Honest; count];
         for &index in &order[..validators.get_fault_tolerance()] {

@@ -43,6 +43,7 @@ pub enum Fault {
     Retention,
     LargeState,
     LyingValidators,
+    ByzantineRegion,
     Twins,
     CrashDuringRestore,
     // These are injected one after another, and overlap.
@@ -206,7 +207,12 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
         let faulty_count = if rng.random() { fault_tolerance } else { rng.random_range(0..=fault_tolerance) };
         roles[..faulty_count].fill_with(|| faulty_roles.choose(rng).map_or(Role::Honest, |(_, role)| *role));
     }
-    roles.shuffle(rng);
+    // The members of a region have consecutive indexes.
+    if faults.contains(&Fault::ByzantineRegion) {
+        roles.rotate_right(rng.random_range(0..count));
+    } else {
+        roles.shuffle(rng);
+    }
     roles
 }
 
