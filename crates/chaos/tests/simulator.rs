@@ -113,6 +113,11 @@ fn checker_catches_a_missing_lock_rule() {
 }
 
 #[test]
+fn checker_catches_a_precommit_without_that_of_the_parent() {
+    assert_detected(Defect::NoParentPrecommit, &[], ViolationKind::EarlyVote);
+}
+
+#[test]
 fn checker_catches_a_vote_before_its_fsync() {
     assert_detected(Defect::VoteBeforeFsync, &[], ViolationKind::NotDurable);
 }

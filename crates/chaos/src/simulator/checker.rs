@@ -9,7 +9,7 @@ use jonquil_exchange::{Exchange, FailureReason, Receipt, compute_asset_totals};
 use jonquil_state::{State, execute_block};
 use jonquil_types::{
     Ballot, Block, BlockId, CertifiedBlock, ChainId, ChangeError, Epoch, ExecutionOutput, Genesis, Hash,
-    Height, NonceKey, Proposal, Round, SignedProposal, SignedVote, Timestamp, TransactionId,
+    Height, NonceKey, Proposal, Round, SignedProposal, SignedVote, SigningState, Timestamp, TransactionId,
     ValidatorHistory, ValidatorIndex, Vote, VoteKind,
 };
 
@@ -17,6 +17,13 @@ use super::ViolationKind;
 use super::violation::{Checked, require};
 
 pub(super) type VotePosition = (Height, Round, VoteKind);
+
+/// Whether `state` prevents a second vote at `position`.
+pub(super) fn is_recorded_position(state: &SigningState, position: VotePosition) -> bool {
+    let (height, ..) = position;
+    height <= state.committed_height.max(state.vote_bound)
+        || state.iter_votes(height).any(|it| it.vote.get_position() >= position)
+}
 
 pub(super) struct ReferenceBlock {
     pub block: Arc<Block>,
@@ -38,8 +45,8 @@ pub(super) struct Checker {
     /// By the mesh index of the signer.
     votes: Vec<BTreeMap<VotePosition, Ballot>>,
     proposals: BTreeMap<(ValidatorIndex, Height, Round, BlockId), Proposal>,
-    /// The parent of each block that some node has stored.
-    parent_ids: BTreeMap<BlockId, BlockId>,
+    /// Each block whose body some node has stored.
+    bodies: BTreeMap<BlockId, Arc<Block>>,
     /// The validators that count toward `f`. They may sign anything.
     pub faulty: BTreeSet<ValidatorIndex>,
 }
@@ -57,7 +64,7 @@ impl Checker {
             nonce_expiries: BTreeMap::new(),
             votes: vec![BTreeMap::new(); key_count],
             proposals: BTreeMap::new(),
-            parent_ids: BTreeMap::new(),
+            bodies: BTreeMap::new(),
             faulty,
         }
     }
@@ -80,6 +87,10 @@ impl Checker {
 
     pub fn get_last_vote(&self, signer: ValidatorIndex) -> Option<VotePosition> {
         self.votes[signer.to_usize()].keys().next_back().copied()
+    }
+
+    pub fn find_unrecorded_vote(&self, signer: ValidatorIndex, state: &SigningState) -> Option<VotePosition> {
+        self.votes[signer.to_usize()].keys().copied().find(|it| !is_recorded_position(state, *it))
     }
 
     pub fn has_vote(&self, signed: &SignedVote) -> bool {
@@ -239,15 +250,34 @@ impl Checker {
         Ok(())
     }
 
-    pub fn record_body(&mut self, block: &Block) {
-        self.parent_ids.insert(block.get_id(), block.get_header().parent_id);
+    pub fn record_body(&mut self, block: &Arc<Block>) {
+        self.bodies.insert(block.get_id(), block.clone());
+    }
+
+    /// Checks a `vote` that has just been added to `state`.
+    pub fn check_early_vote(&self, state: &SigningState, vote: Vote) -> Checked {
+        if vote.height <= state.committed_height + 1 {
+            return Ok(());
+        }
+        require!(vote.ballot.get_block_id().is_some(), EarlyVote, "{vote:?} precedes the parent's commit");
+        let Ballot::Precommit(Some(decision)) = vote.ballot else { return Ok(()) };
+        let block = &self.bodies[&decision.block_id];
+        require!(block.get_metadata().validator_change.is_none(), EarlyVote, "{vote:?} is for a change");
+        let has_parent_precommit = state.iter_votes(vote.height - 1).any(|parent| {
+            let parent_id = block.get_header().parent_id;
+            matches!(parent.vote.ballot, Ballot::Precommit(Some(it)) if it.block_id == parent_id)
+                && parent.vote.round == vote.round
+        });
+        require!(has_parent_precommit, EarlyVote, "{vote:?} lacks a precommit for the parent in its round");
+        Ok(())
     }
 
     /// Whether another block has committed in place of an ancestor of `block_id`.
     fn is_orphaned(&self, height: Height, block_id: BlockId) -> bool {
-        let Some(&parent_id) = self.parent_ids.get(&block_id).filter(|_| height > Height(1)) else {
+        let Some(block) = self.bodies.get(&block_id).filter(|_| height > Height(1)) else {
             return false;
         };
+        let parent_id = block.get_header().parent_id;
         self.get_block(height - 1)
             .map_or_else(|| self.is_orphaned(height - 1, parent_id), |it| it.block.get_id() != parent_id)
     }

@@ -20,6 +20,8 @@ pub enum Defect {
     TooManyLiars,
     /// A locked validator prevotes whatever is proposed.
     NoLockRule,
+    /// A validator precommits a child without its parent: it omits its precommits at every second height.
+    NoParentPrecommit,
     /// The driver acknowledges a vote log write before its fsync.
     VoteBeforeFsync,
     /// The writes of a discarded block remain visible to the next block.
@@ -110,7 +112,16 @@ impl DefectiveEngine {
     }
 
     fn rewrite_action(&mut self, action: &mut Action) {
+        let is_kept = |SignedVote { vote, .. }: &SignedVote| {
+            matches!(vote.ballot, Ballot::Prevote(_)) || vote.height.0.is_multiple_of(2)
+        };
         match (self.defect, action) {
+            (Defect::NoParentPrecommit, Action::WriteVoteLog { state, .. }) => state.votes.retain(is_kept),
+            (Defect::NoParentPrecommit, Action::Send { message, .. })
+                if !message.get_votes().iter().all(is_kept) =>
+            {
+                *message = Message::Votes(message.get_votes().iter().copied().filter(is_kept).collect());
+            }
             (Defect::NoLockRule, Action::Send { message: Message::Votes(votes), .. }) => {
                 votes.iter_mut().for_each(|signed| self.ignore_lock(signed));
             }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use jonquil_engine::{Action, Event, ExecutionJob, Message, TransactionSource};
 use jonquil_types::{
-    Ballot, BlockRecord, MonotonicTime, SignedProposal, SignedVote, Transaction, ValidatorIndex,
+    Ballot, BlockRecord, MonotonicTime, SignedProposal, SignedVote, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{ExecutionOutcome, WorkerError};
 
+use super::checker::is_recorded_position;
 use super::node::{CrashTrigger, Process, Replica, Slowdown};
 use super::plan::Role;
 use super::scheduler::{Input, NodeIndex, Worker};
@@ -139,6 +140,7 @@ impl Simulation<'_> {
                 self.schedule_ordered_event(node, event);
             }
             Action::WriteVoteLog { sequence, state } => {
+                self.check_signing_state(node, &state)?;
                 if self.options.defect == Some(Defect::VoteBeforeFsync) {
                     self.schedule_event(node, Event::VoteLogSynced(sequence));
                 }
@@ -272,15 +274,28 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    /// Checks the votes that `state` adds to the previous vote log write, and the commit on which they rely.
+    fn check_signing_state(&self, node: NodeIndex, state: &SigningState) -> Checked {
+        let (Role::Honest, Some(process)) = (self.nodes[node].role, &self.nodes[node].process) else {
+            return Ok(());
+        };
+        let previous =
+            process.vote_log_queue.last().map_or(&process.durable.signing_state, |(_, state)| state);
+        let height = state.committed_height;
+        require!(
+            height <= previous.committed_height.max(process.durable.commit_height),
+            NotDurable,
+            "node {node} writes its vote log before the fsync of the commit of height {height}"
+        );
+        let mut new_votes = state.votes.iter().filter(|signed| !previous.votes.contains(signed));
+        new_votes.try_for_each(|signed| self.checker.check_early_vote(state, signed.vote))
+    }
+
     fn check_new_vote(&mut self, node: NodeIndex, signed: &SignedVote) -> Checked {
         let vote = signed.vote;
         let height_window = self.genesis.get_height_window();
         let durable = &self.get_process_mut(node).durable;
-        let is_logged = durable.signing_state.committed_height >= vote.height
-            || durable
-                .signing_state
-                .iter_votes(vote.height)
-                .any(|it| it.vote.get_position() >= vote.get_position());
+        let is_logged = is_recorded_position(&durable.signing_state, vote.get_position());
         require!(is_logged, NotDurable, "node {node} sent {vote:?} before the fsync of its vote log");
         let is_in_window = durable.commit_height + height_window >= vote.height;
         require!(

@@ -104,7 +104,7 @@ impl Simulation<'_> {
         }
         let process = self.get_process_mut(node);
         if table.get_committee().epoch > process.peer_table.get_committee().epoch {
-            process.received_votes.fill(None);
+            process.received_votes.fill(BTreeSet::new());
         }
         process.peer_table = table;
         self.refresh_node_sessions(node);

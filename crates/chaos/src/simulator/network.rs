@@ -227,6 +227,7 @@ impl Simulation<'_> {
                 return Ok(());
             }
         }
+        let height_window = self.genesis.get_height_window();
         let Process { peer_table, received_votes, .. } = self.get_process_mut(node);
         if let Event::Message { from, message } = &*event
             && message.is_verified_under(peer_table.get_history())
@@ -235,8 +236,11 @@ impl Simulation<'_> {
                 (peer_table.find_index(*from), peer_table.get_committee().first_height);
             let votes = message.as_message().get_votes().iter();
             let own_votes = votes.filter(|it| Some(it.signer) == sender && it.vote.height >= first_height);
-            let newest = &mut received_votes[from.to_usize()];
-            *newest = own_votes.map(|it| it.vote.get_position()).max().max(*newest);
+            let positions = &mut received_votes[from.to_usize()];
+            for signed in own_votes {
+                positions.retain(|(height, ..)| *height > signed.vote.height - height_window);
+                positions.insert(signed.vote.get_position());
+            }
         }
         self.deliver_event(node, Rc::unwrap_or_clone(event))
     }

@@ -11,13 +11,13 @@ use jonquil_node::Protocol;
 use jonquil_storage::{SimulatedDisk, VoteLog};
 use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
-    Ballot, BlockId, BlockRecord, Height, MonotonicTime, Now, Round, SigningKey, SigningState, Timestamp,
-    ValidatorIndex, Vote, VoteKind,
+    Ballot, BlockId, BlockRecord, Height, MonotonicTime, Now, SigningKey, SigningState, Timestamp,
+    ValidatorIndex, Vote,
 };
 use jonquil_workers::{BootParameters, WorkerError, Workers, boot_workers};
 use rand::RngExt;
 
-use super::checker::VotePosition;
+use super::checker::{VotePosition, is_recorded_position};
 use super::defects::DefectiveEngine;
 use super::plan::Role;
 use super::scheduler::{Input, NodeIndex, Task};
@@ -90,8 +90,8 @@ pub(super) struct Process {
     pub busy_workers: [bool; 4],
     pub last_ordered_event_at: MonotonicTime,
     pub durable: DurableRecords,
-    /// By validator: the newest vote that arrived directly from it.
-    pub received_votes: Vec<Option<VotePosition>>,
+    /// By validator: the votes of the last window of heights that arrived directly from it.
+    pub received_votes: Vec<BTreeSet<VotePosition>>,
 }
 
 pub(super) enum Replica {
@@ -262,7 +262,7 @@ impl Simulation<'_> {
             busy_workers: [false; 4],
             last_ordered_event_at: started_at,
             durable,
-            received_votes: vec![None; self.plan.roles.len()],
+            received_votes: vec![BTreeSet::new(); self.plan.roles.len()],
         }
     }
 
@@ -280,17 +280,13 @@ impl Simulation<'_> {
         let Node { validator, role: Role::Honest, .. } = self.nodes[index] else { return Ok(()) };
         let sent_vote = self.checker.get_last_vote(validator);
         let vote_height = sent_vote.map_or(Height(0), |(height, ..)| height);
-        let stored_vote = signing_state.as_ref().and_then(|state| state.votes.last());
-        let closed_position =
-            signing_state.as_ref().map(|it| (it.committed_height, Round(u32::MAX), VoteKind::Precommit));
-        let stored_vote = stored_vote.map(|signed| signed.vote.get_position()).max(closed_position);
         if self.nodes[index].damage.is_some() {
             let trusted_state = signing_state.as_ref().filter(|state| !state.is_rolled_back);
-            let witnesses = trusted_state.map(|_| self.list_witnesses(validator, stored_vote));
+            let witnesses = trusted_state.map(|state| self.list_witnesses(validator, state));
             self.nodes[index].damage = Some(Damage { has_booted: true, vote_height, witnesses });
         } else {
-            let has_votes = signing_state.is_some() && stored_vote >= sent_vote;
-            require!(has_votes, NotDurable, "node {index} sent {sent_vote:?}, but stored {stored_vote:?}");
+            let lost_vote = signing_state.as_ref().map(|it| self.checker.find_unrecorded_vote(validator, it));
+            require!(lost_vote == Some(None), NotDurable, "node {index} lost its vote log or {lost_vote:?}");
             let height_window = self.genesis.get_height_window();
             require!(
                 height + height_window >= vote_height,
@@ -312,17 +308,14 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn list_witnesses(
-        &self,
-        validator: ValidatorIndex,
-        stored_vote: Option<VotePosition>,
-    ) -> Vec<(NodeIndex, u32)> {
+    fn list_witnesses(&self, validator: ValidatorIndex, state: &SigningState) -> Vec<(NodeIndex, u32)> {
         let is_witness = |node: &Node| {
             node.role == Role::Honest
-                && node
-                    .process
-                    .as_ref()
-                    .is_some_and(|it| it.received_votes[validator.to_usize()] > stored_vote)
+                && node.process.as_ref().is_some_and(|it| {
+                    it.received_votes[validator.to_usize()]
+                        .iter()
+                        .any(|position| !is_recorded_position(state, *position))
+                })
         };
         let witnesses = self.nodes.iter().enumerate().filter(|(_, node)| is_witness(node));
         witnesses.map(|(index, node)| (index, node.start_count)).collect()

@@ -23,6 +23,8 @@ pub enum ViolationKind {
     Equivocation,
     /// A locked validator prevoted another block without a newer prevote quorum that releases its lock.
     BrokenLock,
+    /// A vote above the height after the signer's last commit breaks a rule for undecided parents.
+    EarlyVote,
     /// A signed message left before its writes were fsynced, or an fsynced one is absent after a restart.
     NotDurable,
     /// A message of an honest node did not decode or verify.
