@@ -98,11 +98,29 @@ pub fn hash_messages<'a>(messages: impl IntoIterator<Item = &'a [u8]>) -> Vec<Ha
     if messages.len() < MIN_BATCH_LENGTH {
         return messages.into_iter().map(|message| hash_parts(&[message])).collect();
     }
+    if messages.is_sorted_by_key(|message| count_blocks(message)) {
+        return hash_in_lanes(&messages);
+    }
+    // Adjacent messages share lanes, and each lane runs as long as the longest.
+    let mut sorted: Vec<_> = messages.into_iter().enumerate().collect();
+    sorted.sort_unstable_by_key(|(_, message)| count_blocks(message));
+    let (indexes, messages): (Vec<_>, Vec<_>) = sorted.into_iter().unzip();
+    let mut hashes = vec![Hash::default(); messages.len()];
+    indexes.into_iter().zip(hash_in_lanes(&messages)).for_each(|(index, hash)| hashes[index] = hash);
+    hashes
+}
+
+/// Returns the number of SHA-256 blocks of `message`, with its terminator and its length field.
+fn count_blocks(message: &[u8]) -> usize {
+    (message.len() + 9).div_ceil(64)
+}
+
+fn hash_in_lanes(messages: &[&[u8]]) -> Vec<Hash> {
     let mut digests = vec![[0; 32]; messages.len()];
     // `hash_many` passes a dangling empty prefix to `memcmp` for each message. With AVX-512, that masked
     // load from an unmapped page costs more than the hash, so this empty prefix has a mapped address.
     let empty_prefix = &std::hint::black_box([0; 1])[..0];
-    tape_sha256::hash_many_prefixed(empty_prefix, &messages, &mut digests);
+    tape_sha256::hash_many_prefixed(empty_prefix, messages, &mut digests);
     digests.into_iter().map(Hash).collect()
 }
 
