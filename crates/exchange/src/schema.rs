@@ -224,22 +224,41 @@ impl QueueEntry {
     }
 }
 
+/// Decodes up to 16 little-endian bytes. Two overlapping reads avoid the stall of reading back a padded copy.
+fn decode_amount(bytes: &[u8]) -> Option<u128> {
+    let read_word = |word: &[u8; 4]| u64::from(u32::from_le_bytes(*word));
+    match bytes.len() {
+        length @ 4..=8 => Some(
+            (read_word(bytes.first_chunk()?) | read_word(bytes.last_chunk()?) << (8 * (length - 4))).into(),
+        ),
+        0..4 | 9..=16 => Some(bytes.iter().rfold(0, |amount, &byte| amount << 8 | u128::from(byte))),
+        _ => None,
+    }
+}
+
 impl Balance {
     /// Returns `length of free ‖ free ‖ length of held ‖ held ‖ suffix`, little-endian without trailing zeros.
     /// Balances are most of the state, and a typical one takes 7 bytes instead of 32.
     pub fn encode_value(self, suffix: &[u8]) -> InlineBytes {
-        let count_bytes = |amount: u128| (u128::BITS - amount.leading_zeros()).div_ceil(8) as usize;
-        let free = &self.free.to_le_bytes()[..count_bytes(self.free)];
-        let held = &self.held.to_le_bytes()[..count_bytes(self.held)];
-        concatenate_parts(&[&[free.len() as u8], free, &[held.len() as u8], held, suffix])
+        // Copies of a fixed length need no call of `memcpy`. The next part overwrites an amount's trailing zeros.
+        let (mut bytes, mut length) = ([0; MAX_KEY_BYTES], 0);
+        for amount in [self.free, self.held] {
+            let byte_count = (u128::BITS - amount.leading_zeros()).div_ceil(8) as usize;
+            bytes[length] = byte_count as u8;
+            bytes[length + 1..][..size_of::<u128>()].copy_from_slice(&amount.to_le_bytes());
+            length += 1 + byte_count;
+        }
+        bytes[length..][..suffix.len()].copy_from_slice(suffix);
+        let mut bytes = InlineBytes::from(bytes);
+        bytes.truncate(length + suffix.len());
+        bytes
     }
 
     /// Returns the balance and the suffix.
     pub fn decode_value(mut bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let mut take_amount = || {
-            let (length, mut padded) = (usize::from(*bytes.split_off_first()?), [0; 16]);
-            padded.get_mut(..length)?.copy_from_slice(bytes.split_off(..length)?);
-            Some(u128::from_le_bytes(padded))
+            let length = usize::from(*bytes.split_off_first()?);
+            decode_amount(bytes.split_off(..length)?)
         };
         let (free, held) = take_amount().zip(take_amount()).ok_or(DecodeError("balance"))?;
         Ok((Self { free, held }, bytes))
