@@ -269,3 +269,30 @@ impl Balance {
         bytes.map(|bytes| Self::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn balances_of_every_length_have_the_documented_encoding() {
+        let digits: [u8; 16] = std::array::from_fn(|index| 0xf0 + index as u8);
+        let build_amount =
+            |length: usize| (0..length).map(|index| u128::from(digits[index]) << (8 * index)).sum();
+        for (free_length, held_length) in (0..=16).flat_map(|free| (0..=16).map(move |held| (free, held))) {
+            let balance = Balance { free: build_amount(free_length), held: build_amount(held_length) };
+            let suffix = [7; 24].as_slice();
+            let expected = [
+                &[free_length as u8],
+                &digits[..free_length],
+                &[held_length as u8],
+                &digits[..held_length],
+                suffix,
+            ]
+            .concat();
+            assert_eq!(balance.encode_value(suffix).as_slice(), expected);
+            assert_eq!(Balance::decode_value(&expected), Ok((balance, suffix)));
+        }
+        assert!(Balance::decode_value(&[17; 40]).is_err());
+    }
+}

@@ -11,8 +11,18 @@ fn batch_hashes_equal_single_hashes() {
             for message_count in [0, 1, 7, 8, 13, 16, 17, 32, 45, 70] {
                 let get_message = |index: usize| &bytes[index..][..first_length + index * length_step];
                 let messages = (0..message_count).map(get_message);
-                let expected: Vec<_> = messages.clone().map(|message| hash_parts(&[message])).collect();
-                assert_eq!(hash_messages(messages), expected, "{message_count} from length {first_length}");
+                let mut expected: Vec<_> = messages.clone().map(|message| hash_parts(&[message])).collect();
+                assert_eq!(
+                    hash_messages(messages.clone()),
+                    expected,
+                    "{message_count} from length {first_length}"
+                );
+                expected.reverse();
+                assert_eq!(
+                    hash_messages(messages.rev()),
+                    expected,
+                    "{message_count} to length {first_length}"
+                );
             }
         }
     }
