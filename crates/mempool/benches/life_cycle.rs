@@ -93,7 +93,7 @@ impl Validator {
             let hold_batch = |batch: &[Transaction]| {
                 let transactions = mempool.filter_unverified(batch.to_vec());
                 black_box(transactions.iter().map(|item| mempool.compute_work(item)).sum::<u64>());
-                transactions.iter().for_each(|item| _ = mempool.hold_unverified(item));
+                transactions.iter().for_each(|item| mempool.hold_unverified(item));
                 transactions
             };
             decoded.chunks(BATCH_LENGTH).map(hold_batch).collect()
