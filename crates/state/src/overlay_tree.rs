@@ -87,8 +87,7 @@ impl OverlayTree {
         Ok(self.find_or_execute::<A>(block, committed)?.committed_output.output.clone())
     }
 
-    /// Prepares for a child of the newest overlay, and affects no result. Right after an execution, the entries to
-    /// write are still in the processor's caches, and no block waits for them.
+    /// Applies the newest overlay to the speculative state before a child waits for that. It affects no result.
     pub fn prepare_next_block(&mut self, committed: &State) {
         let branch = self.overlays.last().map(|newest| self.list_branch(newest.get_block_id()));
         if let Some((speculative, branch)) = self.speculative.as_mut().zip(branch) {
