@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use jonquil_node::{KEY_FILE_NAME, NodeConfig, create_home, load_config, read_key_file};
 use jonquil_types::SigningKey;
@@ -60,4 +61,20 @@ fn documentation_names_every_key() {
     let keys = defaults.lines().filter_map(|line| Some(line.split_once(" = ")?.0));
     let missing: Vec<_> = keys.filter(|key| !manual.contains(&format!("`{key}`"))).collect();
     assert!(missing.is_empty(), "docs/configuration.md lacks {missing:?}\n{defaults}");
+}
+
+#[test]
+fn only_default_block_counts_follow_the_block_interval() {
+    let explicit = "storage.checkpoint_interval = 128\nengine.sync.snapshot_threshold = 1024";
+    for (text, interval_ms, expected) in [
+        ("", 0, (512, 4096)),
+        ("", 50, (346, 2765)),
+        ("", 135, (128, 1024)),
+        ("", 400, (128, 1024)),
+        (explicit, 50, (128, 1024)),
+    ] {
+        let (config, interval) = (NodeConfig::from_toml(text).unwrap(), Duration::from_millis(interval_ms));
+        let checkpoint_interval = config.storage.get_checkpoint_interval(interval).get();
+        assert_eq!((checkpoint_interval, config.engine.sync.get_snapshot_threshold(interval)), expected);
+    }
 }

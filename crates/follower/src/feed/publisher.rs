@@ -100,3 +100,29 @@ impl Publisher {
         self.recent.lock().committed.iter().find(|certified| certified.block.get_height() == height).cloned()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::{BlockPosition, Round};
+
+    use super::*;
+
+    #[test]
+    fn bodies_are_limited_per_height_across_a_whole_window() {
+        let publisher = Publisher::new(None);
+        let mut publications = publisher.create_receiver().1;
+        for height in (1..=MAX_HEIGHT_WINDOW).map(Height) {
+            for round in [0, 0, 1, 2, 3].map(Round) {
+                let position = BlockPosition { height, round, ..Default::default() };
+                publisher.publish_job(&ExecutionJob::Execute(
+                    Block::new(position, Default::default(), Vec::new()).into(),
+                ));
+            }
+            let rounds = std::iter::from_fn(|| match &publications.try_recv().ok()?.subject {
+                Subject::Body(block) => Some(block.get_header().round.0),
+                Subject::Commit(_) => None,
+            });
+            assert_eq!(Vec::from_iter(rounds), [0, 1, 2], "height {height}");
+        }
+    }
+}
