@@ -249,14 +249,17 @@ async fn a_subscriber_that_does_not_read_is_told_and_disconnected() {
     slow.call_method("subscribeAccount", json!({"address": get_address(0)})).await;
     let client = chain.build_client(&[node.get_endpoint()]);
     let mut blocks = client.subscribe_blocks(None).await.unwrap();
+    let mut messages = std::pin::pin!(slow.0.peekable());
     // The first 20 notifications, 1.3 MB each, fill the socket buffers and the queue of the connection.
     for index in 0..100 {
         let sign_transfer = |_| chain.build_signer(0).sign_operation(build_transfer(1), &[0; 4096]).unwrap();
         let height = chain.commit_block((0..if index < 20 { 100 } else { 1 }).map(sign_transfer).collect());
         assert_eq!(blocks.receive_update().await.unwrap().get_height(), height);
+        // The lag counts from the first notification, so that must not be late.
+        assert!(messages.as_mut().peek().await.is_some());
     }
     let mut results = Vec::new();
-    while let Some(Ok(message)) = slow.0.next().await {
+    while let Some(Ok(message)) = messages.next().await {
         let message =
             message.is_text().then(|| serde_json::from_slice::<Value>(&message.into_data()).unwrap());
         results.extend(message.map(|mut message| message["params"]["result"].take()));
