@@ -23,6 +23,8 @@ const ORIGIN_COUNT: usize = 100;
 const BATCH_LENGTH: usize = 6;
 const JOBS_PER_BLOCK: usize = 2;
 const BLOCK_LENGTH: usize = ORIGIN_COUNT * BATCH_LENGTH * JOBS_PER_BLOCK;
+/// The mean number of batches of a job that arrived before the last commit.
+const STALE_BATCH_COUNT: usize = ORIGIN_COUNT / JOBS_PER_BLOCK / 2;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 const WINDOW_BLOCK_COUNT: u32 = 600;
 const ANCESTOR_COUNT: usize = 5;
@@ -99,7 +101,10 @@ impl Validator {
             decoded.chunks(BATCH_LENGTH).map(hold_batch).collect()
         });
         let job = self.measure_stage("start_job", |Self { mempool, .. }| {
-            batches.into_iter().flat_map(|batch| mempool.filter_unverified(batch)).collect()
+            let filter_batch = |(index, batch)| {
+                if index < STALE_BATCH_COUNT { mempool.filter_unverified(batch) } else { batch }
+            };
+            batches.into_iter().enumerate().flat_map(filter_batch).collect()
         });
         let results = verify_transactions(ChainId::default(), job);
         self.measure_stage("insert", |Self { mempool, .. }| {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use jonquil_gossip::Delivery;
 use jonquil_mempool::Mempool;
-use jonquil_types::{MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{
+    Height, MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
+};
 
 use crate::context::Context;
 use crate::{Action, Misbehavior, TransactionSource};
@@ -30,6 +32,8 @@ struct HeldBatch {
     /// The transactions of the batch that needed verification when it arrived.
     transactions: Vec<Transaction>,
     received_at: MonotonicTime,
+    /// The committed height at `received_at`.
+    height: Height,
 }
 
 type JobResults = Vec<Result<VerifiedTransaction, TransactionId>>;
@@ -82,7 +86,8 @@ impl UnverifiedGossip {
         self.byte_count += size;
         self.transaction_count += transactions.len();
         self.due_at.get_or_insert(now + MAX_DELAY);
-        queue.batches.push_back(HeldBatch { delivery, transactions, received_at: now });
+        let height = mempool.get_committed_height();
+        queue.batches.push_back(HeldBatch { delivery, transactions, received_at: now, height });
     }
 
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
@@ -96,7 +101,10 @@ impl UnverifiedGossip {
         {
             let (mut batches, mut transactions) = (Vec::new(), Vec::new());
             for mut batch in self.take_batches() {
-                let remaining = mempool.filter_unverified(std::mem::take(&mut batch.transactions));
+                let mut remaining = std::mem::take(&mut batch.transactions);
+                if batch.height != mempool.get_committed_height() {
+                    remaining = mempool.filter_unverified(remaining);
+                }
                 batches.push((batch, remaining.len()));
                 transactions.extend(remaining);
             }
