@@ -1,9 +1,10 @@
 //! The pool's part in a block: the check of its nonces before a vote, and their removal after the commit.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use hashbrown::HashTable;
 use jonquil_types::limits::MAX_BLOCK_COST;
 use jonquil_types::{Block, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
 
@@ -27,8 +28,8 @@ pub enum BlockValidityError {
 /// What the descendants of an undecided block need to know about it.
 #[derive(Debug)]
 pub struct CheckedBlock {
-    /// The `expires_at` of each nonce.
-    pub(super) nonces: HashMap<NonceKey, Timestamp, FixedState>,
+    /// Each nonce with its `expires_at`, under [`Mempool::hash_nonce`], so that one hash serves all ancestors.
+    nonces: HashTable<(NonceKey, Timestamp)>,
     work: u64,
 }
 
@@ -37,9 +38,17 @@ impl CheckedBlock {
     pub fn get_work(&self) -> u64 {
         self.work
     }
+
+    pub(super) fn find_expiry(&self, hash: u64, key: NonceKey) -> Option<Timestamp> {
+        self.nonces.find(hash, |item| item.0 == key).map(|item| item.1)
+    }
 }
 
 impl Mempool {
+    pub(super) fn hash_nonce(&self, key: NonceKey) -> u64 {
+        FixedState::with_seed(self.seed).hash_one(u128::from_le_bytes(key.0))
+    }
+
     /// Checks a child of the last committed block.
     pub fn check_block(&self, block: &Block) -> Result<(), BlockValidityError> {
         self.check_descendant(block, &[]).map(drop)
@@ -53,24 +62,27 @@ impl Mempool {
         ancestors: &[&CheckedBlock],
     ) -> Result<CheckedBlock, BlockValidityError> {
         let (time, transactions) = (block.get_header().time, block.get_transactions());
-        let mut nonces =
-            HashMap::with_capacity_and_hasher(transactions.len(), FixedState::with_seed(self.seed));
+        let mut checked = CheckedBlock { nonces: HashTable::with_capacity(transactions.len()), work: 0 };
         let is_used = |key: NonceKey| {
+            let hash = self.hash_nonce(key);
             self.replay_set.is_nonce_used(key, time)
-                || ancestors.iter().any(|ancestor| ancestor.nonces.get(&key) > Some(&time))
+                || ancestors.iter().any(|ancestor| ancestor.find_expiry(hash, key) > Some(time))
         };
-        let (mut cost, mut base_work) = (0, 0);
+        let mut cost = 0;
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
             for transaction in chunk {
                 cost += self.compute_cost(transaction);
-                base_work += compute_base_work(transaction);
+                checked.work += compute_base_work(transaction);
                 if !transaction.get_window().contains_time(time) {
                     return Err(BlockValidityError::OutsideWindow(transaction.get_id()));
                 }
-                if nonces.insert(transaction.get_nonce_key(), transaction.get_window().expires_at).is_some() {
+                let (key, expires_at) = (transaction.get_nonce_key(), transaction.get_window().expires_at);
+                let hash = self.hash_nonce(key);
+                if checked.find_expiry(hash, key).is_some() {
                     return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
                 }
+                checked.nonces.insert_unique(hash, (key, expires_at), |item| self.hash_nonce(item.0));
             }
             if let Some(item) = chunk.iter().find(|item| is_used(item.get_nonce_key())) {
                 return Err(BlockValidityError::ReplayedNonce(item.get_id()));
@@ -79,7 +91,8 @@ impl Mempool {
         if cost > MAX_BLOCK_COST && block.get_rules_version() >= RulesVersion::V2 {
             return Err(BlockValidityError::ExcessiveCost(cost));
         }
-        Ok(CheckedBlock { nonces, work: base_work + u64::from(cost) })
+        checked.work += u64::from(cost);
+        Ok(checked)
     }
 
     /// Records the nonces of `block`, and removes the pending transactions that have them or have expired.

@@ -213,7 +213,8 @@ impl<'a> Selection<'a> {
     /// Charges the size and the cost of `entry` to the block if the result is `Selected`.
     fn offer_entry(&mut self, entry: &Entry) -> Offer {
         let nonce_key = entry.transaction.get_nonce_key();
-        if self.request.ancestors.iter().any(|ancestor| ancestor.nonces.contains_key(&nonce_key)) {
+        let hash = self.mempool.hash_nonce(nonce_key);
+        if self.request.ancestors.iter().any(|ancestor| ancestor.find_expiry(hash, nonce_key).is_some()) {
             // The size of the ancestors bounds how often this happens.
             return Offer::Skipped;
         }
