@@ -156,16 +156,19 @@ impl Mempool {
     /// Removes the pending transactions that have the nonce of one of `transactions`.
     fn remove_nonces(&mut self, transactions: &[Transaction]) {
         for chunk in transactions.chunks(PREFETCH_COUNT) {
+            let has_queued = self.queues.queued_count > 0;
             // One pass per level of indirection, so that the cache misses of each level overlap.
             chunk.iter().for_each(Transaction::prefetch_header);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             for transaction in chunk {
                 if let Some(slot) = self.nonce_index.find_slots(transaction.get_nonce_key()).next() {
                     self.queues.entries.prefetch_value(slot);
-                    self.expiry_index.prefetch_slot(slot);
+                    if has_queued {
+                        self.expiry_index.prefetch_slot(slot);
+                    }
                 }
             }
-            if self.queues.queued_count > 0 {
+            if has_queued {
                 chunk.iter().for_each(|item| self.queues.prefetch_account_index(item.get_signer()));
                 chunk.iter().for_each(|item| self.queues.prefetch_account(item.get_signer()));
             }

@@ -1,11 +1,11 @@
-//! The recent arrivals that have not entered their accounts' queues. Only selection reads those queues, and most
-//! transactions commit between two selections of one validator. See `journal/pool-cost.md`.
+//! The recent arrivals that have entered neither their accounts' queues nor the expiry index. Most transactions
+//! commit before this validator's next selection, and long before they expire. See `journal/pool-cost.md`.
 
 use std::collections::VecDeque;
 use std::iter;
 use std::time::Duration;
 
-use jonquil_types::MonotonicTime;
+use jonquil_types::{MonotonicTime, Timestamp};
 
 use super::containers::Slot;
 use super::{Mempool, PREFETCH_COUNT};
@@ -22,6 +22,8 @@ pub(super) struct DeferredList {
     /// The position of the first of `slots`. Positions wrap around.
     first_position: u16,
     entry_count: usize,
+    /// No entry expires earlier.
+    min_expires_at: Timestamp,
 }
 
 const _: () = assert!(MAX_DEFERRED_COUNT <= u16::MAX as usize);
@@ -36,7 +38,13 @@ impl DeferredList {
         self.first_position.wrapping_add(self.slots.len() as u16)
     }
 
-    pub(super) fn push_slot(&mut self, slot: Slot) {
+    pub(super) fn may_have_expired(&self, time: Timestamp) -> bool {
+        self.min_expires_at <= time
+    }
+
+    pub(super) fn push_slot(&mut self, slot: Slot, expires_at: Timestamp) {
+        self.min_expires_at =
+            if self.slots.is_empty() { expires_at } else { self.min_expires_at.min(expires_at) };
         self.slots.push_back(Some(slot));
         self.entry_count += 1;
     }
@@ -59,6 +67,7 @@ impl Mempool {
                 || self.queues.entries[slot].arrived_at + MAX_DEFERRED_AGE <= now)
         {
             self.deferred.take_slot(self.deferred.first_position);
+            self.index_expiry(slot);
             self.enqueue_slot(slot);
         }
     }
@@ -76,7 +85,10 @@ impl Mempool {
             slots.iter().for_each(|slot| entries[*slot].transaction.prefetch_header());
             signers.clone().for_each(|signer| queues.prefetch_account_index(signer));
             signers.for_each(|signer| queues.prefetch_account(signer));
-            slots.drain(..).for_each(|slot| self.enqueue_slot(slot));
+            for slot in slots.drain(..) {
+                self.index_expiry(slot);
+                self.enqueue_slot(slot);
+            }
         }
     }
 }

@@ -99,12 +99,11 @@ impl Mempool {
         let slot = self.queues.entries.insert_value(entry);
         self.prefix_index.insert_slot(prefix, slot);
         self.nonce_index.insert_slot(nonce_key, slot);
-        self.expiry_index.insert_slot(expires_at, slot);
         if let Some(fees) = &mut self.fees {
             fees.record_insertion(slot, &self.queues.entries[slot]);
         }
         match location {
-            Location::Deferred(_) => self.deferred.push_slot(slot),
+            Location::Deferred(_) => return self.deferred.push_slot(slot, expires_at),
             Location::Queue => self.enqueue_slot(slot),
             Location::PostDated => {
                 self.classify_entry(slot);
@@ -112,6 +111,11 @@ impl Mempool {
             }
             Location::Suspended => {}
         }
+        self.index_expiry(slot);
+    }
+
+    pub(super) fn index_expiry(&mut self, slot: Slot) {
+        self.expiry_index.insert_slot(self.get_slot_transaction(slot).get_window().expires_at, slot);
     }
 
     fn classify_entry(&mut self, slot: Slot) {
@@ -141,7 +145,9 @@ impl Mempool {
         let transaction = self.queues.entries.remove_value(slot).transaction;
         self.prefix_index.remove_slot(self.get_prefix(&transaction.get_id()), slot);
         self.nonce_index.remove_slot(transaction.get_nonce_key(), slot);
-        self.expiry_index.remove_slot(transaction.get_window().expires_at, slot);
+        if !matches!(location, Location::Deferred(_)) {
+            self.expiry_index.remove_slot(transaction.get_window().expires_at, slot);
+        }
     }
 
     /// Moves the entry at `slot` between its queue and `Location::Suspended`. A post-dated entry stays.
@@ -151,6 +157,7 @@ impl Mempool {
         match (location, is_suspended) {
             (Location::Deferred(position), true) => {
                 self.deferred.take_slot(position);
+                self.index_expiry(slot);
                 self.queues.entries[slot].location = Location::Suspended;
             }
             (Location::Queue, true) => self.queues.dequeue_entry(slot, weight),

@@ -350,6 +350,9 @@ impl Mempool {
 
     fn remove_expired(&mut self, max_count: usize) {
         let time = self.replay_set.get_committed_time();
+        if self.deferred.may_have_expired(time) {
+            self.enqueue_deferred(usize::MAX);
+        }
         self.expiry_index.sort_slots(time, max_count);
         for _ in 0..max_count {
             let Some(slot) = self.expiry_index.find_expired(time) else { return };

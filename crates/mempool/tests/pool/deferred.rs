@@ -44,6 +44,18 @@ fn commits_use_up_turns_in_a_backlog_before_any_selection() {
 }
 
 #[test]
+fn commit_removes_an_expired_entry_between_deferred_ones() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    for (nonce, expires_at_ms) in [(0, 60_000), (1, 100), (2, 60_000)] {
+        fixture.insert_new(&sign_with_window(1, nonce, NORMAL, 0..expires_at_ms));
+    }
+    for (time_ms, expected_count) in [(99, 3), (100, 2), (60_000, 0)] {
+        fixture.mempool.commit_block(&build_block(time_ms, Vec::new()));
+        assert_eq!(fixture.mempool.get_transaction_count(), expected_count);
+    }
+}
+
+#[test]
 fn entry_stays_selectable_while_the_deferred_positions_wrap_around() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     fixture.insert_new(&sign_payload(1, 1, NORMAL));
