@@ -108,15 +108,9 @@ impl Validator {
         });
         let results = verify_transactions(ChainId::default(), job);
         self.measure_stage("insert", |Self { mempool, .. }| {
-            results.iter().flatten().for_each(|item| mempool.release_unverified(&item.get_id()));
-            let mut results = results.into_iter();
-            for origin in (0..ORIGIN_COUNT as u16).map(ValidatorIndex) {
-                mempool.insert_transactions(
-                    results.by_ref().take(BATCH_LENGTH).flatten().collect(),
-                    origin,
-                    now,
-                );
-            }
+            let arrivals =
+                (0..results.len()).map(|index| (ValidatorIndex((index / BATCH_LENGTH) as u16), now));
+            mempool.insert_gossip(results.into_iter().filter_map(Result::ok).collect(), arrivals);
         });
         decoded.iter().map(Transaction::get_id).collect()
     }

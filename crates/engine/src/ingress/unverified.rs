@@ -164,18 +164,16 @@ fn insert_batches(
     mempool: &mut Mempool,
     context: &mut Context,
 ) {
-    for result in &results {
-        mempool
-            .release_unverified(&result.as_ref().map_or_else(|id| *id, |transaction| transaction.get_id()));
-    }
-    let mut results = results.into_iter();
+    results.iter().filter_map(|result| result.as_ref().err()).for_each(|id| mempool.release_unverified(id));
+    let (mut remaining, mut arrivals) = (results.iter(), Vec::with_capacity(batches.len()));
     for (HeldBatch { delivery, received_at, .. }, count) in batches {
-        let transactions: Vec<_> = results.by_ref().take(count).flatten().collect();
-        if transactions.len() < count && delivery.batch.epoch == context.get_committee().epoch {
+        let valid_count = remaining.by_ref().take(count).flatten().count();
+        if valid_count < count && delivery.batch.epoch == context.get_committee().epoch {
             context.quarantine_peer(delivery.find_forger(context.get_committee()), Misbehavior::ForgedGossip);
         }
-        // A refused transaction is repaired from peers if a block includes it.
-        let arrival_time = Now { monotonic: received_at, ..context.now };
-        mempool.insert_transactions(transactions, delivery.batch.origin, arrival_time);
+        let arrival = (delivery.batch.origin, Now { monotonic: received_at, ..context.now });
+        arrivals.push(std::iter::repeat_n(arrival, valid_count));
     }
+    mempool
+        .insert_gossip(results.into_iter().filter_map(Result::ok).collect(), arrivals.into_iter().flatten());
 }

@@ -296,29 +296,60 @@ impl Mempool {
         origin: ValidatorIndex,
         now: Now,
     ) -> Vec<Result<Inserted, AdmissionError>> {
-        let (mut results, mut remaining) = (Vec::with_capacity(transactions.len()), transactions.into_iter());
+        let mut results = Vec::with_capacity(transactions.len());
+        self.visit_prefetched(transactions, |mempool, item| {
+            results.push(mempool.insert_transaction(item, origin, now))
+        });
+        results
+    }
+
+    /// Moves held gossip into the pool. `arrivals` has the origin and the arrival time of each of `transactions`.
+    /// A refused transaction is repaired from peers if a block includes it.
+    pub fn insert_gossip(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        mut arrivals: impl Iterator<Item = (ValidatorIndex, Now)>,
+    ) {
+        self.visit_prefetched(transactions, |mempool, transaction| {
+            let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
+            mempool.release_unverified(&transaction.get_id());
+            _ = mempool.insert_transaction(transaction, origin, arrived_at);
+        });
+    }
+
+    fn visit_prefetched(
+        &mut self,
+        transactions: Vec<VerifiedTransaction>,
+        mut visit: impl FnMut(&mut Self, VerifiedTransaction),
+    ) {
+        let mut remaining = transactions.into_iter();
         while let Some(chunk) = remaining.as_slice().chunks(PREFETCH_COUNT).next() {
             self.prefetch_nonces(chunk);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
-            let chunk = remaining.by_ref().take(PREFETCH_COUNT);
-            results.extend(chunk.map(|item| self.insert_transaction(item, origin, now)));
+            remaining.by_ref().take(PREFETCH_COUNT).for_each(|item| visit(self, item));
         }
-        results
     }
 
     /// Returns those of `transactions` for which [`Self::needs_verification`] holds, and calls
     /// [`Self::release_unverified`] for the others.
     pub fn filter_unverified(&mut self, mut transactions: Vec<Transaction>) -> Vec<Transaction> {
-        let mut verdicts = Vec::with_capacity(transactions.len());
-        for chunk in transactions.chunks(PREFETCH_COUNT) {
-            self.prefetch_nonces(chunk);
-            chunk.iter().for_each(|item| self.nonce_index.prefetch_key(item.get_nonce_key()));
-            verdicts.extend(chunk.iter().map(|item| self.needs_verification(item)));
+        let mut kept_count = 0;
+        for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
+            let end = transactions.len().min(start + PREFETCH_COUNT);
+            self.prefetch_nonces(&transactions[start..end]);
+            transactions[start..end]
+                .iter()
+                .for_each(|item| self.nonce_index.prefetch_key(item.get_nonce_key()));
+            for index in start..end {
+                if self.needs_verification(&transactions[index]) {
+                    transactions.swap(kept_count, index);
+                    kept_count += 1;
+                } else {
+                    self.release_unverified(&transactions[index].get_id());
+                }
+            }
         }
-        let mut verdicts = verdicts.into_iter();
-        for transaction in transactions.extract_if(.., |_| verdicts.next() == Some(false)) {
-            self.release_unverified(&transaction.get_id());
-        }
+        transactions.truncate(kept_count);
         transactions
     }
 
