@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_types::{
     Channel, Committee, Epoch, Hash, Signature, SignatureCheck, SignatureDomain, SigningKey, Transaction,
-    ValidatorIndex, build_signed_bytes, hash_value,
+    ValidatorIndex, build_signed_bytes, hash_fragment, hash_parts,
 };
 
 /// Limit on [`Batch::get_size`]. A larger batch is ignored.
@@ -85,8 +85,9 @@ impl Batch {
     }
 
     fn compute_hash(&self) -> Hash {
-        let ids: Vec<_> = self.transactions.iter().map(Transaction::get_id).collect();
-        hash_value("gossip-batch", &(self.previous_digest, ids))
+        let ids_hash = hash_fragment(self.transactions.iter().map(Transaction::get_id));
+        let previous_digest = self.previous_digest.map(Digest::to_le_bytes);
+        hash_parts(&[b"gossip-batch", &ids_hash.0, previous_digest.as_slice().as_flattened()])
     }
 
     pub(crate) fn compute_digest(&self) -> Digest {

@@ -41,16 +41,22 @@ struct HeldBatch {
 
 /// The newest digest is first.
 #[derive(Default)]
-pub(crate) struct RecentDigests(VecDeque<Digest>);
+pub(crate) struct RecentDigests {
+    digests: VecDeque<Digest>,
+    /// The low bits of each digest. The search for a new digest reads only these, a quarter of the cache lines.
+    tags: VecDeque<u16>,
+}
 
 impl RecentDigests {
     pub(crate) fn contains_digest(&self, digest: Digest) -> bool {
-        self.0.contains(&digest)
+        self.tags.contains(&(digest as u16)) && self.digests.contains(&digest)
     }
 
     pub(crate) fn add_digest(&mut self, digest: Digest) {
-        self.0.truncate(MAX_RECENT_COUNT - 1);
-        self.0.push_front(digest);
+        self.digests.truncate(MAX_RECENT_COUNT - 1);
+        self.digests.push_front(digest);
+        self.tags.truncate(MAX_RECENT_COUNT - 1);
+        self.tags.push_front(digest as u16);
     }
 }
 
