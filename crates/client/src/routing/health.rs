@@ -10,6 +10,8 @@ use crate::ClientError;
 const SUSPENSION: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 /// A node that drops submissions passes every probe, and each new trial costs a resend timeout.
 const DROP_SUSPENSION: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_secs(3600));
+/// A node on a contended host lags again and again, and the standby serves as well meanwhile.
+const LAG_SUSPENSION: Backoff = Backoff::new(Duration::from_secs(8), Duration::from_secs(128));
 
 /// Why an endpoint is suspended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +20,8 @@ pub enum Fault {
     Disconnected,
     /// The node is unreachable, does not answer, or is slower than another endpoint.
     Unresponsive,
+    /// The node works, but shows its blocks later than another node of its region.
+    Lagging,
     /// The node says that it has stalled or is behind.
     Stalled,
     /// An answer failed verification.
@@ -114,6 +118,7 @@ pub(super) struct Health {
     pub suspension: Option<Suspension>,
     penalty: Penalty,
     drop_penalty: Penalty,
+    lag_penalty: Penalty,
 }
 
 impl Health {
@@ -128,6 +133,7 @@ impl Health {
             suspension: None,
             penalty: Penalty::new(SUSPENSION),
             drop_penalty: Penalty::new(DROP_SUSPENSION),
+            lag_penalty: Penalty::new(LAG_SUSPENSION),
         }
     }
 
@@ -146,6 +152,8 @@ impl Health {
             .is_none();
         if fault == Fault::Dropping {
             self.drop_penalty.start_period(now);
+        } else if fault == Fault::Lagging {
+            self.lag_penalty.start_period(now);
         } else if was_available {
             self.penalty.start_period(now);
         }
@@ -153,7 +161,20 @@ impl Health {
     }
 
     pub fn is_penalized(&self, now: MonotonicTime) -> bool {
-        self.penalty.is_running(now) || self.drop_penalty.is_running(now)
+        [self.penalty, self.drop_penalty, self.lag_penalty].iter().any(|penalty| penalty.is_running(now))
+    }
+
+    pub fn is_suspended_for_lag(&self) -> bool {
+        self.suspension.is_some_and(|suspension| suspension.fault == Fault::Lagging)
+    }
+
+    pub fn shares_region(&self, other: &Self) -> bool {
+        matches!(self.region, Region::Known(_)) && self.region == other.region
+    }
+
+    /// Returns for how long the probe in flight is unanswered, or zero without one.
+    pub fn get_probe_duration(&self, now: MonotonicTime) -> Duration {
+        now - self.probed_at.filter(|_| self.is_probing).unwrap_or(now)
     }
 
     /// Returns whether to send a probe, of which one is in flight at most.
@@ -172,7 +193,8 @@ impl Health {
         self.suspension.take_if(|suspension| {
             suspension.has_recovered = probed_height >= suspension.required_height;
             suspension.required_height = suspension.required_height.max(best_height);
-            suspension.has_recovered && !is_penalized
+            let is_lagging = suspension.fault == Fault::Lagging && probed_height + 1 < best_height;
+            suspension.has_recovered && !is_penalized && !is_lagging
         });
     }
 }

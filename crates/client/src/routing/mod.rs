@@ -8,6 +8,7 @@
 //! and streams.
 
 mod health;
+mod lag;
 mod outbox;
 mod overdue;
 mod routes;

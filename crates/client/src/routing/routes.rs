@@ -5,11 +5,13 @@
 //! client causes a failover.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jonquil_types::{Backoff, Height, MonotonicTime};
 
 use super::health::{AnsweredProbe, Fault, Health, Penalty, Region};
+use super::lag::{COMPARISON_INTERVAL, LagDetector};
 use super::{Action, EndpointIndex, RouteId, TICK_INTERVAL};
 use crate::ClientError;
 use crate::config::REFERENCE_BLOCK_INTERVAL;
@@ -23,6 +25,10 @@ const OVERLOAD_PERIOD: Backoff = Backoff::new(Duration::from_millis(500), Durati
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A route is monitored for this long after its last wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The `wait_count` at which a route leaves a lagging endpoint. A larger load would slow the successor too.
+const BUSY_WAIT_COUNTS: RangeInclusive<usize> = 4..=4096;
+/// A route that has left this many preferred endpoints for their lag stays, because the lag is then not theirs alone.
+const MAX_LAGGING_COUNT: usize = 3;
 
 struct Route {
     order: Vec<EndpointIndex>,
@@ -34,6 +40,7 @@ struct Route {
     idle_at: MonotonicTime,
     /// A height that the active endpoint lacks, and when another endpoint showed it.
     missing_height: Option<(Height, MonotonicTime)>,
+    lag_detector: LagDetector,
     liveness_timeout: Penalty,
     overload: Penalty,
 }
@@ -41,6 +48,8 @@ struct Route {
 /// The suitability of an endpoint as the successor of the active one, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
+    /// It is current, and in the region of an active endpoint that only lags.
+    AheadLocally,
     /// It has answered since the active endpoint came under suspicion, with a higher block.
     Ahead,
     /// The same, with the same block.
@@ -59,6 +68,7 @@ pub(super) struct Routes {
     route_ids: BTreeMap<Vec<EndpointIndex>, RouteId>,
     endpoints: Vec<Health>,
     best_height: Height,
+    block_interval: Duration,
     /// Time without a new height after which the active endpoint is probed.
     probe_delay: Duration,
     faults: VecDeque<(EndpointIndex, Fault)>,
@@ -72,6 +82,7 @@ impl Routes {
             route_ids: BTreeMap::new(),
             endpoints: vec![Health::new(); endpoint_count],
             best_height: Height(0),
+            block_interval,
             probe_delay: block_interval.max(REFERENCE_BLOCK_INTERVAL),
             faults: VecDeque::new(),
             activations: VecDeque::new(),
@@ -88,6 +99,7 @@ impl Routes {
                 waiting_since: MonotonicTime(0),
                 idle_at: MonotonicTime(0),
                 missing_height: None,
+                lag_detector: LagDetector::default(),
                 liveness_timeout: Penalty::new(LIVENESS_TIMEOUT),
                 overload: Penalty::new(OVERLOAD_PERIOD),
             });
@@ -179,6 +191,9 @@ impl Routes {
                 _ => Rank::Suspended,
             };
         }
+        if active.is_suspended_for_lag() && self.is_ahead_locally(route, health) {
+            return Rank::AheadLocally;
+        }
         let quiet_start = self.get_quiet_start(route);
         let suspected_at =
             route.missing_height.map_or(quiet_start, |(_, time)| time.min(quiet_start)) + self.probe_delay;
@@ -190,6 +205,12 @@ impl Routes {
             true => Rank::Doubtful,
             false => Rank::Untested,
         }
+    }
+
+    /// Whether `health` is of a current node in the region of the active endpoint, with the height that the latter lacks.
+    fn is_ahead_locally(&self, route: &Route, health: &Health) -> bool {
+        route.missing_height.is_some_and(|(height, _)| health.height >= height.max(self.best_height - 1))
+            && health.shares_region(&self.endpoints[route.active])
     }
 
     /// Whether an endpoint of `route` has answered a probe that is not older than the latest of `health`.
@@ -308,6 +329,7 @@ impl Routes {
             is_any_in_use |= is_in_use;
             if is_in_use && route.order.len() > 1 {
                 self.judge_active_endpoint(id, now);
+                self.check_lag(id, now, actions);
                 self.start_probes(id, now, actions);
             }
         }
@@ -324,7 +346,7 @@ impl Routes {
             });
         self.routes[id.0].missing_height = missing_height;
         let timeout = self.routes[id.0].liveness_timeout.update_length(now);
-        let probe_duration = now - active.probed_at.filter(|_| active.is_probing).unwrap_or(now);
+        let probe_duration = active.get_probe_duration(now);
         // After a pause of the client both answers are in their sockets, so the second gets one more tick.
         let is_faster = |probe: AnsweredProbe| {
             Some(probe.sent_at) >= active.probed_at
@@ -338,6 +360,37 @@ impl Routes {
         if (is_slow || is_behind) && self.is_available(index) {
             self.routes[id.0].liveness_timeout.start_period(now);
             self.record_fault(index, Fault::Unresponsive, now);
+        }
+    }
+
+    /// Compares the active endpoint of a busy route with the others of its region, and suspends it if it lags.
+    fn check_lag<C>(&mut self, id: RouteId, now: MonotonicTime, actions: &mut VecDeque<Action<C>>) {
+        let (route, index) = (&self.routes[id.0], self.get_active(id));
+        let preferred = route.order.iter().take_while(|&&other| other != index);
+        let may_leave = BUSY_WAIT_COUNTS.contains(&route.wait_count)
+            && self.is_available(index)
+            && !self.is_overloaded(id, now)
+            && preferred.filter(|&&other| self.endpoints[other].is_suspended_for_lag()).count()
+                < MAX_LAGGING_COUNT;
+        // `start_probes` covers a longer gap, with fewer probes.
+        let is_advancing = now - self.get_quiet_start(route) < self.probe_delay * 3 / 2;
+        let (route, height) = (&mut self.routes[id.0], self.endpoints[index].height);
+        let needs_standby =
+            route.lag_detector.handle_tick(height, route.missing_height, self.block_interval, now);
+        if !may_leave {
+            return;
+        }
+        let route = &self.routes[id.0];
+        let successor = (self.iter_alternatives(id, index).map(|other| &self.endpoints[other]))
+            .find(|other| self.is_ahead_locally(route, other));
+        if successor.is_some_and(|other| route.lag_detector.is_lagging(&self.endpoints[index], other, now)) {
+            return self.record_fault(index, Fault::Lagging, now);
+        }
+        let standby = self.iter_alternatives(id, index).next().filter(|_| needs_standby && is_advancing);
+        for probed in standby.into_iter().chain(route.lag_detector.needs_probes().then_some(index)) {
+            if self.endpoints[probed].start_probe(COMPARISON_INTERVAL, now) {
+                actions.push_back(Action::Probe(probed));
+            }
         }
     }
 
@@ -379,8 +432,7 @@ impl Routes {
     ) -> [Option<EndpointIndex>; 2] {
         let active = self.get_active(id);
         let is_known = |index: EndpointIndex| matches!(self.endpoints[index].region, Region::Known(_));
-        let is_local =
-            |index| is_known(index) && self.endpoints[index].region == self.endpoints[active].region;
+        let is_local = |index: EndpointIndex| self.endpoints[index].shares_region(&self.endpoints[active]);
         let candidate = self.iter_alternatives(id, active).find(|&index| !is_local(index));
         let standbys =
             [self.iter_alternatives(id, active).next(), candidate.filter(|&index| is_known(index))];

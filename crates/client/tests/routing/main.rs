@@ -93,6 +93,42 @@ fn preferred_endpoint_is_used_again_after_it_recovers() {
 }
 
 #[test]
+fn lagging_node_is_left_quickly_and_retried_rarely() {
+    for (offset, lag) in (0..8).flat_map(|index| [200, 400, 1400].map(|lag| (index * 107, lag))) {
+        let mut network = start_network(3000 + offset);
+        let first_late_block_at = network.next_block_at;
+        for behavior in [Behavior::Lagging(lag), Behavior::Healthy].repeat(2) {
+            network.behaviors[0] = behavior;
+            network.run_load(1500, 1);
+        }
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= 750);
+        assert!(matches!(network.activations[..], [(time, 1)] if time <= first_late_block_at + 600));
+    }
+}
+
+#[test]
+fn lag_of_all_nodes_causes_no_failover() {
+    let mut network = start_network(3000);
+    network.behaviors.fill(Behavior::Lagging(400));
+    network.run_load(10_000, 1);
+    assert_eq!(finish_run(&mut network, 0).sends_per_transaction, 1.0);
+    assert_eq!(network.activations, []);
+}
+
+#[test]
+fn lag_that_follows_the_load_moves_it_three_times() {
+    let mut network = start_network(3000);
+    for _ in 0..50 {
+        network.behaviors.fill(Behavior::Healthy);
+        network.behaviors[network.activations.last().map_or(0, |it| it.1)] = Behavior::Lagging(300);
+        network.run_load(100, 1);
+    }
+    assert_eq!(network.activations.len(), 3);
+    assert_eq!(finish_run(&mut network, 0).refused_count, 0);
+}
+
+#[test]
 fn slow_chain_causes_no_failover_and_almost_no_resend() {
     for (commit_gap, commit_delay) in [(0, 6000), (6000, 350)] {
         let mut network = start_network(3000);

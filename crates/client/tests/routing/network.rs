@@ -31,6 +31,8 @@ pub enum Behavior {
     Refusing,
     /// Delays all that it sends by this time.
     Slow(u64),
+    /// Answers at once, but executes each block this much later.
+    Lagging(u64),
 }
 
 pub struct Record {
@@ -47,6 +49,7 @@ pub struct Record {
 enum Message {
     Request(Action<()>),
     Response(Event<()>),
+    Executed { endpoint: usize, height: Height, confirmations: Vec<(TransactionId, ())> },
 }
 
 pub struct Network {
@@ -115,6 +118,9 @@ impl Network {
                 match message {
                     Message::Request(action) => self.answer_request(action),
                     Message::Response(event) => self.router.handle_event(event, self.get_now()),
+                    Message::Executed { endpoint, height, confirmations } => {
+                        self.publish_block(endpoint, height, confirmations)
+                    }
                 }
             }
             let now = self.get_now().monotonic;
@@ -164,16 +170,21 @@ impl Network {
             self.reordered_count += usize::from(previous > Some(record.sequence));
         }
         for (endpoint, confirmations) in batches.into_iter().enumerate() {
-            let behavior = self.behaviors[endpoint];
-            if !matches!(behavior, Behavior::Frozen | Behavior::Partitioned | Behavior::Stalled) {
-                self.node_heights[endpoint] = self.height;
-                if !confirmations.is_empty() && behavior != Behavior::Withholding {
-                    self.send_response(
-                        endpoint,
-                        Event::Certified { endpoint, height: self.height, confirmations },
-                    );
+            match self.behaviors[endpoint] {
+                Behavior::Frozen | Behavior::Partitioned | Behavior::Stalled => {}
+                Behavior::Lagging(lag) => {
+                    let message = Message::Executed { endpoint, height: self.height, confirmations };
+                    self.messages.entry(self.time + lag).or_default().push(message);
                 }
+                _ => self.publish_block(endpoint, self.height, confirmations),
             }
+        }
+    }
+
+    fn publish_block(&mut self, endpoint: usize, height: Height, confirmations: Vec<(TransactionId, ())>) {
+        self.node_heights[endpoint] = self.node_heights[endpoint].max(height);
+        if !confirmations.is_empty() && self.behaviors[endpoint] != Behavior::Withholding {
+            self.send_response(endpoint, Event::Certified { endpoint, height, confirmations });
         }
     }
 
