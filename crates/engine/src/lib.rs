@@ -38,4 +38,5 @@ pub use interface::*;
 pub use message::*;
 pub use peer_table::{MeshPeer, PeerTable};
 pub use quarantine::Misbehavior;
+pub use sync::MAX_PENDING_SYNC_REQUESTS;
 pub use verifier::*;

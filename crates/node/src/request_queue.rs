@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use jonquil_engine::SyncRequest;
+use jonquil_engine::{MAX_PENDING_SYNC_REQUESTS, SyncRequest};
 use jonquil_types::ValidatorIndex;
 
 /// Twice what an honest peer has outstanding. Beyond it the peer's oldest request is dropped.
-const MAX_REQUESTS_PER_PEER: usize = 32;
+const MAX_REQUESTS_PER_PEER: usize = 2 * MAX_PENDING_SYNC_REQUESTS;
 
 #[derive(Default)]
 pub(crate) struct RequestQueue {

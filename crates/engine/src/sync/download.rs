@@ -15,6 +15,8 @@ pub(crate) const REDUNDANT_SERVING_LIMIT: RateLimit =
     RateLimit { interval: Duration::from_secs(4), burst: 1 };
 /// Below `SERVING_LIMIT`, so that an honest requester is never dropped.
 const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(5), burst: 64 };
+/// Requests that await one peer's answer at once. A server queues twice as many.
+pub const MAX_PENDING_SYNC_REQUESTS: usize = 16;
 /// A request then goes to another peer. A late answer is still accepted.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A peer that lacks an item is usually about to have it.
@@ -95,14 +97,17 @@ impl Downloader {
                 && source.blocked_until <= now
                 && source.limiter.has_capacity(REQUESTING_LIMIT, now)
         };
+        let count_pending =
+            |index| self.pending.iter().filter(|pending| pending.peer.to_usize() == index).count();
         let estimate_wait = |index: &usize| {
-            let queued_count =
-                self.pending.iter().filter(|pending| pending.peer.to_usize() == *index).count();
             let source = &self.sources[*index];
             // The oldest penalty wins a tie, so that repeated attempts reach every peer.
-            (source.get_latency(now) * (queued_count as u32 + 1), source.penalized_at)
+            (source.get_latency(now) * (count_pending(*index) as u32 + 1), source.penalized_at)
         };
         let index = indexes.filter(is_available).min_by_key(estimate_wait)?;
+        if count_pending(index) == MAX_PENDING_SYNC_REQUESTS {
+            return None;
+        }
         self.sources[index].limiter.try_acquire(REQUESTING_LIMIT, now);
         let peer = ValidatorIndex(index as u16);
         self.pending.push(PendingRequest { request, peer, sent_at: now });
@@ -167,6 +172,16 @@ mod tests {
     use jonquil_types::Height;
 
     use super::*;
+
+    #[test]
+    fn fastest_peer_gets_no_more_requests_than_it_queues() {
+        let mut downloader = Downloader::new(4, &[ValidatorIndex(1)], ValidatorIndex(0));
+        let assign_block = |height| {
+            downloader.assign_request(SyncRequest::Block(Height(height)), &[true; 4], MonotonicTime(0))
+        };
+        let peers = Vec::from_iter((1..=54).filter_map(assign_block));
+        assert_eq!(peers, [ValidatorIndex(1); MAX_PENDING_SYNC_REQUESTS]);
+    }
 
     /// A manifest with a false chunk count makes the chunks of every honest peer invalid.
     #[test]

@@ -12,6 +12,7 @@ use jonquil_types::{CertifiedBlock, Hash, Height, NodePhase, ValidatorIndex};
 use self::blocks::BlockSync;
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::is_far_behind;
+pub use self::download::MAX_PENDING_SYNC_REQUESTS;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use self::handshake::Handshake;
 use self::snapshot::SnapshotSync;
