@@ -1,0 +1,60 @@
+# The pool's CPU time per gossiped transaction
+
+## Problem
+
+With 100 two-core validators at 20,000 transactions per second, the machines were short of CPU, and the engine
+thread took 0.16 cores: 8 µs per transaction. Its profile was flat: no function of the pool exceeded 0.5% of the
+process, and together they were about a third of the thread. The kernel (context switches and interrupts) was at
+least another fifth. The aim was to halve the thread. That was missed, and the pool alone cannot achieve it.
+
+## Measurement
+
+`cargo bench -p jonquil-mempool --bench life_cycle` makes the engine's calls for a validator that does not propose:
+batches of 6 from 100 origins, blocks of 1,200, five undecided ancestors, 720,000 committed nonces, and caches that
+are evicted before each stage.
+
+The table has the medians of 3 to 6 runs, in nanoseconds per transaction, without link-time optimization. The
+versions ran side by side on an overloaded machine, and runs of one version differ by up to 25%, so only the two bold
+gains are clear of the noise. Each row compares a change with its predecessor.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| `CheckedBlock` carries the work, so validation decodes a payload once | check | 459 | 387 |
+| **Account queues and priorities are built on demand** | insert + remove | 2,089 | 1,161 |
+| **Held gossip is filtered again only after a commit** (assumed for a quarter of the batches) | start_job | 368 | 166 |
+| One hash of a nonce serves all ancestors | check | 353 | 360 |
+| The expiry index is built on demand | insert + remove | 1,182 | 1,087 |
+| One insertion pass per signature job, and no vector of verdicts | insert | 843 | 760 |
+| All | total | 3,712 | 2,446 |
+
+Not measured, because the benchmark has no selection and no gossip layer: selection no longer decodes the
+transactions of undecided ancestors, the hash of a batch allocates nothing, and the search for a new batch digest
+reads 512 bytes of tags instead of 2 KiB of digests.
+
+## Building the queues on demand
+
+A validator proposes one block in 100, and only selection reads the account queues, the lanes and the priority. An
+arrival now enters only the two indexes and a `DeferredList`. It moves to its queue and the expiry index when:
+
+- the validator selects, or is an upcoming proposer (512 per event, so that the selection is not delayed);
+- the pool is so full that one account could exceed its share, which needs the exact weights;
+- the committed time reaches a lower bound on the expiry of the deferred entries;
+- a later arrival finds it 1 s old, or 32,768 positions back.
+
+Admission and expiry decide as before. One thing differs: the commit of a deferred transaction does not use up its
+account's turn, so accounts with only such transactions are served in the order of their oldest pending one. That
+matters only if more accounts wait than a block holds, and the age limit confines it to the first second of a backlog.
+
+Skipping the queues only for the transactions of undecided blocks was rejected without a trial: gossip normally
+arrives before its block, so the work would already be done.
+
+## What failed or was not tried
+
+- Prefetching a whole gossip message or job into the second-level cache, ahead of the existing passes: hold went
+  from 473 to 529 and insert from 853 to 822. It was dropped. The guess was that batches of five overlap too few
+  misses, but the samples are on the prefetch instructions for the replay set themselves, which suggests that
+  page-table walks are the limit.
+- The replay set (about 25 MB) is still accessed four times per transaction, at roughly 100 ns each. If unverified
+  transactions were in the nonce index, so that a commit removed them, insertion could skip its lookup.
+- A table of payload layouts would compute the cost without Borsh, but it would state the encoding twice, in a rule
+  of block validity. Two of the four decodings per transaction remain.
