@@ -19,17 +19,24 @@ const MAX_QUEUED_COUNT: usize = 65_536;
 const MAX_WINDOW_COUNT: usize = 8192;
 /// While a call is unanswered for longer, the window is one full call.
 const MAX_ANSWER_DELAY: Duration = Duration::from_millis(300);
+/// `Outbox::priority` may exceed the window by this count, and takes no cancel while it is this long.
+const MAX_PRIORITY_COUNT: usize = 2048;
+/// The longest wait for an endpoint that lacks capacity. A longer backlog would only delay its refusals.
+const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(150);
+/// An endpoint counts as saturated for this long after it has refused a transaction for lack of capacity.
+const SATURATION_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Outbox {
     endpoint_name: String,
-    /// Attempts that have waited too long but must not be refused. They precede all of `queue`.
-    retained: VecDeque<Attempt>,
+    /// Attempts that must not be refused: resends that have waited too long, and cancels. They precede all of `queue`.
+    priority: VecDeque<Attempt>,
     queue: VecDeque<(MonotonicTime, Attempt)>,
     /// The time and the transaction count of each unanswered call.
     calls: BTreeMap<CallId, (MonotonicTime, usize)>,
     unanswered_count: usize,
     next_send_at: MonotonicTime,
+    saturated_until: MonotonicTime,
     /// Limits the window to one transaction until the next answer.
     is_on_trial: bool,
 }
@@ -44,7 +51,7 @@ impl Outbox {
     }
 
     fn get_length(&self) -> usize {
-        self.retained.len() + self.queue.len()
+        self.priority.len() + self.queue.len()
     }
 
     pub fn build_overflow_error(&self) -> ClientError {
@@ -59,8 +66,21 @@ impl Outbox {
         self.queue.push_back((now, attempt));
     }
 
+    /// Whether an attempt would wait in `queue`, and `priority` has room for it.
+    pub fn can_prioritize(&self, now: MonotonicTime) -> bool {
+        self.get_length() >= self.get_free_count(now) && self.priority.len() < MAX_PRIORITY_COUNT
+    }
+
+    pub fn push_priority_attempt(&mut self, attempt: Attempt) {
+        self.priority.push_back(attempt);
+    }
+
+    pub fn record_saturation(&mut self, now: MonotonicTime) {
+        self.saturated_until = now + SATURATION_PERIOD;
+    }
+
     pub fn pop_attempt(&mut self) -> Option<Attempt> {
-        self.retained.pop_front().or_else(|| Some(self.queue.pop_front()?.1))
+        self.priority.pop_front().or_else(|| Some(self.queue.pop_front()?.1))
     }
 
     /// Returns the earliest time of the next call, or `None` if nothing is queued.
@@ -70,6 +90,14 @@ impl Outbox {
 
     /// Returns how many transactions the next call may have.
     pub fn get_call_limit(&self, now: MonotonicTime) -> usize {
+        let priority_window_count = if self.is_on_trial { 1 } else { MAX_WINDOW_COUNT + MAX_PRIORITY_COUNT };
+        let priority_count =
+            priority_window_count.saturating_sub(self.unanswered_count).min(self.priority.len());
+        self.get_free_count(now).max(priority_count).min(MAX_SUBMISSION_COUNT)
+    }
+
+    /// Returns what is left of the window for `queue`.
+    fn get_free_count(&self, now: MonotonicTime) -> usize {
         let is_late =
             self.calls.values().next().is_some_and(|(sent_at, _)| now - *sent_at > MAX_ANSWER_DELAY);
         let window_count = match (self.is_on_trial, is_late) {
@@ -77,19 +105,22 @@ impl Outbox {
             (false, true) => MAX_SUBMISSION_COUNT,
             (false, false) => MAX_WINDOW_COUNT,
         };
-        window_count.saturating_sub(self.unanswered_count).min(MAX_SUBMISSION_COUNT)
+        window_count.saturating_sub(self.unanswered_count)
     }
 
-    /// Removes the attempts that were queued before `time`, except those for which `must_retain` is true.
+    /// Removes the attempts that have waited too long, at most `max_timeout`, except those for which `must_retain` is true.
     pub fn shed_attempts(
         &mut self,
-        time: MonotonicTime,
+        max_timeout: Duration,
         must_retain: impl Fn(Attempt) -> bool,
+        now: MonotonicTime,
     ) -> Vec<Attempt> {
+        let is_saturated = now < self.saturated_until;
+        let time = now - if is_saturated { max_timeout.min(SATURATED_QUEUE_TIMEOUT) } else { max_timeout };
         let stale_count = self.queue.partition_point(|(queued_at, _)| *queued_at < time);
         let stale = self.queue.drain(..stale_count).map(|(_, attempt)| attempt);
         let (retained, shed): (Vec<_>, _) = stale.partition(|attempt| must_retain(*attempt));
-        self.retained.extend(retained);
+        self.priority.extend(retained);
         shed
     }
 

@@ -179,6 +179,47 @@ fn node_that_cannot_keep_up_gets_no_more_than_the_window() {
 }
 
 #[test]
+fn cancel_of_a_light_signer_passes_a_backlog_of_cancels() {
+    let mut network = Network::new();
+    network.behaviors.fill(Behavior::Slow(400));
+    network.is_cancel = |sequence| sequence % 2 == 0 || sequence % 100 == 1;
+    network.run_load(2000, 100);
+    assert!(finish_run(&mut network, 0).max_latency <= 1500);
+    for record in network.records.values().filter(|record| record.sequence % 100 == 1) {
+        assert!(matches!(record.resolution, Some((Resolution::Confirmed(()), ..=950))));
+    }
+}
+
+#[test]
+fn cancel_of_a_light_signer_tries_another_node_in_an_overload() {
+    let mut network = start_network(3000);
+    (network.capacity, network.is_cancel) = (2, |sequence| sequence % 100 == 1);
+    network.behaviors[0] = Behavior::Refusing;
+    network.run_load(3000, 10);
+    assert!(finish_run(&mut network, 0).refused_count > 20_000);
+    assert!(network.records.values().all(|record| record.sequence % 100 != 1 || record.height.is_some()));
+}
+
+#[test]
+fn backlog_for_a_saturated_node_is_refused_early_and_ends_with_the_surge() {
+    let mut network = start_network(1000);
+    network.behaviors.fill(Behavior::Slow(250));
+    network.capacity = 2;
+    network.run_load(4000, 50);
+    network.run_load(2000, 1);
+    finish_run(&mut network, 0);
+    for record in network.records.values() {
+        if let Some((Resolution::Refused(_), latency)) = record.resolution {
+            let submitted_at = record.submitted_at;
+            assert!(
+                latency <= 1000 && submitted_at <= 5500,
+                "latency {latency}, submitted_at {submitted_at}"
+            );
+        }
+    }
+}
+
+#[test]
 fn equal_inputs_give_equal_decisions() {
     let run_failover = || {
         let mut network = start_network(1000);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jonquil_client::routing::{Action, Event, Reply, Resolution, RouteId, Router};
 use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{
     Height, MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction, TransactionId,
 };
@@ -37,7 +38,7 @@ pub enum Behavior {
 
 pub struct Record {
     signer: PublicKey,
-    sequence: u64,
+    pub sequence: u64,
     pub submitted_at: u64,
     gossiped_at: Option<u64>,
     subscribers: Vec<usize>,
@@ -62,6 +63,8 @@ pub struct Network {
     pub next_block_at: u64,
     /// New transactions that the nodes together admit per millisecond.
     pub capacity: usize,
+    /// Whether the transaction with this sequence is a cancel. A healthy node admits it without credit.
+    pub is_cancel: fn(u64) -> bool,
     admission_credit: usize,
     height: Height,
     node_heights: Vec<Height>,
@@ -91,6 +94,7 @@ impl Network {
             commit_delay: 350,
             next_block_at: 0,
             capacity: 1_000_000,
+            is_cancel: |_| false,
             admission_credit: 0,
             height: Height(0),
             node_heights: vec![Height(0); order.len()],
@@ -142,8 +146,10 @@ impl Network {
         signer.0[..8]
             .copy_from_slice(&(if sequence % 2 == 0 { sequence % 3 } else { sequence }).to_le_bytes());
         let window = build_default_window(now.wall);
+        let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 });
+        let payload = if (self.is_cancel)(sequence) { cancel.to_bytes() } else { Vec::new() };
         let transaction =
-            Transaction::sign_externally(signer, sequence, window, &[], |_| Signature([0; 64])).unwrap();
+            Transaction::sign_externally(signer, sequence, window, &payload, |_| Signature([0; 64])).unwrap();
         let record = Record {
             signer,
             sequence,
@@ -247,6 +253,7 @@ impl Network {
         let build_refusal =
             |kind: ErrorKind| Err(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") });
         let record = self.records.get_mut(&id).unwrap();
+        let cost = usize::from(!(self.is_cancel)(record.sequence));
         let was_pending = record.gossiped_at.is_some();
         match (self.behaviors[endpoint], record.height) {
             (Behavior::Stalled, _) => return build_refusal(ErrorKind::ChainStalled),
@@ -256,9 +263,9 @@ impl Network {
             }
             (_, Some(height)) => return Ok(Reply::Confirmed(height, ())),
             _ if was_pending => {}
-            _ if self.admission_credit == 0 => return build_refusal(ErrorKind::RateLimited),
+            _ if self.admission_credit < cost => return build_refusal(ErrorKind::RateLimited),
             _ => {
-                (record.gossiped_at, self.admission_credit) = (Some(self.time), self.admission_credit - 1);
+                (record.gossiped_at, self.admission_credit) = (Some(self.time), self.admission_credit - cost);
                 self.pool.push(id);
             }
         }

@@ -60,7 +60,10 @@ impl SubmissionQueue {
             return submissions;
         }
         let mut lanes: [VecDeque<AccountQueue>; 2] = Default::default();
-        for queue in group_by_account(submissions) {
+        let mut queues = group_by_account(submissions);
+        // The credit of one commit may not give every account a turn, and a single cancel must not lose it to a flood.
+        queues.sort_by_key(|queue| queue.high_count);
+        for queue in queues {
             lanes[usize::from(queue.high_count == 0)].push_back(queue);
         }
         let (mut taken, mut taken_work) = (Vec::new(), 0);

@@ -12,6 +12,8 @@ use crate::{Action, Refusal, TransactionSource};
 
 /// The longest wait for credit. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
+/// In a saturated queue, a commit refuses a `High` submission that has waited this long. It delays its whole call.
+const SATURATED_HIGH_TIMEOUT: Duration = Duration::from_millis(100);
 /// A call that finds this many undecided transactions is refused. The queue alone holds fewer, so signature
 /// or fee checks are then behind.
 const MAX_UNDECIDED_COUNT: usize = 65_536;
@@ -90,9 +92,12 @@ impl Ingress {
         // A queue that has not drained within its timeout absorbs no burst, and only adds latency.
         let sheds_load = has_committed && self.is_saturated;
         let tickets = self.queue.remove_submissions(|submission| {
-            conditions.refusal.is_some()
-                || now - submission.arrived_at >= QUEUE_TIMEOUT
-                || sheds_load && submission.priority == Priority::Normal
+            let timeout = match submission.priority {
+                _ if !sheds_load => QUEUE_TIMEOUT,
+                Priority::High => SATURATED_HIGH_TIMEOUT,
+                Priority::Normal => Duration::ZERO,
+            };
+            conditions.refusal.is_some() || now - submission.arrived_at >= timeout
         });
         for ticket in tickets {
             self.is_saturated = conditions.refusal.is_none();

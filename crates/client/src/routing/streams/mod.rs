@@ -22,6 +22,8 @@ use crate::{ClientConfig, ClientError};
 const RETURN_DELAY: Duration = Duration::from_secs(2);
 /// Until a stream resends a transaction that may be pending, after no endpoint has accepted it.
 const RESUME_DELAY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
+/// The cancels and post-only orders of a longer stream get no priority, which they would use up.
+const MAX_LIGHT_STREAM_LENGTH: usize = 32;
 
 type StreamKey = (RouteId, Address);
 
@@ -39,6 +41,9 @@ struct Entry {
     sequence: u64,
     attempt_number: u64,
     state: State,
+    /// The current attempt is unsent, and was queued without priority.
+    is_queued: bool,
+    submitted_at: MonotonicTime,
     expires_at: MonotonicTime,
     /// No copy is sent before the window has started, or soon after the previous copy of this attempt.
     valid_at: MonotonicTime,
@@ -138,6 +143,10 @@ impl Stream {
             resume_delay: RESUME_DELAY,
         }
     }
+
+    fn grants_priority(&self, entry: &Entry) -> bool {
+        self.ids.len() <= MAX_LIGHT_STREAM_LENGTH && entry.is_urgent()
+    }
 }
 
 impl<C> Streams<C> {
@@ -170,6 +179,8 @@ impl<C> Streams<C> {
             sequence: self.last_number,
             attempt_number: 0,
             state: State::Held,
+            is_queued: false,
+            submitted_at: now.monotonic,
             // A transaction whose window has ended is sent too, because a node answers with its confirmation.
             expires_at: now.monotonic + (window.expires_at - now.wall).max(self.config.request_timeout),
             valid_at: now.monotonic + (window.valid_from - now.wall),
@@ -212,14 +223,18 @@ impl<C> Streams<C> {
             Mode::Draining => false,
             Mode::Waiting(_) => entry.is_urgent() && routes.is_available(active),
         };
-        self.entries.insert(id, entry);
         let outbox = &self.outboxes[stream.endpoint];
-        if is_displaced || outbox.is_full() {
+        let has_priority = outbox.can_prioritize(now) && stream.grants_priority(&entry);
+        self.entries.insert(id, entry);
+        if is_displaced || outbox.is_full() && !has_priority {
             self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
         } else if must_resend {
             self.return_stream(key, routes, now);
         } else if stream.mode == Mode::Open {
             self.queue_entry(id, now);
+            if has_priority {
+                self.prioritize_stream(key, now);
+            }
         }
     }
 
@@ -319,6 +334,12 @@ impl<C> Streams<C> {
             if self.can_send(&self.entries[&id]) {
                 self.queue_entry(id, now);
             }
+        }
+        let stream = &self.streams[&key];
+        if self.outboxes[endpoint].can_prioritize(now)
+            && stream.ids.values().any(|id| stream.grants_priority(&self.entries[id]))
+        {
+            self.prioritize_stream(key, now);
         }
     }
 

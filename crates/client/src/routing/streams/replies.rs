@@ -18,6 +18,10 @@ impl Entry {
     }
 }
 
+fn is_capacity_refusal(kind: Option<ErrorKind>) -> bool {
+    matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull))
+}
+
 impl<C> Streams<C> {
     pub fn handle_replies(
         &mut self,
@@ -50,7 +54,12 @@ impl<C> Streams<C> {
                         self.move_stream(key, call.endpoint, now);
                     }
                 }
-                Reply::Failed(error) => self.handle_failure(id, is_current && !is_copy, error, routes, now),
+                Reply::Failed(error) => {
+                    if is_capacity_refusal(error.get_rpc_error().map(|it| it.kind)) {
+                        self.outboxes[call.endpoint].record_saturation(now);
+                    }
+                    self.handle_failure(id, is_current && !is_copy, error, routes, now);
+                }
             }
         }
     }
@@ -99,9 +108,12 @@ impl<C> Streams<C> {
         now: MonotonicTime,
     ) -> bool {
         let (entry, max_count) = (&self.entries[&id], self.config.max_refusal_count);
-        let (key, lacks_capacity) =
-            (entry.get_stream_key(), matches!(kind, Some(ErrorKind::RateLimited | ErrorKind::MempoolFull)));
-        if lacks_capacity && routes.is_overloaded(entry.route, now) {
+        let (key, lacks_capacity) = (entry.get_stream_key(), is_capacity_refusal(kind));
+        // Nodes serve cancels first, so one with fewer of them may accept it even in an overload.
+        let is_exempt = || {
+            now - entry.submitted_at < self.get_send_timeout() && self.streams[&key].grants_priority(entry)
+        };
+        if lacks_capacity && routes.is_overloaded(entry.route, now) && !is_exempt() {
             return false;
         }
         let has_successor = self.select_successor(key, routes).is_some();

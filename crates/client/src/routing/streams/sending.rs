@@ -1,9 +1,11 @@
 //! Takes the transactions of the streams through the outboxes into calls.
 
+use std::time::Duration;
+
 use jonquil_api::limits::MAX_SUBMISSION_BYTES;
 use jonquil_types::{Backoff, MonotonicTime, Transaction, TransactionId};
 
-use super::{Attempt, Entry, State, Streams};
+use super::{Attempt, Entry, State, StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, EndpointIndex, Resolution, RouteId, TICK_INTERVAL};
 
@@ -26,12 +28,33 @@ impl<C> Streams<C> {
         self.last_number += 1;
         stream.in_flight_count += usize::from(entry.state != State::InFlight);
         (entry.state, entry.attempt_number, entry.next_copy_at) = (State::InFlight, self.last_number, now);
+        entry.is_queued = true;
         let (endpoint, outbox) = (stream.endpoint, &mut self.outboxes[stream.endpoint]);
         let was_empty = outbox.get_send_time().is_none();
         outbox.push_attempt(Attempt { id, number: self.last_number }, now);
         if was_empty {
             self.schedule_flush(endpoint, now);
         }
+    }
+
+    /// Lets the unsent transactions of the stream `key` pass those of other signers, in their own order.
+    pub(super) fn prioritize_stream(&mut self, key: StreamKey, now: MonotonicTime) {
+        let stream = &self.streams[&key];
+        for &id in stream.ids.values() {
+            let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
+            if std::mem::take(&mut entry.is_queued) {
+                self.last_number += 1;
+                entry.attempt_number = self.last_number;
+                self.outboxes[stream.endpoint]
+                    .push_priority_attempt(Attempt { id, number: self.last_number });
+            }
+        }
+        self.schedule_flush(stream.endpoint, now);
+    }
+
+    /// Returns the longest wait in an outbox, and in an overload the longest time from a submission to a send.
+    pub(super) fn get_send_timeout(&self) -> Duration {
+        self.config.resend_timeout / 2
     }
 
     /// Returns an attempt beside the current one, if the transaction `id` is unresolved on another route than `route`.
@@ -64,7 +87,7 @@ impl<C> Streams<C> {
                 self.schedule_flush(endpoint, now + TICK_INTERVAL);
                 continue;
             }
-            let (attempts, transactions) = self.collect_batch(endpoint, limit);
+            let (attempts, transactions) = self.collect_batch(endpoint, limit, routes, now);
             if !attempts.is_empty() {
                 self.outboxes[endpoint].start_call(id, attempts.len(), self.config.coalescing_interval, now);
             }
@@ -76,15 +99,35 @@ impl<C> Streams<C> {
         None
     }
 
-    fn collect_batch(&mut self, endpoint: EndpointIndex, limit: usize) -> (Vec<Attempt>, Vec<Transaction>) {
+    fn collect_batch(
+        &mut self,
+        endpoint: EndpointIndex,
+        limit: usize,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) -> (Vec<Attempt>, Vec<Transaction>) {
         let (mut attempts, mut transactions, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let send_timeout = self.get_send_timeout();
         while attempts.len() < limit
             && byte_count < MAX_SUBMISSION_BYTES
             && let Some(attempt) = self.outboxes[endpoint].pop_attempt()
         {
-            if let Some(entry) =
+            let Some(entry) =
                 self.entries.get_mut(&attempt.id).filter(|it| it.attempt_number == attempt.number)
+            else {
+                continue;
+            };
+            let is_stale = std::mem::take(&mut entry.is_queued) && now - entry.submitted_at > send_timeout;
+            if is_stale
+                && entry.is_unaccepted()
+                && routes.is_overloaded(entry.route, now)
+                && !self.streams[&entry.get_stream_key()].grants_priority(entry)
             {
+                let error = self.outboxes[endpoint]
+                    .build_overflow_error()
+                    .select_informative(entry.refusal.take().map(|it| *it));
+                self.resolve_entry(attempt.id, Resolution::Refused(error), routes, now);
+            } else {
                 byte_count += entry.transaction.get_size();
                 attempts.push(attempt);
                 transactions.push(entry.record_send());
@@ -93,14 +136,13 @@ impl<C> Streams<C> {
         (attempts, transactions)
     }
 
-    /// Refuses what has waited for half of `resend_timeout`, except cancels and what another node may have.
+    /// Refuses what has waited too long, except what another node may have.
     fn shed_queue(&mut self, endpoint: EndpointIndex, routes: &mut Routes, now: MonotonicTime) {
+        let timeout = self.get_send_timeout();
         let (outbox, entries) = (&mut self.outboxes[endpoint], &self.entries);
-        let must_retain = |attempt: Attempt| {
-            entries.get(&attempt.id).is_some_and(|it| !it.is_unaccepted() || it.is_urgent())
-        };
+        let must_retain = |attempt: Attempt| entries.get(&attempt.id).is_some_and(|it| !it.is_unaccepted());
         let error = outbox.build_overflow_error();
-        for attempt in outbox.shed_attempts(now - self.config.resend_timeout / 2, must_retain) {
+        for attempt in outbox.shed_attempts(timeout, must_retain, now) {
             if self.find_entry(attempt).is_some() {
                 self.resolve_entry(attempt.id, Resolution::Refused(error.clone()), routes, now);
             }

@@ -103,6 +103,19 @@ fn overload_refuses_and_answers_resends_without_a_signature_check() {
     assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 2]);
 }
 
+#[test]
+fn saturated_queue_serves_a_single_cancel_first_and_refuses_a_flood_of_them_early() {
+    let (mut fixture, flood) = (Fixture::new(1), sign_payloads(0, 0..10, CANCEL_PAYLOAD));
+    fixture.submit_transactions(&flood[..2]);
+    fixture.advance_time(Duration::from_millis(600));
+    let flood_token = fixture.submit_transactions(&flood[2..]);
+    let cancel_token = fixture.submit_transactions(&sign_payloads(1, 0..1, CANCEL_PAYLOAD));
+    fixture.advance_time(Duration::from_millis(100));
+    fixture.commit_block(&flood[..1]);
+    assert_eq!(fixture.answers[&cancel_token], [Ok(Inserted::New)]);
+    assert_eq!(fixture.answers[&flood_token], [Err(Refusal::Overloaded); 8]);
+}
+
 /// On each of 40 ticks, submits `own_count` transactions and records `other_counts` as the gossip of the other
 /// origins. A transaction commits after 8 ticks, and the window holds 10 ticks of 100. Returns the number that the
 /// last 16 ticks admit, and the number of all refusals.
