@@ -79,6 +79,10 @@ impl Outbox {
         self.saturated_until = now + SATURATION_PERIOD;
     }
 
+    pub fn is_saturated(&self, now: MonotonicTime) -> bool {
+        now < self.saturated_until
+    }
+
     pub fn pop_attempt(&mut self) -> Option<Attempt> {
         self.priority.pop_front().or_else(|| Some(self.queue.pop_front()?.1))
     }
@@ -115,8 +119,8 @@ impl Outbox {
         must_retain: impl Fn(Attempt) -> bool,
         now: MonotonicTime,
     ) -> Vec<Attempt> {
-        let is_saturated = now < self.saturated_until;
-        let time = now - if is_saturated { max_timeout.min(SATURATED_QUEUE_TIMEOUT) } else { max_timeout };
+        let time =
+            now - if self.is_saturated(now) { max_timeout.min(SATURATED_QUEUE_TIMEOUT) } else { max_timeout };
         let stale_count = self.queue.partition_point(|(queued_at, _)| *queued_at < time);
         let stale = self.queue.drain(..stale_count).map(|(_, attempt)| attempt);
         let (retained, shed): (Vec<_>, _) = stale.partition(|attempt| must_retain(*attempt));

@@ -369,7 +369,7 @@ impl Routes {
         let preferred = route.order.iter().take_while(|&&other| other != index);
         let may_leave = BUSY_WAIT_COUNTS.contains(&route.wait_count)
             && self.is_available(index)
-            && !self.is_overloaded(id, now)
+            && !self.routes.iter().any(|route| route.overload.is_running(now))
             && preferred.filter(|&&other| self.endpoints[other].is_suspended_for_lag()).count()
                 < MAX_LAGGING_COUNT;
         // `start_probes` covers a longer gap, with fewer probes.

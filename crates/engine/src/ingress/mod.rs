@@ -61,8 +61,8 @@ pub(crate) struct Ingress {
     credit: Credit,
     calls: OpenCalls,
     queue: SubmissionQueue,
-    /// Set from a timeout in `queue` until a commit returns enough credit to drain it.
-    is_saturated: bool,
+    /// Until this time, which each timeout in `queue` advances, commits shed the queue.
+    saturated_until: MonotonicTime,
     /// The last height whose commit has returned its credit.
     refunded_height: Height,
     /// The submissions that have credit, then those in the signature job, then those in fee jobs.
@@ -100,7 +100,7 @@ impl Ingress {
             credit: Credit::new(context.get_topology_index(), context.get_committee().validators.get_count()),
             calls: OpenCalls::default(),
             queue: SubmissionQueue::default(),
-            is_saturated: false,
+            saturated_until: MonotonicTime(0),
             granted: VecDeque::new(),
             verifying: Vec::new(),
             verified: VecDeque::new(),

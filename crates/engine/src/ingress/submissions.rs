@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_mempool::{FeeJob, FundingList, Inserted};
-use jonquil_types::{Priority, Transaction, TransactionId, VerifiedTransaction};
+use jonquil_types::{Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
 use super::{Conditions, Ingress};
@@ -12,8 +12,10 @@ use crate::{Action, Refusal, TransactionSource};
 
 /// The longest wait for credit. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
-/// In a saturated queue, a commit refuses a `High` submission that has waited this long. It delays its whole call.
-const SATURATED_HIGH_TIMEOUT: Duration = Duration::from_millis(100);
+/// In a saturated queue, a commit refuses what has waited this long, because that delays its whole call.
+const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
+/// The queue is saturated for this long after a timeout. That it drains shows nothing: a burst of commits drains any.
+const SATURATION_PERIOD: Duration = Duration::from_secs(1);
 /// A call that finds this many undecided transactions is refused. The queue alone holds fewer, so signature
 /// or fee checks are then behind.
 const MAX_UNDECIDED_COUNT: usize = 65_536;
@@ -87,20 +89,17 @@ impl Ingress {
             self.credit.refund_finished(&self.mempool, now);
             self.grant_credit(conditions, context);
             self.verify_granted(context);
-            self.is_saturated &= !self.queue.is_empty();
         }
         // A queue that has not drained within its timeout absorbs no burst, and only adds latency.
-        let sheds_load = has_committed && self.is_saturated;
+        let timeout =
+            if has_committed && now < self.saturated_until { SATURATED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT };
         let tickets = self.queue.remove_submissions(|submission| {
-            let timeout = match submission.priority {
-                _ if !sheds_load => QUEUE_TIMEOUT,
-                Priority::High => SATURATED_HIGH_TIMEOUT,
-                Priority::Normal => Duration::ZERO,
-            };
             conditions.refusal.is_some() || now - submission.arrived_at >= timeout
         });
+        if !tickets.is_empty() && conditions.refusal.is_none() {
+            self.saturated_until = now + SATURATION_PERIOD;
+        }
         for ticket in tickets {
-            self.is_saturated = conditions.refusal.is_none();
             self.calls.record_result(ticket, Err(conditions.refusal.unwrap_or(Refusal::Overloaded)), context);
         }
     }

@@ -106,6 +106,8 @@ pub(super) struct Streams<C> {
     flush_times: FlushTimes,
     expiry_times: BTreeMap<(MonotonicTime, u64), TransactionId>,
     resume_times: BTreeSet<(MonotonicTime, StreamKey)>,
+    /// The transactions that were submitted to a paused stream, with that time.
+    held_ids: VecDeque<(MonotonicTime, TransactionId)>,
     /// Streams in `Mode::Draining` that may have nothing in flight.
     drained: VecDeque<StreamKey>,
     resolutions: VecDeque<Action<C>>,
@@ -159,6 +161,7 @@ impl<C> Streams<C> {
             flush_times: FlushTimes::default(),
             expiry_times: BTreeMap::new(),
             resume_times: BTreeSet::new(),
+            held_ids: VecDeque::new(),
             drained: VecDeque::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
@@ -235,6 +238,8 @@ impl<C> Streams<C> {
             if has_priority {
                 self.prioritize_stream(key, now);
             }
+        } else {
+            self.held_ids.push_back((now, id));
         }
     }
 
@@ -290,6 +295,7 @@ impl<C> Streams<C> {
         while let Some((_, &id)) = self.expiry_times.first_key_value().filter(|(key, _)| key.0 <= now) {
             self.resolve_entry(id, Resolution::WindowEnded, routes, now);
         }
+        self.shed_held_entries(routes, now);
         while self.resume_times.first().is_some_and(|(time, _)| *time <= now) {
             self.resume_first_stream(routes, now);
         }

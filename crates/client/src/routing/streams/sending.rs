@@ -52,7 +52,7 @@ impl<C> Streams<C> {
         self.schedule_flush(stream.endpoint, now);
     }
 
-    /// Returns the longest wait in an outbox, and in an overload the longest time from a submission to a send.
+    /// Returns the longest wait in an outbox, and from a submission to a send to a saturated endpoint.
     pub(super) fn get_send_timeout(&self) -> Duration {
         self.config.resend_timeout / 2
     }
@@ -120,7 +120,7 @@ impl<C> Streams<C> {
             let is_stale = std::mem::take(&mut entry.is_queued) && now - entry.submitted_at > send_timeout;
             if is_stale
                 && entry.is_unaccepted()
-                && routes.is_overloaded(entry.route, now)
+                && self.outboxes[endpoint].is_saturated(now)
                 && !self.streams[&entry.get_stream_key()].grants_priority(entry)
             {
                 let error = self.outboxes[endpoint]
@@ -145,6 +145,21 @@ impl<C> Streams<C> {
         for attempt in outbox.shed_attempts(timeout, must_retain, now) {
             if self.find_entry(attempt).is_some() {
                 self.resolve_entry(attempt.id, Resolution::Refused(error.clone()), routes, now);
+            }
+        }
+    }
+
+    /// Refuses what a paused stream has held too long, if its endpoint lacks capacity.
+    pub(super) fn shed_held_entries(&mut self, routes: &mut Routes, now: MonotonicTime) {
+        let stale_time = now - self.get_send_timeout();
+        while let Some(&(time, id)) = self.held_ids.front().filter(|(time, _)| *time < stale_time) {
+            self.held_ids.pop_front();
+            let is_held = |entry: &&Entry| entry.state == State::Held && entry.submitted_at == time;
+            let Some(entry) = self.entries.get(&id).filter(is_held) else { continue };
+            let stream = &self.streams[&entry.get_stream_key()];
+            let outbox = &self.outboxes[stream.endpoint];
+            if outbox.is_saturated(now) && entry.is_unaccepted() && !stream.grants_priority(entry) {
+                self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
             }
         }
     }
