@@ -101,7 +101,7 @@ fn build_locked_state(committee: &Committee, committed_height: Height, height: H
     let commit = build_commit(committee, height);
     let decision = commit.get_decision().unwrap();
     let prevote = Vote { ballot: Ballot::Prevote(Some(decision.block_id)), ..commit.vote };
-    let certificate = sign_certificate(0, committee.epoch_id, prevote, commit.iter_signers());
+    let certificate = sign_certificate(0, committee.epoch_id, prevote, committee.validators.iter_indexes());
     let locks = vec![Lock { certificate, decision, undecided_parent_id: None }];
     SigningState {
         committed_height,
@@ -130,6 +130,28 @@ fn start_forgets_the_votes_of_an_ended_epoch_and_keeps_those_of_a_later_one() {
         let stored = find_stored_state(&actions).unwrap();
         assert_eq!((&stored.votes, &stored.locks), (&expected.votes, &expected.locks));
     }
+}
+
+/// The block log is lost, and the lock in the first window is signed by a larger set than the node knows.
+#[test]
+fn start_uses_no_lock_of_an_unknown_epoch() {
+    let fixture = Fixture::new();
+    let change =
+        ValidatorChange::new(&fixture.old, Vec::new(), vec![build_added_validator(0, 4, "host:1".into())]);
+    let later = change.build_next_committee(&fixture.old, Height(1)).unwrap();
+    let state = build_locked_state(&later, Height(1), Height(2));
+    let mut engine = fixture.boot_engine(fixture.verifier.get_history(), Some(state), Vec::new());
+    fixture.deliver_message(&mut engine, 1, Message::Challenge(Hash::default()));
+    assert_eq!(list_quarantined(&mut engine, 1), [0; 0]);
+    let mut answers = Vec::new();
+    for action in engine.drain_actions() {
+        match action {
+            Action::Send { message: Message::ChallengeAnswer(answer), .. } => answers.push(answer.votes),
+            Action::Send { message: Message::Propagation(request), .. } => panic!("sent {request:?}"),
+            _ => {}
+        }
+    }
+    assert_eq!(answers, [[]]);
 }
 
 #[test]

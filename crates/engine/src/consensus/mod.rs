@@ -202,10 +202,13 @@ impl Consensus {
 
     /// Returns what a new machine for `height` would not hear of again.
     fn list_known_inputs(&self, height: Height, parts: &Parts) -> Vec<Input> {
-        let lock = self.signer.get_state().get_lock(height).map(|lock| &lock.certificate);
+        let state = self.signer.get_state();
+        // A vote log that is ahead of the block log may be from a later epoch, whose signers have other indexes.
+        let is_epoch_known = state.committed_height < self.current.height;
+        let lock = state.get_lock(height).filter(|_| is_epoch_known).map(|lock| &lock.certificate);
         let commit =
             parts.context.get_highest_certificate().filter(|certificate| certificate.vote.height == height);
-        let is_participating = parts.pipeline.is_participating(parts.context);
+        let is_participating = is_epoch_known && parts.pipeline.is_participating(parts.context);
         let votes = self
             .signer
             .get_released_votes()

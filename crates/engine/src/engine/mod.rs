@@ -63,6 +63,8 @@ impl Engine {
         certificates.for_each(|certificate| _ = context.record_commit_certificate(certificate));
         // After a restart of all validators, only the stored votes can reveal a peer's rollback in its handshake.
         let locks = signing_state.iter().flat_map(|state| &state.locks).map(|lock| &lock.certificate);
+        // The vote log may be from another epoch, in which the signers had other indexes.
+        let locks: Vec<_> = locks.filter(|it| it.verify_quorum(context.get_committee()).is_ok()).collect();
         let commits = recent_blocks
             .iter()
             .flat_map(|it| it.block.get_metadata().certificate.iter().chain([&it.certificate]));
