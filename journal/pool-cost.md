@@ -13,6 +13,9 @@ least another fifth. The aim was to halve the thread. That was missed, and the p
 batches of 6 from 100 origins, blocks of 1,200, five undecided ancestors, 720,000 committed nonces, and caches that
 are evicted before each stage.
 
+On an idle machine with the release profile, five alternating runs gave 1,939 ns per transaction (1,797 to 2,111)
+before these changes and 1,263 ns (1,211 to 1,532) after them: 35% less. The whole thread was not measured again.
+
 The table has the medians of 3 to 6 runs, in nanoseconds per transaction, without link-time optimization. The
 versions ran side by side on an overloaded machine, and runs of one version differ by up to 25%, so only the two bold
 gains are clear of the noise. Each row compares a change with its predecessor.
