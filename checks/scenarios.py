@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from change_scenario import run_changes
 from clients import Connection
@@ -91,8 +92,8 @@ def run_disks(run: Run) -> None:
     cluster.corrupt_first_receipts(3)
     cluster.start_nodes([0, 3])
     run.wait_for_progress("corrupted segments and receipts, with intact checkpoints")
-    for node in [0, 1, 3]:
-        run.wait_for_repair(node)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(run.wait_for_repair, [0, 1, 3]))
 
 
 def run_liars(run: Run) -> None:
