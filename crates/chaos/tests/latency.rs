@@ -64,6 +64,22 @@ fn timely_proposers_keep_their_turns_despite_false_complaints() {
     }
 }
 
+/// A quarantine would end the behaviour, and so hide its cost.
+#[test]
+fn late_proposers_give_no_proof_with_several_heights_in_flight() {
+    let arguments = MeasureArguments {
+        validators: 13,
+        placement: Placement::Regional,
+        seconds: 10,
+        warm_up_seconds: 5,
+        rate: 20,
+        block_interval: Duration::from_millis(50),
+        no_quarantine: false,
+        ..build_arguments(Some(Behavior::LateEmptyProposal))
+    };
+    assert_eq!(measure_latency(&arguments).unwrap().counters["quarantines"], 0);
+}
+
 #[test]
 fn late_and_incomplete_blocks_cost_their_proposers_their_turns() {
     for behavior in [Behavior::EmptyProposal, Behavior::LateEmptyProposal, Behavior::CensoringProposal] {

@@ -58,8 +58,8 @@ pub(super) struct Forger {
     mempool: Mempool,
     pub code: ErasureCode,
     blocks: BTreeMap<BlockKey, Bodies>,
-    /// The engine's newest proposal, and whether a forgery replaced it.
-    pub engine_proposal: Option<(SignedProposal, bool)>,
+    /// The engine's recent proposals, and whether a forgery replaced each.
+    pub engine_proposals: Vec<(SignedProposal, bool)>,
 }
 
 impl Draft {
@@ -83,13 +83,14 @@ impl Forger {
             propagator: Propagator::new(PropagationConfig::default(), topology, own_index, seed),
             mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, seed),
             blocks: BTreeMap::new(),
-            engine_proposal: None,
+            engine_proposals: Vec::new(),
         }
     }
 
     pub fn discard_old_blocks(&mut self, next_height: Height) {
         let first_height = next_height - RETAINED_HEIGHT_COUNT;
         self.blocks.retain(|key, _| key.height >= first_height);
+        self.engine_proposals.retain(|(signed, _)| signed.proposal.height >= first_height);
         self.propagator.retain_proposals(|proposal| proposal.height >= first_height, |_| false);
     }
 

@@ -36,7 +36,9 @@ impl LyingEngine {
         if signed.signer != self.own_index || signed.proposal.valid_round.is_some() {
             return false;
         }
-        if let Some((_, is_replaced)) = self.forger.engine_proposal.filter(|(known, _)| known == signed) {
+        if let Some(&(_, is_replaced)) =
+            self.forger.engine_proposals.iter().find(|(known, _)| known == signed)
+        {
             return is_replaced;
         }
         let Some(mut draft) = self.engine.find_block(signed.proposal.block_id).map(Draft::from_block) else {
@@ -45,7 +47,7 @@ impl LyingEngine {
         self.falsify_complaints(&mut draft);
         let mut behaviors = self.active_behaviors.clone().into_iter();
         let is_replaced = behaviors.any(|behavior| self.forge_proposal(behavior, draft.clone()).is_some());
-        self.forger.engine_proposal = Some((*signed, is_replaced));
+        self.forger.engine_proposals.push((*signed, is_replaced));
         is_replaced
     }
 

@@ -21,6 +21,8 @@ const MAX_HIDDEN_VOTE_DELAY_MS: u64 = 200;
 pub(super) struct VotingState {
     /// The block that the liars proposed in each round, and when its proposal leaves.
     endorsed_blocks: BTreeMap<(Height, Round), (BlockId, MonotonicTime)>,
+    /// A retransmission repeats these, so that a late endorsement is no equivocation.
+    sent_prevotes: BTreeMap<(Height, Round), Option<BlockId>>,
     recorded_votes: BTreeMap<ValidatorIndex, VecDeque<SignedVote>>,
     /// Saves a signature for each honest validator that casts the same vote.
     last_mirrored_vote: Option<SignedVote>,
@@ -48,14 +50,18 @@ impl LyingEngine {
         let Message::Votes(votes) = &mut outgoing.message else { return };
         for signed in votes.iter_mut().filter(|signed| signed.signer == self.own_index) {
             let Vote { height, round, ballot: Ballot::Prevote(choice) } = signed.vote else { continue };
-            let Some(&(block_id, sent_at)) = self.voting.endorsed_blocks.get(&(height, round)) else {
-                continue;
-            };
-            // An earlier prevote would let validators pull a late proposal.
-            outgoing.delay = sent_at - self.now.monotonic;
-            if choice != Some(block_id) {
+            let endorsed = self.voting.endorsed_blocks.get(&(height, round));
+            if let Some(&(_, sent_at)) = endorsed {
+                // An earlier prevote would let validators pull a late proposal.
+                outgoing.delay = sent_at - self.now.monotonic;
+            }
+            let preferred_id = endorsed.map(|(block_id, _)| *block_id).or(choice);
+            let first_height = self.get_next_height() - RETAINED_HEIGHT_COUNT;
+            self.voting.sent_prevotes.retain(|(height, _), _| *height >= first_height);
+            let block_id = *self.voting.sent_prevotes.entry((height, round)).or_insert(preferred_id);
+            if choice != block_id {
                 self.record_fault();
-                *signed = self.sign_vote(Vote { height, round, ballot: Ballot::Prevote(Some(block_id)) });
+                *signed = self.sign_vote(Vote { height, round, ballot: Ballot::Prevote(block_id) });
             }
         }
     }

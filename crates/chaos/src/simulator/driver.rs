@@ -177,6 +177,7 @@ impl Simulation<'_> {
             Action::Admitted { results, .. } => self.count_admissions(&results),
             Action::SetPeers(table) => {
                 for (peer, misbehavior) in table.get_quarantined_peers() {
+                    self.write_trace(format_args!("node {node} quarantines validator {peer}: {misbehavior}"));
                     require!(
                         self.checker.faulty.contains(peer) || self.nodes[node].role != Role::Honest,
                         HonestPeerQuarantined,
