@@ -64,6 +64,19 @@ fn timely_proposers_keep_their_turns_despite_false_complaints() {
     }
 }
 
+/// The region of the parent's proposer sees such a block a round trip after the parent. Its complaints and the
+/// false ones would be a majority.
+#[test]
+fn first_proposer_of_a_distant_region_keeps_its_turn_despite_false_complaints() {
+    let arguments = MeasureArguments {
+        placement: Placement::Regional,
+        rate: 20,
+        block_interval: Duration::from_millis(50),
+        ..build_arguments(Some(Behavior::FalseComplaints))
+    };
+    assert_eq!(measure_latency(&arguments).unwrap().honest_proposer_count, 5);
+}
+
 /// A quarantine would end the behaviour, and so hide its cost.
 #[test]
 fn late_proposers_give_no_proof_with_several_heights_in_flight() {

@@ -22,6 +22,8 @@ const AMBIGUOUS_WINDOW_COUNT: u64 = 6;
 const MAX_EVIDENCE_AGE_WINDOWS: u64 = 8;
 /// A height that lasts this long ends all quarantines: with more than `f` faults, it may need those peers.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time that a parent may need to reach a proposer in another region: the longest one-way delay.
+const INTER_REGION_DELAY: Duration = Duration::from_millis(120);
 
 #[derive(Default)]
 pub(super) struct Suspicions {
@@ -146,11 +148,17 @@ impl Consensus {
             && header.proposer != context.get_own_index()
             && machine.is_started()
             && machine.get_round() == commit_round;
+        let get_region =
+            |proposer| context.get_committee().validators.get_validator(proposer).map(|it| &it.region);
+        let parent_region =
+            pipeline.get_chain().get_tip().and_then(|tip| get_region(tip.get_header().proposer));
+        let parent_delay =
+            if parent_region == get_region(header.proposer) { Duration::ZERO } else { INTER_REGION_DELAY };
         let due_at = match machine.get_round_offset() {
             Round(0) => self
                 .current
                 .opened_at
-                .max(self.suspicions.tip_ready_at)
+                .max(self.suspicions.tip_ready_at + parent_delay)
                 .max(self.current.parent_arrived_at + context.block_interval),
             round_offset => {
                 self.current.propose_deadline
