@@ -23,7 +23,7 @@ const MAX_ANSWER_DELAY: Duration = Duration::from_millis(300);
 const MAX_PRIORITY_COUNT: usize = 2048;
 /// The longest wait for an endpoint that lacks capacity. A longer backlog would only delay its refusals.
 const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(150);
-/// An endpoint counts as saturated for this long after it has refused a transaction for lack of capacity.
+/// An endpoint counts as saturated for this long after a refusal for lack of capacity, or a timeout in `queue`.
 const SATURATION_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -125,6 +125,9 @@ impl Outbox {
         let stale = self.queue.drain(..stale_count).map(|(_, attempt)| attempt);
         let (retained, shed): (Vec<_>, _) = stale.partition(|attempt| must_retain(*attempt));
         self.priority.extend(retained);
+        if !shed.is_empty() {
+            self.record_saturation(now);
+        }
         shed
     }
 
