@@ -341,12 +341,7 @@ impl<C> Streams<C> {
                 self.queue_entry(id, now);
             }
         }
-        let stream = &self.streams[&key];
-        if self.outboxes[endpoint].can_prioritize(now)
-            && stream.ids.values().any(|id| stream.grants_priority(&self.entries[id]))
-        {
-            self.prioritize_stream(key, now);
-        }
+        self.prioritize_stream(key, now);
     }
 
     fn can_send(&self, entry: &Entry) -> bool {

@@ -109,15 +109,17 @@ impl<C> Streams<C> {
     ) -> bool {
         let (entry, max_count) = (&self.entries[&id], self.config.max_refusal_count);
         let (key, lacks_capacity) = (entry.get_stream_key(), is_capacity_refusal(kind));
-        let is_stale = now - entry.submitted_at > self.get_send_timeout();
+        let age = now - entry.submitted_at;
         // Nodes serve cancels first, so one with fewer of them may accept it even in an overload.
-        let is_exempt = || !is_stale && self.streams[&key].grants_priority(entry);
-        if lacks_capacity && routes.is_overloaded(entry.route, now) && !is_exempt() {
+        let may_shed = lacks_capacity
+            && !(age < self.config.resend_timeout && self.streams[&key].grants_priority(entry));
+        let is_stale = may_shed && age > self.get_send_timeout();
+        if may_shed && routes.is_overloaded(entry.route, now) {
             return false;
         }
         let has_successor = self
             .select_successor(key, routes)
-            .is_some_and(|index| !(lacks_capacity && is_stale && self.outboxes[index].is_saturated(now)));
+            .is_some_and(|index| !(is_stale && self.outboxes[index].is_saturated(now)));
         if lacks_capacity && (!has_successor || self.streams[&key].tried.len() + 1 >= max_count) {
             routes.record_overload(entry.route, now);
             return false;
@@ -197,6 +199,7 @@ impl<C> Streams<C> {
         } else {
             stream.mode = Mode::Open;
             held_ids.into_iter().for_each(|id| self.queue_entry(id, now));
+            self.prioritize_stream(key, now);
         }
     }
 }

@@ -37,9 +37,19 @@ impl<C> Streams<C> {
         }
     }
 
-    /// Lets the unsent transactions of the stream `key` pass those of other signers, in their own order.
+    /// Lets the unsent transactions of the stream `key` pass a backlog in their own order, if one of them has priority.
     pub(super) fn prioritize_stream(&mut self, key: StreamKey, now: MonotonicTime) {
         let stream = &self.streams[&key];
+        let has_priority = self.outboxes[stream.endpoint].can_prioritize(now)
+            && stream
+                .ids
+                .values()
+                .rev()
+                .map(|id| &self.entries[id])
+                .any(|it| it.is_queued && stream.grants_priority(it));
+        if !has_priority {
+            return;
+        }
         for &id in stream.ids.values() {
             let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
             if std::mem::take(&mut entry.is_queued) {
