@@ -20,7 +20,7 @@ const MAX_WINDOW_COUNT: usize = 8192;
 /// While a call is unanswered for longer, the window is one full call.
 const MAX_ANSWER_DELAY: Duration = Duration::from_millis(300);
 /// `Outbox::priority` may exceed the window by this count, and takes no cancel while it is this long.
-const MAX_PRIORITY_COUNT: usize = 4096;
+const MAX_PRIORITY_COUNT: usize = 2048;
 /// The longest wait for an endpoint that lacks capacity. A longer backlog would only delay its refusals.
 const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(150);
 /// An endpoint counts as saturated for this long after a refusal for lack of capacity, or a timeout in `queue`.
