@@ -51,6 +51,7 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    jonquil::retain_freed_memory();
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -2,6 +2,7 @@
 
 mod account_entries;
 mod allocations;
+mod allocator;
 mod change_store;
 mod files;
 mod genesis;
@@ -27,6 +28,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use jonquil_workload::{CheckArguments, LoadArguments, Report, run_check, run_load_command};
 
+pub use allocator::retain_freed_memory;
 pub use launcher::{Localnet, LocalnetOptions};
 pub use output::print_output;
 pub use process::{NodeCommand, prepare_process};

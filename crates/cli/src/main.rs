@@ -28,6 +28,7 @@ fn check_paths(matches: &ArgMatches) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    jonquil::retain_freed_memory();
     let matches = Command::command().get_matches();
     match check_paths(&matches).and_then(|()| Command::from_arg_matches(&matches)?.run_command()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -92,13 +92,15 @@ impl Rotation {
     pub fn new(validators: &ValidatorSet, height_window: u64) -> Self {
         let (regions, mut runs) = (validators.group_by_region(), Vec::new());
         let fault_tolerance = validators.get_fault_tolerance();
+        // The two halves of the regions alternate, so that the remote ones, listed last, never follow each other.
+        let half_count = regions.len().div_ceil(2);
         for (region, members) in regions.iter().enumerate() {
             let run_count = members.len().div_ceil(MAX_RUN_LENGTH.min(fault_tolerance.max(1)));
             let build_run =
                 |rank| (((2 * rank + 1) << 20) / run_count, region, (members.len() + rank) / run_count);
             runs.extend((0..run_count).map(build_run));
         }
-        runs.sort_unstable();
+        runs.sort_unstable_by_key(|(position, region, _)| (*position, region % half_count, *region));
         let turns: Vec<_> = runs
             .into_iter()
             .zip(0..)

@@ -21,9 +21,9 @@ const MIN_SAMPLED_BLOCK_WORK: u64 = 256 * TYPICAL_WORK;
 const SAMPLE_COUNT: usize = 12;
 const INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
 /// The rate that may be admitted before any commit justifies it, like TCP's initial window.
-const INITIAL_WORK_RATE: f64 = 48_000.0 * TYPICAL_WORK as f64;
+const INITIAL_WORK_RATE: f64 = 36_000.0 * TYPICAL_WORK as f64;
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
-const GROWTH_FACTOR: f64 = 1.5;
+const GROWTH_FACTOR: f64 = 1.2;
 
 pub(crate) struct BlockBudget {
     time_limit: Duration,
@@ -105,7 +105,9 @@ impl BlockBudget {
     /// Returns the work per second that all origins together should admit at most.
     pub(crate) fn get_admission_rate(&self, now: MonotonicTime) -> f64 {
         let min_rate = MIN_WORK_LIMIT as f64 / self.time_limit.as_secs_f64();
-        self.get_max_work_rate(now).min(self.capacity.max(min_rate))
+        // The capacity is measured in wall time, so a contended machine underrates what the chain can commit.
+        let initial_rate = INITIAL_WORK_RATE.min(min_rate.max(2.0 * self.capacity));
+        initial_rate.max(self.executed_work.get_rate(now) * GROWTH_FACTOR)
     }
 }
 

@@ -2,15 +2,15 @@
 //!
 //! It follows validator set changes by itself, so that it can verify the message after a change proof.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use jonquil_types::limits::{
     MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW,
 };
 use jonquil_types::{
     Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, SignatureCheck, SignedChange,
-    SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex, verify_signatures,
+    SignedProposal, SignedVote, TransactionVerifier, ValidatorHistory, ValidatorIndex,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -44,6 +44,7 @@ pub struct Verifier {
     history: RwLock<Arc<ValidatorHistory>>,
     /// The current and the previous generation.
     cache: Mutex<[HashSet<Statement>; 2]>,
+    library: TransactionVerifier,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -110,7 +111,11 @@ impl Verifier {
     }
 
     pub fn from_history(history: Arc<ValidatorHistory>) -> Self {
-        Self { history: RwLock::new(history), cache: Mutex::default() }
+        Self { history: RwLock::new(history), cache: Mutex::default(), library: TransactionVerifier::Zebra }
+    }
+
+    pub fn with_library(self, library: TransactionVerifier) -> Self {
+        Self { library, ..self }
     }
 
     pub fn get_history(&self) -> Arc<ValidatorHistory> {
@@ -250,7 +255,7 @@ impl Verifier {
         }
         drop(cache);
         let (statements, checks): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
-        let verdicts = verify_signatures(&checks);
+        let verdicts = self.library.verify_signatures(&checks);
         let generation_size = CACHED_STATEMENTS_PER_VALIDATOR * history.get_latest().validators.get_count();
         let mut cache = self.cache.lock();
         for (statement, is_valid) in statements.iter().copied().zip(verdicts) {

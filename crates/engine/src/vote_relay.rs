@@ -13,8 +13,8 @@ use std::time::Duration;
 use jonquil_types::{Height, MonotonicTime, Round, SignedVote, Topology, ValidatorIndex, Vote, VoteKind};
 
 /// Longest wait of a vote that does not complete a quorum. Such votes show who is alive and who holds
-/// the block, and enter the next certificates.
-const MAX_VOTE_DELAY: Duration = Duration::from_millis(60);
+/// the block, and enter the next certificates. It exceeds the spread of a healthy step, which so takes one message.
+const MAX_VOTE_DELAY: Duration = Duration::from_millis(140);
 /// Relays save no frames in a group with at most this many members per relay.
 const MIN_MEMBERS_PER_RELAY: usize = 3;
 /// Votes of one signer, height and kind that are relayed. Another branch repeats a height in a later round.
@@ -140,6 +140,10 @@ impl VoteRelay {
         (*newest_round, *relayed_count) = (Some(vote.round), *relayed_count + 1);
         let count = self.vote_counts.entry(vote).or_default();
         *count += 1;
+        // A prevote beyond the quorum would cost each member a signature check, and decide nothing.
+        if *count > self.quorum && vote.ballot.get_kind() == VoteKind::Prevote {
+            return;
+        }
         self.queue.push(signed);
         let is_due = *count == self.quorum || self.queue.len() >= validator_count;
         self.deadline = if is_due { Some(now) } else { self.deadline.or(Some(now + MAX_VOTE_DELAY)) };
@@ -216,6 +220,8 @@ mod tests {
         let (members, votes) = relay.take_due_votes(NOW).unwrap();
         assert_eq!((members.len(), votes.len()), (24, 67));
         enqueue_from(&mut relay, 67, PREVOTE);
+        assert_eq!(relay.get_deadline(), None);
+        enqueue_from(&mut relay, 67, Vote { height: Height(6), ..PREVOTE });
         assert_eq!(relay.get_deadline(), Some(NOW + MAX_VOTE_DELAY));
     }
 }

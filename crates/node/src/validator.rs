@@ -59,6 +59,11 @@ impl Node {
             monitor: monitor.clone(),
             publisher,
         };
+        let entry_count = workers.committed_state.read_committed().state.get_entry_count();
+        node.threads.spawn_thread("prefault", ThreadPriority::Idle, move || {
+            crate::heap::prefault_heap(entry_count);
+            Ok(())
+        })?;
         let workers = spawn_workers(&mut node.threads, workers, context)?;
         let ports = EnginePorts { mesh, inbox, frame_sender, workers, feed, monitor, status };
         let engine_thread = EngineThread::new(protocol, clock, ports);

@@ -1,5 +1,5 @@
-//! The choice of library for transaction signatures, the largest CPU cost of a validator. Votes,
-//! proposals and certificates always use `ed25519-zebra`.
+//! The choice of library for a node's batches of transaction and vote signatures, its largest CPU cost.
+//! Clients always use `ed25519-zebra`.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -26,7 +26,7 @@ impl TransactionVerifier {
     /// Returns one verdict per check. Only `ed25519-zebra` ever rejects a signature.
     pub fn verify_signatures(self, checks: &[SignatureCheck]) -> Vec<bool> {
         match self {
-            Self::Auto if has_avx512_ifma() => Self::Commonware.verify_signatures(checks),
+            Self::Auto if checks.len() > 1 && has_avx512_ifma() => Self::Commonware.verify_signatures(checks),
             Self::Auto | Self::Zebra => verify_signatures(checks),
             Self::Commonware if is_valid_commonware_batch(checks) => vec![true; checks.len()],
             Self::Commonware => checks.iter().map(SignatureCheck::is_valid).collect(),

@@ -156,7 +156,9 @@ impl Consensus {
         };
         context.metrics.vote_relay_fallbacks += 1;
         self.resend_own_votes(context.peers.list_connected(), context);
-        if !relayed.has_returned && !self.has_split_proposal() {
+        let has_quorum =
+            self.current.machine.get_valid_certificate().is_some_and(|it| it.vote == relayed.vote);
+        if !relayed.has_returned && !has_quorum && !self.has_split_proposal() {
             self.handle_relay_failure(context.get_own_index());
             context.send_message(context.peers.list_connected(), Message::RelayFailure);
         }
