@@ -195,6 +195,11 @@ impl Schedule {
         self.height
     }
 
+    /// Returns `is_skipped` by validator.
+    pub fn get_skipped(&self) -> &[bool] {
+        &self.is_skipped
+    }
+
     pub fn is_skipped(&self, validator: ValidatorIndex) -> bool {
         self.is_skipped[validator.to_usize()]
     }

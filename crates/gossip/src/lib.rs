@@ -138,6 +138,11 @@ impl Gossip {
         }
     }
 
+    /// `is_avoided` is indexed by validator. Such a validator relays only if its group has no other.
+    pub fn avoid_relays(&mut self, is_avoided: &[bool]) {
+        is_avoided.clone_into(&mut self.publisher.is_avoided);
+    }
+
     /// `from` is the authenticated sender. `reachable` is indexed by validator.
     pub fn handle_message(
         &mut self,

@@ -55,6 +55,8 @@ pub(crate) struct Publisher {
     history: VecDeque<SentBatch>,
     history_bytes: usize,
     suspensions: Vec<Suspension>,
+    /// By validator. Empty until the election has an opinion.
+    pub(crate) is_avoided: Vec<bool>,
     reply_limiter: PeerRateLimiter,
     empty_batch_count: u8,
     /// The wall-clock tick that ends at `deadline`. Origins with equal ticks choose equal relays.
@@ -76,6 +78,7 @@ impl Publisher {
                 Suspension { ends_at: MonotonicTime(0), backoff: SUSPENSION_BACKOFF };
                 validator_count
             ],
+            is_avoided: Vec::new(),
             reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
             empty_batch_count: 0,
             tick_index: 0,
@@ -161,11 +164,12 @@ impl Publisher {
         let zone = topology.get_group_index(*own_index) * ZONE_COUNT / topology.get_groups().len();
         let start = (self.tick_index % group.len() as u64) as usize + zone * (group.len() / ZONE_COUNT + 1);
         let members = group.iter().copied().cycle().skip(start).take(group.len());
-        let mut candidates = members.filter(|member| context.reachable[member.to_usize()]);
+        let candidates = members.filter(|member| context.reachable[member.to_usize()]);
         candidates
             .clone()
+            .filter(|member| self.is_avoided.get(member.to_usize()) != Some(&true))
             .find(|member| !self.is_suspended(*member, context.now))
-            .or_else(|| candidates.next())
+            .or_else(|| candidates.min_by_key(|member| self.is_suspended(*member, context.now)))
     }
 
     fn is_suspended(&self, relay: ValidatorIndex, now: MonotonicTime) -> bool {

@@ -288,6 +288,7 @@ impl Engine {
     fn start_height(&mut self, parent_arrived_at: MonotonicTime) {
         let due_messages = self.call_consensus(|it, parts| it.start_height(parent_arrived_at, parts));
         self.due_messages.extend(due_messages);
+        self.ingress.follow_election(self.pipeline.get_chain().get_next_schedule());
         self.sync.send_requests(&self.pipeline, &mut self.context);
     }
 

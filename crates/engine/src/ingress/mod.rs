@@ -11,6 +11,7 @@ mod unverified;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use jonquil_consensus::Schedule;
 use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership};
 use jonquil_mempool::Mempool;
 use jonquil_types::{
@@ -118,6 +119,11 @@ impl Ingress {
 
     pub(crate) fn set_gossip_filter(&mut self, filter: GossipFilter) {
         self.gossip_filter = Some(filter);
+    }
+
+    /// A validator that is too slow to propose would also delay the gossip of its whole group.
+    pub(crate) fn follow_election(&mut self, schedule: &Schedule) {
+        self.gossip.avoid_relays(schedule.get_skipped());
     }
 
     pub(crate) fn prepare_epoch_end(&mut self) {
