@@ -5,6 +5,7 @@
 //! block one window below it, so the proposers of all heights in flight are known. Rounds are given as offsets
 //! from the first round of their height.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -52,6 +53,8 @@ pub struct Rotation {
     turns: Vec<(usize, u16)>,
     /// Covers the validator set and no block, so a proposer cannot influence the order.
     seed: Hash,
+    /// Of the longest run.
+    run_length: u64,
     fault_tolerance: usize,
     thresholds: Thresholds,
 }
@@ -60,6 +63,7 @@ pub struct Rotation {
 #[derive(Clone, Debug)]
 pub struct Schedule {
     height: Height,
+    first_round: Round,
     order: Vec<ValidatorIndex>,
     /// By round, repeating, below `FIRST_PLAIN_ROUND`.
     early_proposers: Vec<ValidatorIndex>,
@@ -101,6 +105,7 @@ impl Rotation {
             runs.extend((0..run_count).map(build_run));
         }
         runs.sort_unstable_by_key(|(position, region, _)| (*position, region % half_count, *region));
+        let run_length = runs.iter().map(|(.., length)| *length as u64).max().unwrap_or(1);
         let turns: Vec<_> = runs
             .into_iter()
             .zip(0..)
@@ -114,7 +119,7 @@ impl Rotation {
                 as u8,
             suspension_heights: compute_penalty_rotations(height_window) * keys.len() as u64,
         };
-        Self { regions, turns, seed: hash_value("rotation", &keys), fault_tolerance, thresholds }
+        Self { regions, turns, seed: hash_value("rotation", &keys), run_length, fault_tolerance, thresholds }
     }
 
     fn derive_number(&self, purpose: &str, inputs: (u64, u16)) -> u64 {
@@ -155,15 +160,27 @@ impl Rotation {
 
     /// `reputation` is that of the block one window below `height`, and is empty if that is not in the epoch.
     pub fn build_schedule(&self, height: Height, reputation: &[ReputationEntry]) -> Schedule {
-        let count = self.turns.len();
-        let (order, is_skipped) =
-            (self.shuffle_order(height.0 / count as u64), self.mark_skipped(height, reputation));
-        let turn = (height.0 % count as u64) as usize;
+        self.elect_proposers(height, Round(0), self.mark_skipped(height, reputation))
+    }
+
+    /// Returns `schedule` for a height that inherits `first_round`. Each failed round has moved the rotation ahead by
+    /// a run, so a region that is down costs one round per run, and not one per turn.
+    pub fn shift_schedule<'a>(&self, schedule: &'a Schedule, first_round: Round) -> Cow<'a, Schedule> {
+        if schedule.first_round == first_round {
+            return Cow::Borrowed(schedule);
+        }
+        Cow::Owned(self.elect_proposers(schedule.height, first_round, schedule.is_skipped.clone()))
+    }
+
+    fn elect_proposers(&self, height: Height, first_round: Round, is_skipped: Vec<bool>) -> Schedule {
+        let (count, position) =
+            (self.turns.len(), height.0.wrapping_add(u64::from(first_round.0) * self.run_length));
+        let (order, turn) = (self.shuffle_order(position / count as u64), (position % count as u64) as usize);
         // Backward from this turn: these have just proposed, so a failed round is seldom followed by another.
         let mut turns: Vec<_> = (0..count).map(|distance| (turn + count - distance) % count).collect();
         turns.retain(|turn| !is_skipped[order[*turn].to_usize()]);
         if turns[0] != turn {
-            let index = self.choose_substitute(height, &turns);
+            let index = self.choose_substitute(position, &turns);
             turns[..=index].rotate_right(1);
         }
         // Each round goes to another region while there is one, because a whole region may have failed.
@@ -174,19 +191,19 @@ impl Rotation {
         });
         let early_proposers =
             turns.into_iter().take(FIRST_PLAIN_ROUND.0 as usize).map(|turn| order[turn]).collect();
-        Schedule { height, order, early_proposers, is_skipped, thresholds: self.thresholds }
+        Schedule { height, first_round, order, early_proposers, is_skipped, thresholds: self.thresholds }
     }
 
     /// Returns an index into the eligible `turns`. A run stays in its region, or else moves to another as a whole.
-    fn choose_substitute(&self, height: Height, turns: &[usize]) -> usize {
+    fn choose_substitute(&self, position: u64, turns: &[usize]) -> usize {
         let (count, get_region) = (self.turns.len() as u64, |turn: usize| self.turns[turn].0);
-        let (mut region, run_number) = self.turns[(height.0 % count) as usize];
+        let (mut region, run_number) = self.turns[(position % count) as usize];
         if turns.iter().all(|turn| get_region(*turn) != region) {
-            let number = self.derive_number("substitute region", (height.0 / count, run_number));
+            let number = self.derive_number("substitute region", (position / count, run_number));
             region = get_region(turns[(number % turns.len() as u64) as usize]);
         }
         let indexes: Vec<_> = (0..turns.len()).filter(|index| get_region(turns[*index]) == region).collect();
-        indexes[(self.derive_number("substitute", (height.0, 0)) % indexes.len() as u64) as usize]
+        indexes[(self.derive_number("substitute", (position, 0)) % indexes.len() as u64) as usize]
     }
 }
 

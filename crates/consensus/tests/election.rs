@@ -45,10 +45,13 @@ fn run_chain_with_complaints(
 ) -> Vec<(Schedule, Round)> {
     let rotation = Rotation::new(validators, height_window);
     let mut reputations = VecDeque::from(vec![Vec::new(); height_window as usize]);
+    let mut first_round = Round(0);
     let decide_height = |height: Height| {
         let schedule = rotation.build_schedule(height, &reputations.pop_front().unwrap());
+        let schedule = rotation.shift_schedule(&schedule, first_round).into_owned();
         let round =
             (0..).map(Round).find(|round| is_proposing(height, schedule.get_proposer(*round))).unwrap();
+        first_round = first_round + round.0;
         let certificate = build_certificate(validators.iter_indexes().filter(|it| is_signing(height, *it)));
         let is_accused = |validator| is_accusing(schedule.get_proposer(round), height, validator);
         let parent_reputation = reputations.back().unwrap();
@@ -225,5 +228,16 @@ proptest! {
         prop_assert!(early.len() >= count - validators.get_fault_tolerance());
         let plain: BTreeSet<_> = (0..count as u32).map(|offset| get_proposer(0, FIRST_PLAIN_ROUND + offset)).collect();
         prop_assert_eq!(plain.len(), count);
+    }
+}
+
+#[test]
+fn dead_region_costs_one_failed_round_per_run() {
+    let validators = build_validators(100);
+    for onset in (1..=100).map(Height) {
+        let is_up = |height, validator: ValidatorIndex| height < onset || validator.0 >= 25;
+        let chain = run_chain(&validators, 300, is_up, is_up);
+        let failed_round_count: u32 = chain.iter().map(|(_, round)| round.0).sum();
+        assert!(failed_round_count <= 1, "{failed_round_count} failed rounds after height {onset}");
     }
 }

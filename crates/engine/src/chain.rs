@@ -1,6 +1,7 @@
 //! The newest committed blocks, and the rules that they set for the next ones. Each epoch starts as the
 //! chain does, with no reputation and no included certificate, because both name validators by index.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,11 @@ impl Chain {
                 ),
             );
         }
+        for schedule in &mut self.schedules {
+            if let Cow::Owned(shifted) = self.rotation.shift_schedule(schedule, block.get_child_round()) {
+                *schedule = shifted;
+            }
+        }
         self.recent_blocks.push(certified);
         self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(self.height_window as usize));
     }
@@ -92,6 +98,11 @@ impl Chain {
         self.schedules
             .get(usize::try_from(height.0.checked_sub(next_height.0)?).ok()?)
             .filter(|schedule| schedule.get_height() == height)
+    }
+
+    /// Like `get_schedule`, which assumes that `height` inherits the round of the tip.
+    pub(crate) fn find_schedule(&self, height: Height, first_round: Round) -> Option<Cow<'_, Schedule>> {
+        Some(self.rotation.shift_schedule(self.get_schedule(height)?, first_round))
     }
 
     pub(crate) fn get_next_schedule(&self) -> &Schedule {
@@ -145,7 +156,7 @@ impl Chain {
         let certificate = self.get_included_certificate(height);
         let reputation = update_reputation(
             self.get_reputation(parent),
-            self.get_schedule(height)?,
+            &*self.find_schedule(height, self.get_first_round(parent))?,
             round - self.get_first_round(parent).0,
             certificate,
             has_complaint,

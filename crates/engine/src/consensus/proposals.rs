@@ -75,9 +75,8 @@ impl Consensus {
     pub(super) fn register_proposal(&mut self, signed: &SignedProposal, parts: &mut Parts) -> bool {
         let (Proposal { height, round, parent_id, .. }, chain) =
             (signed.proposal, parts.pipeline.get_chain());
-        let Some(schedule) = chain.get_schedule(height) else { return false };
         let is_early = height > chain.get_next_height();
-        let round_offset = if is_early { Round(0) } else { round - self.current.machine.get_first_round().0 };
+        let first_round = if is_early { round } else { self.current.machine.get_first_round() };
         let mut same_height =
             self.proposals.iter().map(|old| &old.proposal).filter(|old| old.height == height);
         let mut same_round = same_height.clone().filter(|old| old.round == round);
@@ -87,9 +86,11 @@ impl Consensus {
             } else {
                 parent_id == chain.get_tip_id()
             }
-            && signed.signer == schedule.get_proposer(round_offset)
             && same_round.clone().all(|old| *old != signed.proposal)
-            && same_round.clone().count() < MAX_PROPOSALS_PER_ROUND - usize::from(is_early);
+            && same_round.clone().count() < MAX_PROPOSALS_PER_ROUND - usize::from(is_early)
+            && chain
+                .find_schedule(height, first_round)
+                .is_some_and(|it| it.get_proposer(round - first_round.0) == signed.signer);
         if !is_admissible || parts.pipeline.is_state_stale() {
             return false;
         }

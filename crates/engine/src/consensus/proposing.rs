@@ -99,19 +99,22 @@ impl Consensus {
             .iter()
             .map(|signed| signed.proposal.height)
             .fold(self.current.height - 1, Height::max);
+        // While a later round is undecided, the schedules above it are unknown.
+        if self.get_round_offset() > Round(0) {
+            return true;
+        }
         let next_slots = (1..=EAGER_HEIGHT_COUNT).map(|distance| (last_height + distance, Round(0)));
         // Without a proposal at the next height, its round is likely to fail.
-        let retry_offset = self.get_round_offset() + u32::from(last_height < self.current.height);
-        next_slots.chain([(self.current.height, retry_offset)]).any(|(height, round_offset)| {
-            pipeline
-                .get_chain()
-                .get_schedule(height)
-                .is_some_and(|it| it.get_proposer(round_offset) == context.get_own_index())
+        let retry_slot = (self.current.height, Round(u32::from(last_height < self.current.height)));
+        next_slots.chain([retry_slot]).any(|(height, round_offset)| {
+            let schedule = pipeline.get_chain().get_schedule(height);
+            schedule.is_some_and(|it| it.get_proposer(round_offset) == context.get_own_index())
         })
     }
 
     fn is_open_slot(&self, slot: &ProposalSlot, parts: &Parts) -> bool {
-        let schedule = parts.pipeline.get_chain().get_schedule(slot.height);
+        let schedule =
+            parts.pipeline.get_chain().find_schedule(slot.height, slot.round - slot.round_offset.0);
         schedule
             .is_some_and(|schedule| schedule.get_proposer(slot.round_offset) == parts.context.get_own_index())
             && self.signer.can_propose(slot.height, slot.round, slot.parent_id)

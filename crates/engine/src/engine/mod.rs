@@ -6,6 +6,7 @@
 mod epochs;
 mod status;
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use jonquil_mempool::FeeReport;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Counters, ExecutionOutput, Genesis, Height, MonotonicTime,
-    NodePhase, Now, SignedVote, SigningKey, ValidatorIndex,
+    NodePhase, Now, Round, SignedVote, SigningKey, ValidatorIndex,
 };
 
 pub use self::status::{compute_max_active_lag, compute_stall_timeout};
@@ -375,8 +376,8 @@ impl Engine {
     }
 
     /// Returns `None` unless `height` is in the window. The schedule takes rounds as offsets.
-    pub fn get_schedule(&self, height: Height) -> Option<&Schedule> {
-        self.pipeline.get_chain().get_schedule(height)
+    pub fn find_schedule(&self, height: Height, first_round: Round) -> Option<Cow<'_, Schedule>> {
+        self.pipeline.get_chain().find_schedule(height, first_round)
     }
 
     /// Accounts for a vote that the driver signed with this key, so that it is not taken for a rollback.
