@@ -44,7 +44,7 @@ pub struct LocalnetOptions {
     /// Number of followers. With any, the load goes through them
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub followers: u16,
-    /// Target time between blocks [default: 50ms]
+    /// Target time between blocks [default: 80ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub block_interval: Option<Duration>,
     /// Fee of each transaction, in asset 0. The accounts are funded for it [default: 0]

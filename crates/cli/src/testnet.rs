@@ -21,7 +21,7 @@ use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::layout::NetworkLayout;
 use crate::output::{build_row, format_table, print_output, warn_about_test_keys};
 
-pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+pub const DEFAULT_BLOCK_INTERVAL: Duration = Duration::from_millis(80);
 
 #[derive(Debug, Args)]
 pub struct TestnetArguments {
@@ -55,7 +55,7 @@ pub struct TestnetArguments {
     /// Fee of each transaction, in asset 0. The accounts are funded for it
     #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
     fee: u64,
-    /// Target time between blocks [default: 50ms]
+    /// Target time between blocks [default: 80ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     block_interval: Option<Duration>,
     /// Peer port of the first validator on each host. RPC uses the next port, and so on in pairs

@@ -10,7 +10,7 @@ use jonquil_types::limits::{
 };
 use jonquil_types::{
     Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, SignatureCheck, SignedChange,
-    SignedProposal, SignedVote, TransactionVerifier, ValidatorHistory, ValidatorIndex,
+    SignedProposal, SignedVote, ValidatorHistory, ValidatorIndex, verify_signatures,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -44,7 +44,6 @@ pub struct Verifier {
     history: RwLock<Arc<ValidatorHistory>>,
     /// The current and the previous generation.
     cache: Mutex<[HashSet<Statement>; 2]>,
-    library: TransactionVerifier,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -111,11 +110,7 @@ impl Verifier {
     }
 
     pub fn from_history(history: Arc<ValidatorHistory>) -> Self {
-        Self { history: RwLock::new(history), cache: Mutex::default(), library: TransactionVerifier::Zebra }
-    }
-
-    pub fn with_library(self, library: TransactionVerifier) -> Self {
-        Self { library, ..self }
+        Self { history: RwLock::new(history), cache: Mutex::default() }
     }
 
     pub fn get_history(&self) -> Arc<ValidatorHistory> {
@@ -255,7 +250,7 @@ impl Verifier {
         }
         drop(cache);
         let (statements, checks): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
-        let verdicts = self.library.verify_signatures(&checks);
+        let verdicts = verify_signatures(&checks);
         let generation_size = CACHED_STATEMENTS_PER_VALIDATOR * history.get_latest().validators.get_count();
         let mut cache = self.cache.lock();
         for (statement, is_valid) in statements.iter().copied().zip(verdicts) {

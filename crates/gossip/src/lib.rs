@@ -41,7 +41,7 @@ pub struct GossipConfig {
 
 impl Default for GossipConfig {
     fn default() -> Self {
-        Self { tick: Duration::from_millis(20) }
+        Self { tick: Duration::from_millis(40) }
     }
 }
 

@@ -22,7 +22,7 @@ const MAX_PULL_COUNT: u8 = 6;
 const MAX_HELD_BYTES: usize = 512 << 10;
 const MAX_HELD_COUNT: usize = 64;
 const MAX_GAP_COUNT: usize = 64;
-/// Five seconds of batches at the default tick.
+/// Ten seconds of batches at the default tick.
 const MAX_RECENT_COUNT: usize = 256;
 
 struct Gap {

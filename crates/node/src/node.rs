@@ -81,9 +81,7 @@ impl NodeBase {
         let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
         let monitoring = MonitoringServer::start_serving(home)?;
         let (boot_state, workers) = recover_chain(home, monitoring.monitor.wrap_disk(disk.clone()))?;
-        let verifier = Arc::new(
-            Verifier::from_history(boot_state.history.clone()).with_library(home.config.transaction_verifier),
-        );
+        let verifier = Arc::new(Verifier::from_history(boot_state.history.clone()));
         let tip = boot_state.recent_blocks.last();
         let follower_feed = FeedService::new(home, tip, verifier.clone(), &workers.serving, feed_priority)?;
         Ok((Self { verifier, monitoring, follower_feed, _disk: disk }, boot_state, workers))

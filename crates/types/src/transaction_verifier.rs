@@ -1,5 +1,5 @@
-//! The choice of library for a node's batches of transaction and vote signatures, its largest CPU cost.
-//! Clients always use `ed25519-zebra`.
+//! The choice of library for transaction signatures, the largest CPU cost of a validator. Votes,
+//! proposals and certificates always use `ed25519-zebra`.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -8,9 +8,6 @@ use commonware_parallel::Sequential;
 use serde::{Deserialize, Serialize};
 
 use crate::{SignatureCheck, verify_signatures};
-
-/// The library works on eight lanes, so a smaller batch costs it as much.
-const MIN_COMMONWARE_BATCH_SIZE: usize = 8;
 
 /// Both libraries follow ZIP-215, so validators need not agree on it. See `journal/transaction-verifier.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +26,7 @@ impl TransactionVerifier {
     /// Returns one verdict per check. Only `ed25519-zebra` ever rejects a signature.
     pub fn verify_signatures(self, checks: &[SignatureCheck]) -> Vec<bool> {
         match self {
-            Self::Auto if checks.len() >= MIN_COMMONWARE_BATCH_SIZE && has_avx512_ifma() => {
-                Self::Commonware.verify_signatures(checks)
-            }
+            Self::Auto if has_avx512_ifma() => Self::Commonware.verify_signatures(checks),
             Self::Auto | Self::Zebra => verify_signatures(checks),
             Self::Commonware if is_valid_commonware_batch(checks) => vec![true; checks.len()],
             Self::Commonware => checks.iter().map(SignatureCheck::is_valid).collect(),

@@ -100,7 +100,12 @@ impl Network {
     pub fn build_node(&self, index: usize) -> Gossip {
         let (committee, topology) = (self.committee.clone(), self.topology.clone());
         let membership = Membership { committee, topology, own_index: ValidatorIndex(index as u16) };
-        Gossip::new(GossipConfig::default(), membership, derive_key(index), index as u64)
+        Gossip::new(
+            GossipConfig { tick: Duration::from_millis(20) },
+            membership,
+            derive_key(index),
+            index as u64,
+        )
     }
 
     fn get_now(&self, index: usize) -> Now {
