@@ -55,7 +55,13 @@ impl Ingress {
         if !is_waiting {
             self.grant_credit(conditions, context);
         }
-        for ticket in self.queue.remove_overflow() {
+        // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
+        let refused_tickets = if context.block_interval > QUEUE_TIMEOUT {
+            self.queue.remove_submissions(|_| true)
+        } else {
+            self.queue.remove_overflow()
+        };
+        for ticket in refused_tickets {
             self.calls.record_result(ticket, Err(Refusal::Overloaded), context);
         }
         self.verify_granted(context);

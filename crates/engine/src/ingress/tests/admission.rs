@@ -104,6 +104,14 @@ fn overload_refuses_and_answers_resends_without_a_signature_check() {
 }
 
 #[test]
+fn chain_with_slow_blocks_refuses_the_excess_at_once() {
+    let mut fixture = Fixture::new(1);
+    fixture.context.block_interval = Duration::from_secs(2);
+    let token = fixture.submit_transactions(&sign_payloads(0, 0..2, b""));
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New), Err(Refusal::Overloaded)]);
+}
+
+#[test]
 fn saturated_queue_serves_a_single_cancel_first_and_refuses_a_flood_of_them_early() {
     let (mut fixture, flood) = (Fixture::new(1), sign_payloads(0, 0..10, CANCEL_PAYLOAD));
     fixture.submit_transactions(&flood[..2]);
