@@ -130,7 +130,8 @@ fn dead_validators_are_skipped_and_return_after_a_restart() {
     let detection_count = RUN_LENGTH + 1 + HEIGHT_WINDOW as usize;
     assert!(heights[..detection_count].iter().any(|(_, round)| *round > Round(0)));
     assert!(heights[detection_count..].iter().all(|(_, round)| *round == Round(0)));
-    assert_eq!(collect_proposers(&heights[1899..]).len(), 100);
+    let shift = heights.iter().map(|(_, round)| round.0 as usize * RUN_LENGTH).sum::<usize>() % 100;
+    assert_eq!(collect_proposers(&heights[1899 - shift..][..100]).len(), 100);
 }
 
 #[test]

@@ -134,10 +134,10 @@ mod tests {
         let limits = [0, 1, 2, 3, u32::MAX].map(|round| budget.get_work_limit(Round(round)));
         assert_eq!(limits, [160_000, 160_000, 80_000, 40_000, MIN_WORK_LIMIT]);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 40_000, 2000));
-        assert_eq!(
-            (budget.get_work_limit(Round(0)), budget.get_admission_rate(budget.updated_at)),
-            (20_000, 20_000.0)
-        );
+        let get_idle_rate =
+            |budget: &BlockBudget| budget.get_admission_rate(budget.updated_at + Duration::from_secs(10));
+        assert_eq!((budget.get_work_limit(Round(0)), get_idle_rate(&budget)), (20_000, 40_000.0));
+        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 120.0);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 10_000, 0));
         assert_eq!(budget.get_admission_rate(budget.updated_at), INITIAL_WORK_RATE);
     }

@@ -13,8 +13,8 @@ use jonquil_types::testing::{build_genesis, derive_validator_key, sign_certifica
 use jonquil_types::*;
 
 /// Proposes in round 0 of every fourth height from 1.
-pub const OWN_INDEX: ValidatorIndex = ValidatorIndex(1);
-pub const PEERS: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(2), ValidatorIndex(3)];
+pub const OWN_INDEX: ValidatorIndex = ValidatorIndex(2);
+pub const PEERS: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(3)];
 pub const HEIGHT_WINDOW: u64 = 5;
 const TIME_STEP: Duration = Duration::from_millis(50);
 
