@@ -89,7 +89,7 @@ def main() -> int:
     parser.add_argument("chaos", type=Path, nargs="?", help="path of the jonquil-chaos binary")
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all, concurrently")
     parser.add_argument("--base-port", type=int, default=6000, help="first of 160 loopback ports")
-    parser.add_argument("--block-interval", default="50ms", help="default: %(default)s")
+    parser.add_argument("--block-interval", default="80ms", help="default: %(default)s")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
     if arguments.record:
