@@ -18,7 +18,7 @@ next proposer, and so fail every round. All shortcuts therefore end at round 6.
 
 At first only a quorum of nil prevotes ended a round early. A proposer that dies mid-send splits the prevotes instead,
 and the round then waited for both vote timeouts: the longest commit gap was 1,389 ms at 100 validators. Now any wait ends
-once more than `n - quorum` votes of its step are nil. `docs/benchmarks.md` has the figure with it.
+once more than `n - quorum` votes of its step are nil. `benchmarks-0.1.0.md` has the figure with it.
 
 ## Reputation in the block
 

@@ -76,3 +76,5 @@ Larger sweeps and `measure` found three more faults.
 A run lasts 0.65 s only if its proposers are on time. With 33 of 100 validators filling a region, `measure` gives a p99 of 3,568 ms for
 `late-empty-proposal` and 1,625 ms for `marginal-proposal`, from 10 to 40 s. Each must take one turn before complaints can skip it.
 Shorter runs would bound that, but add changes of region to the healthy case. They were not measured.
+
+[cluster-tuning.md](cluster-tuning.md) has the runs on 100 machines, after which the default became 80 ms and a failed round began to move the rotation.

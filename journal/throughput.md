@@ -102,7 +102,7 @@ time is added before the proposal or after the commit. The cause was not isolate
 
 ## At 100 validators
 
-The curves are in `docs/benchmarks.md`. One machine had predicted 80,000 tx/s on two cores, and the machines hold 25,000.
+The curves are in `benchmarks-0.1.0.md`. One machine had predicted 80,000 tx/s on two cores, and the machines hold 25,000.
 The wrong guess was that a validator's cost does not depend on the size of the network: at 30,000 tx/s one machine showed
 0.85 cores in the validator (0.34 verification, 0.15 engine, 0.15 execution, 0.15 sockets) and 0.5 in the tunnel, which pays
 per frame. Past that, late verification causes repair and pulls, and the frames triple.

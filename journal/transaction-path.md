@@ -60,3 +60,5 @@ Each has a test now.
 | Refused submissions raised an origin's share, and expired ones got signature checks without credit | Demand counts publications; a known result needs no check |
 | One account could fill the queue, which then refused every call | A full queue drops what it would serve last |
 | A repair request could overtake a relayed announcement, so a fragment crossed regions twice | The best-ranked member is asked again |
+
+[cluster-tuning.md](cluster-tuning.md) has the runs on 100 machines, and [the benchmarks](../docs/benchmarks.md#throughput) the goodput by offered load.
