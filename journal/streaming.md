@@ -26,7 +26,7 @@ Its main cost is memory: a validator executes the children of undecided blocks o
 | First plan | Built | Effect |
 |---|---|---|
 | A running round machine per height | Only that of the next height is started. The others count votes, and `engine/src/consensus/streaming.rs` signs their early votes | Timeouts, nil votes and round changes exist at one height, as before. A machine starts from its early votes by the path that a restart uses |
-| The block of a later round moves the run to its region | The run continues after a failed round | A schedule depends only on the block one window below, so the proposers in flight are the same on every branch. A region that fails in its run costs one round per height until its validators are skipped |
+| The block of a later round moves the run to its region | At first the run continued after a failed round; [now the rotation shifts](cluster-tuning.md#trials) | A schedule depends only on the block one window below, so the proposers in flight are the same on every branch. A region that fails in its run cost one round per height until its validators are skipped |
 | Runs of at most 12 | At most 13 | A region of 25 is two runs instead of three, so a rotation changes region 8 times instead of 12. A Byzantine region can censor for 650 ms instead of 600 |
 | An idle chain slows to a block per 400 ms | No slowdown | One pacing rule, and no wake-up for the first transaction. An idle chain stores up to 20 certificates a second |
 | A window of about 10 | `clamp(ceil(500 ms / interval), 2, 12)` | It follows from the genesis, so a chain at 135 or 400 ms gets 4 or 2, and a validator that lost its disk is silent for 1 to 1.6 s at all three intervals |
