@@ -53,6 +53,10 @@ Single runs of 15 to 45 s, not alternated. The hosts' load drifted, and one fail
 Three runs of 120 s gave 397 / 621, 387 / 545 and 373 / 523. An earlier one gave 377 / 526, and is not counted: about 20 slow
 validators had not started when the clients chose their endpoints. A steady 40,000 tx/s no longer collapses, but it is far from a p99 of 600.
 
+One run of 5 minutes drew a rate between 10,000 and 100,000 tx/s every 10 s, with 33 validators down from 150 s. Intervals above capacity confirmed
+42,000 to 57,000 tx/s before that and 28,000 to 41,000 after. Recovery is too slow: 2 s after an overload, intervals of 11,000 to 20,000 still had a p99 of 560 to 1,270 by second,
+and one of them refused 367 submissions. The chain stalled at about 262 s, which left 32,460 unresolved. A 34th machine was lost during the run, which is the likely cause.
+
 ## What to try next
 
 1. Fewer frames, about 700 a second now. Combine a group's votes and batches before they cross regions.
