@@ -25,9 +25,12 @@ Single runs of 15 to 45 s, not alternated. The hosts' load drifted, and one fail
 | The same with 30 ms time slices for execution and verification, after a 9 s warm-up | 373 / 675 | 1.20 | No: a second trial showed nothing |
 | `SCHED_IDLE` for those threads instead (three regions' clients) | 375 / 994 | 1.23 | No |
 | Prefaulted heap, one relay message per step, faster vote verifier, alternating regions; 50 ms, 20 ms tick | 465 / 1,160 | 1.27 | All but the verifier |
-| The same with 75 ms blocks and a 30 ms tick | 384 / 599 | 1.13 | |
+| The same with a 30 ms tick and one relay | 392 / 728 | 1.17 | |
+| The same with a 30 ms tick, two relays and long time slices | 395 / 910 | 1.25 | No |
+| The same with 75 ms blocks, a 30 ms tick and default slices | 384 / 599 | 1.13 | |
 | Skipped validators relay no gossip; cheaper pool and execution; 80 ms, 30 ms tick | 378 / 611 | 1.12 | Yes: repairs fell from 80,000 to 22,000 |
 | The same with a 40 ms tick | 378 / 537 | 1.05 | Yes |
+| The same, and clients leave lagging nodes; one round failed | 374 / 858 | 1.04 | Yes |
 
 - **Page faults.** In the first 3 s of a load, clearing new pages took 16 to 19% of both cores, and the first second's median was about 700.
   With 512 MiB written and freed at the start, and never returned, it was about 390.
@@ -52,6 +55,7 @@ Single runs of 15 to 45 s, not alternated. The hosts' load drifted, and one fail
 
 Three runs of 120 s gave 397 / 621, 387 / 545 and 373 / 523. An earlier one gave 377 / 526, and is not counted: about 20 slow
 validators had not started when the clients chose their endpoints. A steady 40,000 tx/s no longer collapses, but it is far from a p99 of 600.
+Earlier builds refused 8.7% of it, and had an accepted p99 of 7,310 in the surge. The clocks drifted from 15 to 58 ms apart over the final runs, and should be set before each.
 
 One run of 5 minutes drew a rate between 10,000 and 100,000 tx/s every 10 s, with 33 validators down from 150 s. Intervals above capacity confirmed
 42,000 to 57,000 tx/s before that and 28,000 to 41,000 after. Recovery is too slow: 2 s after an overload, intervals of 11,000 to 20,000 still had a p99 of 560 to 1,270 by second,
