@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use jonquil_types::Counters;
+use jonquil_types::metrics::NetworkMetrics;
 
 #[derive(Debug, Default)]
 pub(crate) struct Counter(AtomicU64);
@@ -25,6 +26,10 @@ pub struct NetworkCounters {
 }
 
 impl Counter {
+    fn get_count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn add_count(&self, count: usize) {
         self.0.fetch_add(count as u64, Ordering::Relaxed);
     }
@@ -32,19 +37,17 @@ impl Counter {
 
 impl NetworkCounters {
     pub fn add_counters(&self, counters: &mut Counters) {
-        let named_counters = [
-            ("network_sent_bytes", &self.sent_bytes),
-            ("network_received_bytes", &self.received_bytes),
-            ("network_sent_frames", &self.sent_frames),
-            ("network_received_frames", &self.received_frames),
-            ("network_dropped_frames", &self.dropped_frames),
-            ("network_unroutable_frames", &self.unroutable_frames),
-            ("network_socket_writes", &self.socket_writes),
-            ("network_disconnections", &self.disconnections),
-            ("network_rejected_handshakes", &self.rejected_handshakes),
-        ];
-        for (name, counter) in named_counters {
-            counters.insert(name.into(), counter.0.load(Ordering::Relaxed));
+        NetworkMetrics {
+            network_sent_bytes: self.sent_bytes.get_count(),
+            network_received_bytes: self.received_bytes.get_count(),
+            network_sent_frames: self.sent_frames.get_count(),
+            network_received_frames: self.received_frames.get_count(),
+            network_dropped_frames: self.dropped_frames.get_count(),
+            network_unroutable_frames: self.unroutable_frames.get_count(),
+            network_socket_writes: self.socket_writes.get_count(),
+            network_disconnections: self.disconnections.get_count(),
+            network_rejected_handshakes: self.rejected_handshakes.get_count(),
         }
+        .add_counters(counters);
     }
 }

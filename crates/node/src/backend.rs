@@ -8,6 +8,7 @@ use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
 use jonquil_rpc::{Admission, Backend, BackendError, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
+use jonquil_types::metrics::StateMetrics;
 use jonquil_types::{
     CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
     PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
@@ -88,7 +89,9 @@ impl Backend for NodeBackend {
 
     fn get_status(&self) -> EngineStatus {
         let mut status = self.status.read().clone();
-        status.counters.extend(read_state_usage(&self.committed_state.read_committed().state));
+        if let Some(metrics) = read_state_metrics(&self.committed_state.read_committed().state) {
+            metrics.add_counters(&mut status.counters);
+        }
         (self.add_counters)(&mut status.counters);
         status
     }
@@ -139,8 +142,7 @@ impl Backend for NodeBackend {
     }
 }
 
-fn read_state_usage(state: &State) -> impl Iterator<Item = (String, u64)> + use<> {
-    let limit = StateLimitsQuery.read_state(state).map(|limits| limits.max_state_entries);
-    let values = [("state_entries", count_state_entries(state)), ("state_entry_limit", limit)];
-    values.into_iter().filter_map(|(name, value)| Some((name.into(), value.ok()?)))
+fn read_state_metrics(state: &State) -> Option<StateMetrics> {
+    let state_entry_limit = StateLimitsQuery.read_state(state).ok()?.max_state_entries;
+    Some(StateMetrics { state_entries: count_state_entries(state).ok()?, state_entry_limit })
 }

@@ -9,6 +9,7 @@ use anyhow::Result;
 use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest, TransactionSource};
 use jonquil_network::FrameSender;
 use jonquil_rpc::{Admission, Feed};
+use jonquil_types::metrics::ServingMetrics;
 use jonquil_types::{EngineStatus, MonotonicTime, NodePhase, Now, Timestamp, ValidatorIndex, encode_value};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
@@ -223,7 +224,7 @@ impl<P: Protocol> EngineThread<P> {
         if status.last_vote_height.0 > 0 && !std::mem::replace(&mut self.has_voted, true) {
             self.log_first_vote(&status);
         }
-        status.counters.insert("serving_dropped_jobs".into(), self.dropped_job_count);
+        ServingMetrics { serving_dropped_jobs: self.dropped_job_count }.add_counters(&mut status.counters);
         *self.ports.status.write() = status;
         self.ports.monitor.record_heartbeat(phase);
         (self.published_phase, self.status_due_at) = (phase, now + STATUS_INTERVAL);

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::Counters;
+use jonquil_types::metrics::RpcMemoryMetrics;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -166,8 +167,11 @@ impl MemoryPool {
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
-        counters.insert("rpc_buffered_bytes".into(), self.total.used_bytes.load(Relaxed) as u64);
-        counters.insert("rpc_evicted_connections".into(), self.eviction_count.load(Relaxed));
+        RpcMemoryMetrics {
+            rpc_buffered_bytes: self.total.used_bytes.load(Relaxed) as u64,
+            rpc_evicted_connections: self.eviction_count.load(Relaxed),
+        }
+        .add_counters(counters);
     }
 }
 

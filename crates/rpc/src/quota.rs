@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use jonquil_api::{ErrorKind, RpcError};
+use jonquil_types::metrics::RpcClientMetrics;
 use jonquil_types::{Counters, TokenBucket};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -283,10 +284,12 @@ impl QuotaTable {
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
-        counters.insert("rpc_connections".into(), self.get_connection_count());
-        counters.insert("rpc_rate_limited".into(), self.counters.refusals.load(Ordering::Relaxed));
-        counters
-            .insert("rpc_slow_subscribers".into(), self.counters.slow_subscribers.load(Ordering::Relaxed));
+        RpcClientMetrics {
+            rpc_connections: self.get_connection_count(),
+            rpc_rate_limited: self.counters.refusals.load(Ordering::Relaxed),
+            rpc_slow_subscribers: self.counters.slow_subscribers.load(Ordering::Relaxed),
+        }
+        .add_counters(counters);
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jonquil_api::NodeStatus;
 use jonquil_types::Counters;
+use jonquil_types::metrics::RpcOverloadMetrics;
 
 use crate::blocks::BlockStore;
 use crate::index::TransactionIndex;
@@ -62,7 +63,8 @@ impl Service {
         let mut counters = Counters::default();
         self.quotas.add_counters(&mut counters);
         self.memory.add_counters(&mut counters);
-        counters.insert("rpc_shed_reads".into(), self.state.get_shedder().get_refused_count());
+        RpcOverloadMetrics { rpc_shed_reads: self.state.get_shedder().get_refused_count() }
+            .add_counters(&mut counters);
         self.telemetry.get_status(counters, self.quotas.get_connection_count())
     }
 }

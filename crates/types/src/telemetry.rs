@@ -1,32 +1,9 @@
 //! What a node reports about itself. None of it is certified.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{CertifiedBlock, Height, Round, Timestamp, ValidatorIndex};
-
-/// Monotonic counters since the start of the process, by name.
-pub type Counters = BTreeMap<String, u64>;
-
-/// Defines a struct of `u64` counters. Each is reported under the name of its field.
-#[macro_export]
-macro_rules! define_counters {
-    ($(#[$attribute:meta])* $visibility:vis struct $name:ident { $($(#[$comment:meta])* $field:ident),* $(,)? }) => {
-        $(#[$attribute])*
-        #[derive(Default)]
-        $visibility struct $name {
-            $($(#[$comment])* pub $field: u64,)*
-        }
-
-        impl $name {
-            pub fn add_counters(&self, counters: &mut $crate::Counters) {
-                $(*counters.entry(stringify!($field).to_owned()).or_default() += self.$field;)*
-            }
-        }
-    };
-}
+use crate::{CertifiedBlock, Counters, Height, Round, Timestamp, ValidatorIndex};
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,

@@ -10,6 +10,7 @@ mod sources;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use jonquil_types::metrics::BackfillMetrics;
 use jonquil_types::{Backoff, Counters, Epoch, Height, MonotonicTime, TokenBucket, ValidatorIndex};
 
 use self::sources::Sources;
@@ -159,13 +160,13 @@ impl Backfill {
         // Until the scan has ended, any height may be missing.
         let report = self.report.filter(|_| self.has_requested_scan);
         let is_pending = report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted);
-        let entries = [
-            ("backfill_height", report.map_or(executed_height + 1, |report| report.missing_height).0),
-            ("backfill_invalid_pages", self.invalid_page_count),
-            ("backfill_missing_blocks", report.map_or(0, |report| report.missing_count)),
-            ("backfill_pending", is_pending.into()),
-        ];
-        counters.extend(entries.map(|(name, value)| (name.into(), value)));
+        BackfillMetrics {
+            backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
+            backfill_invalid_pages: self.invalid_page_count,
+            backfill_missing_blocks: report.map_or(0, |report| report.missing_count),
+            backfill_pending: is_pending.into(),
+        }
+        .add_counters(counters);
     }
 
     /// Call it until it returns `None`: on each tick, and after each `handle_response` and `finish_job`.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
+use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics};
 use jonquil_types::{Counters, EngineStatus, NodePhase, Round, scale_block_count};
 
 use super::Engine;
@@ -74,10 +75,14 @@ impl Engine {
         let Self { context, ingress, pipeline, consensus, sync, .. } = self;
         let mut counters = self.collect_component_counters();
         context.metrics.add_counters(&mut counters);
-        counters.insert("unpayable_txs".into(), self.ingress.get_mempool().get_unpayable_count());
         let admission_rate = pipeline.get_budget().get_admission_rate(context.now.monotonic);
-        counters.insert("admission_rate_limit".into(), admission_rate as u64 / TYPICAL_WORK);
-        counters.insert("quarantined_peers".into(), self.get_peer_table().quarantined_peers.len() as u64);
+        AdmissionMetrics {
+            unpayable_txs: self.ingress.get_mempool().get_unpayable_count(),
+            admission_rate_limit: admission_rate as u64 / TYPICAL_WORK,
+        }
+        .add_counters(&mut counters);
+        QuarantineMetrics { quarantined_peers: self.get_peer_table().quarantined_peers.len() as u64 }
+            .add_counters(&mut counters);
         sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {
             phase: self.get_phase(),

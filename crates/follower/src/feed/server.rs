@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
+use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
 use tokio::net::{TcpListener, TcpStream};
@@ -83,9 +84,12 @@ impl FeedServer {
     pub fn add_counters(&self, counters: &mut Counters) {
         let count =
             usize::from(self.config.max_connections.get()) - self.connection_permits.available_permits();
-        counters.insert("feed_connections".into(), count as u64);
-        counters.insert("feed_refused_connections".into(), self.refused_connection_count.load(Relaxed));
-        counters.insert("feed_sent_bytes".into(), self.sent_bytes.load(Relaxed));
+        FeedMetrics {
+            feed_connections: count as u64,
+            feed_refused_connections: self.refused_connection_count.load(Relaxed),
+            feed_sent_bytes: self.sent_bytes.load(Relaxed),
+        }
+        .add_counters(counters);
     }
 
     fn is_allowed(&self, peer: SocketAddr) -> bool {

@@ -13,6 +13,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal};
+use jonquil_types::metrics::ForwardingMetrics;
 use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -86,8 +87,11 @@ impl SubmissionQueue {
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
-        counters.insert("forwarded_txs".into(), self.forwarded_count.load(Relaxed));
-        counters.insert("resent_txs".into(), self.resent_count.load(Relaxed));
+        ForwardingMetrics {
+            forwarded_txs: self.forwarded_count.load(Relaxed),
+            resent_txs: self.resent_count.load(Relaxed),
+        }
+        .add_counters(counters);
     }
 }
 

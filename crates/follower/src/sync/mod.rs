@@ -93,7 +93,16 @@ pub struct Synchronizer {
     next_restore_at: Instant,
     body_source: BodySourceSelector,
     phase: PhaseTracker,
-    counters: Counters,
+    metrics: SyncMetrics,
+}
+
+jonquil_types::define_counters! {
+    struct SyncMetrics {
+        discarded_overlays,
+        pushed_blocks,
+        restored_snapshots,
+        synced_blocks,
+    }
 }
 
 impl Synchronizer {
@@ -103,7 +112,6 @@ impl Synchronizer {
         upstreams: Arc<Upstreams>,
         pushes: mpsc::Receiver<Push>,
     ) -> Self {
-        let counter_names = ["pushed_blocks", "synced_blocks", "discarded_overlays", "restored_snapshots"];
         Self {
             ports,
             upstreams,
@@ -125,7 +133,7 @@ impl Synchronizer {
             next_restore_at: Instant::now(),
             body_source: BodySourceSelector::new(parameters.height_window),
             phase: PhaseTracker::new(parameters.block_interval),
-            counters: counter_names.map(|name| (name.to_owned(), 0)).into(),
+            metrics: SyncMetrics::default(),
         }
     }
 
@@ -301,8 +309,9 @@ impl Synchronizer {
             Timestamp::read_system_clock(),
         ));
         (self.ports.write_record)(BlockRecord::Commit { certified, output: Some(output) })?;
-        self.add_count(if pushed_at.is_some() { "pushed_blocks" } else { "synced_blocks" }, 1);
-        self.add_count("discarded_overlays", discarded_count as u64);
+        self.metrics.pushed_blocks += u64::from(pushed_at.is_some());
+        self.metrics.synced_blocks += u64::from(pushed_at.is_none());
+        self.metrics.discarded_overlays += discarded_count as u64;
         self.body_source.record_commit(
             self.height,
             pushed_at.is_some() && discarded_count == 0,
@@ -323,18 +332,11 @@ impl Synchronizer {
         self.fetched_heights.extract_if(..=height, |_, _| true).for_each(|(_, fetch)| fetch.abort());
     }
 
-    fn add_count(&mut self, name: &str, count: u64) {
-        *self.counters.entry(name.to_owned()).or_default() += count;
-    }
-
     fn publish_status(&mut self) {
         let phase = self.phase.update_phase(self.height, self.get_target_height(), &self.upstreams);
-        let status = EngineStatus {
-            phase,
-            height: self.height,
-            counters: self.counters.clone(),
-            ..Default::default()
-        };
+        let mut counters = Counters::new();
+        self.metrics.add_counters(&mut counters);
+        let status = EngineStatus { phase, height: self.height, counters, ..Default::default() };
         (self.ports.publish_status)(status);
     }
 }

@@ -29,7 +29,7 @@ impl Synchronizer {
             (self.ports.perform_job)(ExecutionJob::BeginRestore(manifest.clone()))?;
             if self.restore_chunks(source, &manifest).await? && self.store_history(&manifest).await? {
                 (self.ports.perform_job)(ExecutionJob::FinishRestore)?;
-                self.add_count("restored_snapshots", 1);
+                self.metrics.restored_snapshots += 1;
                 self.move_tip(header.height, header.compute_id());
                 break;
             }

@@ -12,6 +12,7 @@ use anyhow::Error;
 use jonquil_engine::{SyncRequest, SyncResponse, Verifier, compute_max_active_lag};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
+use jonquil_types::metrics::UpstreamMetrics;
 use jonquil_types::{Block, Certificate, Committee, Counters, Epoch, Height, NodePhase, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -116,9 +117,12 @@ impl Upstreams {
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
-        counters.insert("upstream_connections".into(), self.rank_upstreams(|_| ()).len() as u64);
-        counters.insert("upstream_invalid_messages".into(), self.invalid_message_count.load(Relaxed));
-        counters.insert("upstream_suspensions".into(), self.suspension_count.load(Relaxed));
+        UpstreamMetrics {
+            upstream_connections: self.rank_upstreams(|_| ()).len() as u64,
+            upstream_invalid_messages: self.invalid_message_count.load(Relaxed),
+            upstream_suspensions: self.suspension_count.load(Relaxed),
+        }
+        .add_counters(counters);
     }
 
     pub(crate) fn get_count(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use jonquil_api::NodeStatus;
+use jonquil_types::metrics::{BackfillMetrics, UpstreamMetrics};
 use jonquil_types::{EngineStatus, Height, NodePhase};
 
 /// An older status may still say `Active` while a disk blocks the node.
@@ -53,8 +54,9 @@ impl Health {
         if self.role == NodeRole::Validator && !is_voting {
             return Err(format!("nonvoting: height {height}, last vote at height {last_vote_height}"));
         }
-        if self.role != NodeRole::Follower && counters.get("backfill_pending") != Some(&0) {
-            let missing_count = counters.get("backfill_missing_blocks").unwrap_or(&0);
+        let backfill = BackfillMetrics::from_counters(counters);
+        if self.role != NodeRole::Follower && backfill.as_ref().is_none_or(|it| it.backfill_pending > 0) {
+            let missing_count = backfill.unwrap_or_default().backfill_missing_blocks;
             return Err(format!("backfilling: height {height}, {missing_count} missing blocks"));
         }
         Ok(())
@@ -78,8 +80,10 @@ impl Health {
             NodePhase::Syncing => "behind",
             NodePhase::Stalled => "stalled",
         };
-        Err(match (status.counters.get("upstream_connections"), validator_index) {
-            (Some(count), _) => format!("{phase}: height {height}, {count} connected upstreams"),
+        Err(match (UpstreamMetrics::from_counters(&status.counters), validator_index) {
+            (Some(UpstreamMetrics { upstream_connections: count, .. }), _) => {
+                format!("{phase}: height {height}, {count} connected upstreams")
+            }
             (None, None) => format!("nonmember: height {height}, the key is not in the validator set"),
             (None, Some(_)) => {
                 format!("{phase}: height {height}, round {round}, {reachable_count} reachable validators")
@@ -110,11 +114,13 @@ mod tests {
             (NodeRole::ArchiveFollower, 50, 0, 0, "ok"),
             (NodeRole::Follower, 50, 0, 1, "ok"),
         ] {
+            let mut counters = Default::default();
+            BackfillMetrics { backfill_pending, ..Default::default() }.add_counters(&mut counters);
             let engine = EngineStatus {
                 phase: NodePhase::Active,
                 height: Height(height),
                 last_vote_height: Height(last_vote_height),
-                counters: [("backfill_pending".into(), backfill_pending)].into(),
+                counters,
                 ..EngineStatus::default()
             };
             let status = Some(NodeStatus { engine, ..NodeStatus::default() });

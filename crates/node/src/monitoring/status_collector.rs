@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use jonquil_api::NodeStatus;
+use jonquil_types::metrics::{MetricKind, describe_metric};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -11,20 +12,6 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 
 use super::Monitor;
-
-/// The entries of `EngineStatus::counters` that can decrease.
-const GAUGE_NAMES: &[&str] = &[
-    "admission_rate_limit",
-    "backfill_height",
-    "backfill_missing_blocks",
-    "backfill_pending",
-    "feed_connections",
-    "quarantined_peers",
-    "upstream_connections",
-    "rpc_connections",
-    "state_entries",
-    "state_entry_limit",
-];
 
 pub(super) struct StatusCollector(pub(super) Arc<Monitor>);
 
@@ -42,6 +29,11 @@ fn encode_metric(
 ) -> fmt::Result {
     let name = format!("jonquil_{name}");
     metric.encode(encoder.encode_descriptor(&name, help, None, metric.metric_type())?)
+}
+
+/// A configured limit or height may exceed the range of a gauge.
+fn convert_to_gauge(value: u64) -> ConstGauge {
+    ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX))
 }
 
 impl Collector for StatusCollector {
@@ -86,12 +78,11 @@ fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::R
         ("start_time_seconds", "Unix time at which RPC started.", status.started_at.0 / 1_000_000),
     ];
     for (name, help, value) in gauges {
-        encode_metric(encoder, name, help, ConstGauge::new(value as i64))?;
+        encode_metric(encoder, name, help, convert_to_gauge(value))?;
     }
     encode_metric(encoder, "cpu_seconds", "User and system time.", ConstCounter::new(status.cpu_seconds))?;
-    let help = "The counter of this name in getStatus.";
-    engine.counters.iter().try_for_each(|(name, &value)| match GAUGE_NAMES.contains(&name.as_str()) {
-        true => encode_metric(encoder, name, help, ConstGauge::new(value as i64)),
-        false => encode_metric(encoder, name, help, ConstCounter::new(value)),
+    engine.counters.iter().try_for_each(|(name, &value)| match describe_metric(name) {
+        (MetricKind::Gauge, help) => encode_metric(encoder, name, help, convert_to_gauge(value)),
+        (MetricKind::Counter, help) => encode_metric(encoder, name, help, ConstCounter::new(value)),
     })
 }

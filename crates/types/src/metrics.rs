@@ -1,0 +1,151 @@
+//! Typed metrics. A field's name is its name in `getStatus` and, with the prefix `jonquil_`, in `/metrics`.
+//!
+//! A component that only counts events defines its own struct with [`define_counters`]. The structs here are
+//! sampled for each status, and declare which of their fields are gauges.
+
+use std::collections::BTreeMap;
+
+/// The values of metrics by name, as `getStatus` sends them.
+pub type Counters = BTreeMap<String, u64>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetricKind {
+    /// Never decreases while the process runs.
+    Counter,
+    Gauge,
+}
+
+/// Defines a struct of `u64` counters. Each is reported under the name of its field.
+#[macro_export]
+macro_rules! define_counters {
+    ($(#[$attribute:meta])* $visibility:vis struct $name:ident { $($(#[$comment:meta])* $field:ident),* $(,)? }) => {
+        $(#[$attribute])*
+        #[derive(Default)]
+        $visibility struct $name {
+            $($(#[$comment])* pub $field: u64,)*
+        }
+
+        impl $name {
+            pub fn add_counters(&self, counters: &mut $crate::Counters) {
+                $(*counters.entry(stringify!($field).to_owned()).or_default() += self.$field;)*
+            }
+        }
+    };
+}
+
+/// The comment of a field is its help text. A name that is defined twice gives an `unreachable_patterns` warning.
+macro_rules! define_metrics {
+    ($($name:ident { $(#[doc = $help:literal] $field:ident: $kind:ident,)* })*) => {
+        $(
+            define_counters!(pub struct $name { $(#[doc = $help] $field),* });
+
+            impl $name {
+                /// Returns `None` if the node that reported `counters` lacks this component.
+                pub fn from_counters(counters: &Counters) -> Option<Self> {
+                    Some(Self { $($field: *counters.get(stringify!($field))?),* })
+                }
+            }
+        )*
+
+        /// Returns the kind and the help text of the entry `name` of [`Counters`].
+        pub fn describe_metric(name: &str) -> (MetricKind, &'static str) {
+            match name {
+                $($(stringify!($field) => (MetricKind::$kind, $help.trim_start()),)*)*
+                _ => (MetricKind::Counter, "The counter of this name in getStatus."),
+            }
+        }
+    };
+}
+
+define_metrics! {
+    AdmissionMetrics {
+        /// Admission rate of all validators together, in typical transactions per second.
+        admission_rate_limit: Gauge,
+        /// Transactions that the mempool found unable to pay their fee.
+        unpayable_txs: Counter,
+    }
+    QuarantineMetrics {
+        /// Peers that are disconnected for a proven fault.
+        quarantined_peers: Gauge,
+    }
+    BackfillMetrics {
+        /// Highest height whose block or receipts are missing, or 0.
+        backfill_height: Gauge,
+        /// Backfill responses that failed verification.
+        backfill_invalid_pages: Counter,
+        /// Heights whose block or receipts are missing or damaged.
+        backfill_missing_blocks: Gauge,
+        /// 1 while a peer may still supply a missing block.
+        backfill_pending: Gauge,
+    }
+    StateMetrics {
+        /// Entries of the committed state.
+        state_entries: Gauge,
+        /// The chain parameter max_state_entries.
+        state_entry_limit: Gauge,
+    }
+    ServingMetrics {
+        /// Sync requests and evidence that met a full queue.
+        serving_dropped_jobs: Counter,
+    }
+    NetworkMetrics {
+        /// Bytes written to peers, with TLS and framing overhead.
+        network_sent_bytes: Counter,
+        /// Bytes read from peers, with TLS and framing overhead.
+        network_received_bytes: Counter,
+        /// Frames sent to peers, with heartbeats.
+        network_sent_frames: Counter,
+        /// Frames received from peers.
+        network_received_frames: Counter,
+        /// Frames that met a full send queue or exceeded the size limit.
+        network_dropped_frames: Counter,
+        /// Frames addressed to a disconnected peer.
+        network_unroutable_frames: Counter,
+        /// Write calls on the sockets of peers.
+        network_socket_writes: Counter,
+        /// Peer sessions that have ended.
+        network_disconnections: Counter,
+        /// Inbound handshakes that failed, timed out or were evicted.
+        network_rejected_handshakes: Counter,
+    }
+    RpcClientMetrics {
+        /// Open RPC connections.
+        rpc_connections: Gauge,
+        /// Refusals by a limit per client.
+        rpc_rate_limited: Counter,
+        /// Connections that were closed with SlowSubscriber.
+        rpc_slow_subscribers: Counter,
+    }
+    RpcMemoryMetrics {
+        /// Bytes of unanswered requests and unsent output.
+        rpc_buffered_bytes: Gauge,
+        /// Connections that were closed at a limit on buffered bytes.
+        rpc_evicted_connections: Counter,
+    }
+    RpcOverloadMetrics {
+        /// Reads that were refused because the node was saturated.
+        rpc_shed_reads: Counter,
+    }
+    FeedMetrics {
+        /// Followers that are connected to this node.
+        feed_connections: Gauge,
+        /// Connections of followers that were refused.
+        feed_refused_connections: Counter,
+        /// Bytes sent to followers.
+        feed_sent_bytes: Counter,
+    }
+    UpstreamMetrics {
+        /// Upstreams to which this follower is connected.
+        upstream_connections: Gauge,
+        /// Messages of upstreams that failed verification.
+        upstream_invalid_messages: Counter,
+        /// Suspensions of an upstream.
+        upstream_suspensions: Counter,
+    }
+    ForwardingMetrics {
+        /// Transactions that this follower has forwarded to an upstream.
+        forwarded_txs: Counter,
+        /// Forwarded transactions that were sent again.
+        resent_txs: Counter,
+    }
+}
