@@ -2,14 +2,15 @@
 //!
 //! A genesis directory has `genesis.json`, `genesis.state`, and the records as `validators/INDEX.json`.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use jonquil_exchange::{Parameters, StateLimits, build_limited_genesis_state, compute_asset_totals};
+use jonquil_exchange::{
+    Allocation, Parameters, QUOTE_ASSET, StateLimits, build_limited_genesis_state, compute_asset_totals,
+};
 use jonquil_node::{
     CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, write_genesis,
     write_json_file, write_text_file,
@@ -24,6 +25,7 @@ use toml_edit::{DocumentMut, table, value};
 use crate::allocations::read_allocations;
 use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::output::{build_row, format_table, print_output};
+use crate::record_checks::check_new_records;
 use crate::testnet::DEFAULT_BLOCK_INTERVAL;
 
 pub const ASSEMBLE_EXAMPLE: &str = "Example:\n  \
@@ -103,26 +105,18 @@ fn read_parameters(path: &Path) -> Result<ChainParameters> {
     read_file().with_context(|| format!("parameters file {}", path.display()))
 }
 
-fn read_records(paths: &[PathBuf]) -> Result<Vec<ValidatorRecord>> {
+pub fn read_records(paths: &[PathBuf]) -> Result<Vec<ValidatorRecord>> {
     paths.iter().map(|path| Ok(ValidatorRecord::read_file(path)?)).collect()
 }
 
-/// Finds the mistakes of operators who write their records separately.
-fn check_distinct_records(records: &[ValidatorRecord]) -> Result<()> {
-    let (mut owners, mut regions) = (BTreeMap::new(), BTreeMap::new());
-    for record in records {
-        for (field, text) in [("name", &record.name), ("peer_address", &record.peer_address)] {
-            if let Some(other) = owners.insert((field, text.to_lowercase()), record.public_key) {
-                bail!("the records of {other} and {} both have the {field} {text:?}", record.public_key);
-            }
-        }
-        let spelling = *regions.entry(record.region.to_lowercase()).or_insert(&record.region);
-        ensure!(
-            *spelling == record.region,
-            "the regions {spelling:?} and {:?} differ only in case",
-            record.region
-        );
-    }
+/// No transaction could ever commit on a chain whose `fee` exceeds every balance of the quote asset.
+fn check_payable_fee(fee: u64, allocations: &[Allocation]) -> Result<()> {
+    let amounts = allocations.iter().filter(|it| it.asset == QUOTE_ASSET).map(|it| it.amount);
+    let max_amount = amounts.max().unwrap_or(0);
+    ensure!(
+        fee <= max_amount,
+        "no account can pay the fee of {fee}: the largest allocation of asset {QUOTE_ASSET} is {max_amount}"
+    );
     Ok(())
 }
 
@@ -141,9 +135,10 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     let mut records = read_records(&arguments.records)?;
     records.sort_by(|left, right| (&left.region, &left.name).cmp(&(&right.region, &right.name)));
     let validators = records.iter().map(ValidatorRecord::to_validator).collect::<Vec<_>>().try_into()?;
-    check_distinct_records(&records)?;
+    check_new_records(&records, &[])?;
     let parameters = Parameters { asset_count, market_count, fee, fee_account };
     let allocations = read_allocations(&arguments.allocations)?;
+    check_payable_fee(fee, &allocations)?;
     let allocation_count = allocations.len();
     let state = build_limited_genesis_state(parameters, limits, allocations)?;
     let block_interval = block_interval.unwrap_or(DEFAULT_BLOCK_INTERVAL);

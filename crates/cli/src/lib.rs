@@ -16,6 +16,7 @@ mod number_store;
 mod output;
 mod process;
 mod query;
+mod record_checks;
 mod recover;
 mod session;
 mod status;

@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jonquil_node::{load_keyless_home, read_key_file, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
-use jonquil_types::{
-    Committee, Hash, PublicKey, Signature, SignedChange, ValidatorChange, ValidatorRecord, ValidatorSet,
-};
+use jonquil_types::{Committee, Hash, PublicKey, Signature, SignedChange, ValidatorChange, ValidatorSet};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::files::read_json_file;
+use crate::genesis::read_records;
 use crate::output::{build_row, format_table, print_output};
+use crate::record_checks::check_new_records;
 use crate::session::{Session, SessionOptions};
 
 pub const EXAMPLE: &str = "Example:\n  jonquil validators propose --add epsilon/validator.json --output change.json\n  \
@@ -147,15 +147,16 @@ fn find_public_key(validators: &ValidatorSet, text: &str) -> Result<PublicKey> {
 }
 
 async fn propose_change(session: &Session, arguments: &ProposeArguments) -> Result<()> {
-    let added = arguments.add.iter().map(|path| ValidatorRecord::read_file(path).map(Into::into));
-    let added = added.collect::<Result<_, _>>()?;
+    let records = read_records(&arguments.add)?;
     let history = session.client.get_validator_history().await?;
     let committee = history.get_latest();
     let removed = arguments.remove.iter().map(|text| find_public_key(&committee.validators, text));
+    let added = records.iter().cloned().map(Into::into).collect();
     let change = ValidatorChange::new(committee, removed.collect::<Result<_>>()?, added);
     let next = change.build_next_set(committee)?;
     let (count, next_quorum) = (next.get_count(), next.get_quorum());
     let remaining_count = count - change.added.len();
+    check_new_records(&records, &next.as_slice()[..remaining_count])?;
     if remaining_count < next_quorum {
         eprintln!(
             "warning: {remaining_count} validators remain and the next quorum is {next_quorum}: the chain will wait \

@@ -89,6 +89,46 @@ fn chain_id_depends_on_the_inputs_and_not_on_their_order() {
     workspace.assert_failure(&format_assemble_command("other.csv", "v0 v1", "x"), "proof is not a signature");
 }
 
+#[test]
+fn assemble_refuses_a_fee_that_no_account_can_pay() {
+    let Network { workspace, alice, .. } = &Network::create_homes();
+    let path = workspace.get_path("chain.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("fee = 0", "fee = 10")).unwrap();
+    let other = get_text(&workspace.run_json("keys generate other.key")["address"]);
+    let write_allocations = |rows: String| {
+        fs::write(workspace.get_path("fees.csv"), format!("address,asset,amount\n{rows}")).unwrap();
+        format_assemble_command("fees.csv", "v0", "fees")
+    };
+    workspace.assert_failure(&write_allocations(format!("{alice},1,1000")), "of asset 0 is 0");
+    let command = write_allocations(format!("{alice},0,9\n{other},0,9"));
+    workspace.assert_failure(&command, "no account can pay the fee of 10");
+    assert!(!workspace.get_path("fees").exists());
+    workspace.run_json(&write_allocations(format!("{alice},0,9\n{other},0,10")));
+}
+
+#[test]
+fn assemble_and_propose_refuse_the_same_records() {
+    let mut network = Network::create_homes();
+    network.start_nodes(0..4);
+    network.wait_for_readiness("ok");
+    let workspace = &network.workspace;
+    for (home, labels, expected_message) in [
+        ("region", "--name v4 --region Local", r#"the regions "local" and "Local" differ only in case"#),
+        ("name", "--name V3 --region other", r#"both have the name "V3""#),
+    ] {
+        workspace.run_json(&format!("init --home {home} {labels} --peer-address a.invalid:1"));
+        let command = format!("validators propose --add {home}/validator.json --output change.json");
+        workspace.assert_failure(&command, expected_message);
+        let command = format_assemble_command("balances.csv", &format!("v3 {home}"), "other");
+        workspace.assert_failure(
+            &command,
+            if home == "region" { "differ only in case" } else { expected_message },
+        );
+    }
+    assert!(!workspace.get_path("change.json").exists());
+    workspace.run_json("validators propose --remove v3 --add name/validator.json --output change.json");
+}
+
 struct NoFrames;
 
 impl jonquil_network::FrameHandler for NoFrames {
