@@ -1,4 +1,3 @@
-# docs/operations.md has the procedure for each alert.
 groups:
   - name: jonquil
     rules:
@@ -7,46 +6,56 @@ groups:
         for: 30s
         annotations:
           summary: The node does not answer. The last line of its log names the cause.
+          runbook: docs/operations.md#node-down
       - alert: NodeNotReady
         expr: jonquil_ready == 0
         for: 30s
         annotations:
           summary: The node is behind, stalled, halted, not voting or backfilling. /readyz says which.
+          runbook: docs/operations.md#node-not-ready
       - alert: ValidatorNotVoting
         expr: jonquil_height - jonquil_last_vote_height > 100 and on (instance) jonquil_node_info{validator!="none"}
         for: 1m
         annotations:
           summary: The validator follows the chain, but signs nothing.
+          runbook: docs/operations.md#no-votes
       - alert: StateNearlyFull
         expr: jonquil_state_entries > 0.8 * jonquil_state_entry_limit
         for: 1m
         annotations:
           summary: At max_state_entries, new orders, trade keys and accounts fail.
+          runbook: docs/operations.md#full-state
       - alert: BlockTimeFarFromClock
         expr: abs(jonquil_block_time_offset_seconds) > 10 and increase(jonquil_synced_blocks_total[1m]) < 100
         for: 15s
         annotations:
           summary: The block time or this node's clock is wrong. Compare both with an independent time source.
+          runbook: docs/operations.md#wrong-time
       - alert: DiskFullWithinAnHour
         expr: predict_linear(jonquil_disk_free_bytes[10m], 3600) < 0
         for: 5m
         annotations:
           summary: Set storage.retained_blocks, or add space.
+          runbook: docs/operations.md#full-disk
       - alert: BackfillStuck
         expr: jonquil_backfill_height > 0 and changes(jonquil_backfill_height[10m]) == 0
         for: 10m
         annotations:
           summary: The node lacks old blocks or receipts, and no peer supplies them.
+          runbook: docs/operations.md#missing-blocks
       - alert: SlowVoteLog
         expr: histogram_quantile(0.99, rate(jonquil_fsync_seconds_bucket{file="votes"}[5m])) > 0.05
         for: 5m
         annotations:
           summary: Every vote waits for an fsync, whose p99 exceeds 50 ms.
+          runbook: docs/operations.md#slow-disk
       - alert: ConflictingVotes
         expr: increase(jonquil_equivocations_total[10m]) > 0
         annotations:
           summary: A validator has signed conflicting votes. getEvidence names it.
+          runbook: docs/operations.md#conflicting-votes
       - alert: RollbackDetected
         expr: jonquil_rollbacks_detected_total > 0
         annotations:
           summary: The vote log was lost, copied or old, or the key runs on two nodes.
+          runbook: docs/operations.md#detected-rollback

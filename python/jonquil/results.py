@@ -180,10 +180,12 @@ class NodeStatus:
 
     chain_id: str
     region: str
-    phase: Literal["recovering", "syncing", "stalled", "active"]
+    phase: Literal["recovering", "syncing", "stalled", "active", "halted"]
     height: int
     earliest_height: int
     pending_transaction_count: int
+    halt_height: int | None
+    """The last height that the node will commit before an upgrade."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -37,6 +37,10 @@ fn parse_interval(text: &str) -> Result<Duration> {
     Ok(interval)
 }
 
+fn format_height(height: Option<Height>) -> String {
+    height.map_or("none".to_owned(), |height| height.to_string())
+}
+
 /// Returns what the node reports, and its latest header if it serves a valid certificate for it.
 async fn fetch_status(client: Client) -> Result<(NodeStatus, Option<Header>)> {
     let status = client.get_status().await?;
@@ -69,9 +73,10 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
                     endpoint,
                     status.region.escape_debug(),
                     format!("{:?}", status.engine.phase).to_lowercase(),
-                    height.map_or("none".to_owned(), |height| height.to_string()),
+                    format_height(height),
                     status.engine.reachable_validator_count,
                     status.engine.pending_transaction_count,
+                    format_height(status.engine.halt_height),
                 ]);
             }
             Err(error) => {
@@ -81,7 +86,9 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
         }
     }
     ensure!(!rows.is_empty(), "no endpoint answered for this chain:\n{}", errors.join("\n"));
-    let table =
-        format_table(["endpoint", "region", "phase", "verified height", "reachable", "pending"], rows);
+    let table = format_table(
+        ["endpoint", "region", "phase", "verified height", "reachable", "pending", "halt height"],
+        rows,
+    );
     session.print_result(&json!(values), table + &errors.join("\n"))
 }

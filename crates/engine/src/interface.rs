@@ -8,8 +8,8 @@ use std::sync::Arc;
 use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
     Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Epoch, Evidence,
-    ExecutionOutput, Hash, Height, PublicKey, SignedChange, SigningState, Transaction, TransactionId,
-    ValidatorHistory, ValidatorIndex, VerifiedTransaction,
+    ExecutionOutput, Hash, Height, NodePhase, PublicKey, SignedChange, SigningState, Transaction,
+    TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
 use crate::{Message, PeerTable, SnapshotManifest, SyncRequest, VerifiedMessage};
@@ -223,6 +223,20 @@ pub enum Refusal {
     NodeBehind,
     #[error(transparent)]
     Refused(#[from] AdmissionError),
+    #[error("the node has halted at its engine.halt_height")]
+    ChainHalted,
+}
+
+impl Refusal {
+    /// Returns the refusal of every submission in `phase`, or `None` if the node admits them.
+    pub fn from_phase(phase: NodePhase) -> Option<Self> {
+        match phase {
+            NodePhase::Active => None,
+            NodePhase::Stalled => Some(Self::ChainStalled),
+            NodePhase::Halted => Some(Self::ChainHalted),
+            NodePhase::Recovering | NodePhase::Syncing => Some(Self::NodeBehind),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

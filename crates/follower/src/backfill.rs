@@ -61,7 +61,7 @@ impl BackfillDriver {
             self.upstreams.list_preferred().into_iter().map(|index| ValidatorIndex(index as u16));
         BackfillContext {
             now,
-            is_caught_up: matches!(phase, NodePhase::Active | NodePhase::Stalled),
+            is_caught_up: phase.is_caught_up(),
             // The indexes of upstreams never change.
             epoch: Epoch(0),
             member_count: self.upstreams.get_count(),

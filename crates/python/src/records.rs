@@ -204,6 +204,7 @@ convert_records! {
         height: status.engine.height,
         earliest_height: status.earliest_height,
         pending_transaction_count: status.engine.pending_transaction_count,
+        halt_height: status.engine.halt_height,
     }
 }
 

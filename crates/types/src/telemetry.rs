@@ -18,6 +18,15 @@ pub enum NodePhase {
     /// No quorum is reachable, or no block has committed recently. Submissions are refused.
     Stalled,
     Active,
+    /// The node has committed `engine.halt_height`. It serves reads, and refuses submissions.
+    Halted,
+}
+
+impl NodePhase {
+    /// Whether the node knows of no certified block that it has yet to fetch.
+    pub fn is_caught_up(self) -> bool {
+        !matches!(self, Self::Recovering | Self::Syncing)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +35,8 @@ pub struct EngineStatus {
     pub phase: NodePhase,
     /// Highest committed height.
     pub height: Height,
+    /// The setting `engine.halt_height`.
+    pub halt_height: Option<Height>,
     /// The rounds of the next height that have failed.
     pub round: Round,
     /// Highest height at which this validator has sent a vote since it started.

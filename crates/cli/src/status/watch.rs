@@ -47,6 +47,7 @@ struct Line {
     pending_transaction_count: usize,
     stall_count: u64,
     phase: NodePhase,
+    halt_height: Option<Height>,
 }
 
 struct Watcher<'a> {
@@ -60,7 +61,7 @@ struct Watcher<'a> {
     progress: Option<(Header, Instant)>,
     was_advancing: bool,
     stall_count: u64,
-    /// The last block before the latest counted stall.
+    /// The last block before the latest stall or halt.
     stalled_height: Option<Height>,
 }
 
@@ -133,11 +134,13 @@ impl Watcher<'_> {
         let closed_gaps = timelines
             .array_windows()
             .map(|[parent, block]| (parent.height, block.committed_at - parent.committed_at));
+        let is_halted = status.engine.phase == NodePhase::Halted;
         let mut longest_gap = Duration::ZERO;
         for (last_height, gap) in closed_gaps.chain([(height, open_gap)]) {
             longest_gap = longest_gap.max(gap);
             if gap > self.stall_time && Some(last_height) > self.stalled_height {
-                (self.stall_count, self.stalled_height) = (self.stall_count + 1, Some(last_height));
+                self.stall_count += u64::from(!is_halted || last_height < height);
+                self.stalled_height = Some(last_height);
             }
         }
         Line {
@@ -154,7 +157,12 @@ impl Watcher<'_> {
             transactions_per_second: compute_transaction_rate(timelines),
             pending_transaction_count: status.engine.pending_transaction_count,
             stall_count: self.stall_count,
-            phase: if open_gap > self.stall_time { NodePhase::Stalled } else { status.engine.phase },
+            halt_height: status.engine.halt_height,
+            phase: if open_gap > self.stall_time && !is_halted {
+                NodePhase::Stalled
+            } else {
+                status.engine.phase
+            },
         }
     }
 }
@@ -174,12 +182,15 @@ fn format_time_of_day(time: Timestamp) -> String {
 
 fn format_line(line: &Line, has_switched: bool) -> String {
     let Line { height, round, proposer, gap_ms, transactions_per_second, stall_count, .. } = line;
-    let text = format!(
+    let mut text = format!(
         "{} {height:>10} {round:>5} {proposer:>8} {gap_ms:>7} {transactions_per_second:>7} {:>8} {stall_count:>6}  {}",
         format_time_of_day(line.time),
         line.pending_transaction_count,
         format!("{:?}", line.phase).to_lowercase(),
     );
+    if let Some(halt_height) = line.halt_height.filter(|halt_height| halt_height > height) {
+        text += &format!(", halts at {halt_height}");
+    }
     let text = if line.phase == NodePhase::Active { style(text) } else { style(text).red() };
     let notice = format!("{}  following {}\n", format_time_of_day(line.time), line.endpoint);
     format!("{}{text}", if has_switched { &notice } else { "" })

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use serde_json::Value;
+
 use crate::network::{Network, Operator, VALIDATOR_COUNT};
 
 const HALT_HEIGHT: f64 = 20.0;
@@ -9,6 +11,35 @@ const HALT_HEIGHT: f64 = 20.0;
 fn find_metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     words.filter(|word| word.starts_with("jonquil_")).collect()
+}
+
+fn assert_halt(Network { workspace, alice, .. }: &Network, operator: &Operator, halt_height: f64) {
+    let endpoint = format!("--endpoints 127.0.0.1:{}", operator.rpc_port);
+    let status = workspace.run_json(&format!("status {endpoint}"))[0]["status"].take();
+    // The second line follows a gap that would otherwise count as a stall.
+    let output =
+        workspace.run_command(&format!("status --watch --count 2 --interval 1200ms --json {endpoint}"));
+    let line: Value =
+        serde_json::from_str(String::from_utf8_lossy(&output.stdout).lines().last().unwrap()).unwrap();
+    for value in [&status, &line] {
+        assert!(value["phase"] == "halted" && value["haltHeight"] == halt_height, "{value}");
+    }
+    let transfer = format!("tx transfer --key alice.key --to {alice} --amount 1 {endpoint}");
+    workspace.assert_failure(&transfer, "ChainStalled: the node has halted");
+}
+
+#[test]
+fn every_alert_links_to_its_procedure() {
+    let manual = include_str!("../../../../docs/operations.md");
+    let convert_to_anchor = |heading: &str| heading.to_lowercase().replace(' ', "-");
+    let anchors: Vec<_> =
+        manual.lines().filter_map(|line| line.strip_prefix("### ")).map(convert_to_anchor).collect();
+    let rules: Vec<_> = include_str!("../../../../deploy/alerts.yml").split("- alert: ").skip(1).collect();
+    assert!(!rules.is_empty());
+    for rule in rules {
+        let anchor = rule.lines().find_map(|line| line.trim().strip_prefix("runbook: docs/operations.md#"));
+        assert!(anchors.iter().any(|it| Some(it.as_str()) == anchor), "no procedure for {rule}");
+    }
 }
 
 #[test]
@@ -32,6 +63,14 @@ fn node_exports_what_the_dashboard_queries_and_reports_a_stall() {
         operator.wait_for_metric(name, 2.0);
     }
     let (_, page) = operator.fetch_page("/metrics").unwrap();
+    for declaration in [
+        "rpc_buffered_bytes gauge",
+        "backfill_pending gauge",
+        "network_sent_bytes counter",
+        "failed_rounds counter",
+    ] {
+        assert!(page.contains(&format!("# TYPE jonquil_{declaration}\n")), "{declaration}");
+    }
     let samples: String = page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
     for text in [
         include_str!("../../../../deploy/grafana-dashboard.json"),
@@ -62,8 +101,12 @@ fn nothing_is_signed_or_committed_above_the_halt_height() {
     for operator in &network.operators {
         operator.edit_config(&network.workspace, |text| text + &setting);
     }
-    network.start_nodes(0..VALIDATOR_COUNT);
+    network.start_nodes([0]);
+    network.operators[0].wait_for_metric("halt_height", HALT_HEIGHT);
+    assert_eq!(network.operators[0].read_metric("height"), Some(0.0));
+    network.start_nodes(1..VALIDATOR_COUNT);
     network.wait_for_readiness("halted");
+    network.operators.iter().for_each(|operator| assert_halt(&network, operator, HALT_HEIGHT));
     assert_eq!(network.read_balance(0), "1000");
 
     // Three validators resume. The fourth sees their certificates and must not follow.
@@ -90,6 +133,7 @@ fn nothing_is_signed_or_committed_above_the_halt_height() {
     network.wait_for_readiness("ok");
     network.send_payment();
     assert_eq!(network.read_balance(3), "999");
+    assert_eq!(network.operators[3].read_metric("halt_height"), Some(0.0));
 }
 
 #[test]
@@ -105,6 +149,7 @@ fn follower_reports_its_health_and_halts() {
     network.start_nodes(0..VALIDATOR_COUNT);
     network.operators[0].wait_for_metric("height", 15.0);
     follower.wait_for_readiness("halted: height 5,");
+    assert_halt(&network, &follower, 5.0);
 
     follower.stop_node();
     follower.edit_config(&network.workspace, |text| text.replace("halt_height = 5", ""));

@@ -37,8 +37,9 @@ impl Engine {
             NodePhase::Recovering
         } else if context.get_proven_height() > height + compute_max_active_lag(context.block_interval) {
             NodePhase::Syncing
+        } else if context.config.is_above_halt_height(height + 1) {
+            NodePhase::Halted
         } else if has_recent_commit
-            && !context.config.is_above_halt_height(height + 1)
             && context.peers.get_reachable_count() >= context.get_committee().validators.get_quorum()
         {
             NodePhase::Active
@@ -52,11 +53,7 @@ impl Engine {
         let (budget, now) = (pipeline.get_budget(), context.now.monotonic);
         Conditions {
             height: pipeline.get_executed_height(),
-            refusal: match self.get_phase() {
-                NodePhase::Active => None,
-                NodePhase::Stalled => Some(Refusal::ChainStalled),
-                NodePhase::Recovering | NodePhase::Syncing => Some(Refusal::NodeBehind),
-            },
+            refusal: Refusal::from_phase(self.get_phase()),
             total_window: budget.get_admission_rate(now) * get_window_duration(context).as_secs_f64(),
             max_work_rate: budget.get_max_work_rate(now),
             is_far_behind: is_far_behind(pipeline, context),
@@ -87,6 +84,7 @@ impl Engine {
         EngineStatus {
             phase: self.get_phase(),
             height: pipeline.get_executed_height(),
+            halt_height: context.config.halt_height,
             round: consensus.get_round_offset(),
             last_vote_height: consensus.get_last_vote_height(),
             reachable_validator_count: context.peers.get_reachable_count(),

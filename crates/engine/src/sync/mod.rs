@@ -113,9 +113,8 @@ impl Sync {
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
-        let is_caught_up = matches!(phase, NodePhase::Active | NodePhase::Stalled)
-            && !pipeline.is_state_stale()
-            && !self.snapshot.is_restore_unsynced();
+        let is_caught_up =
+            phase.is_caught_up() && !pipeline.is_state_stale() && !self.snapshot.is_restore_unsynced();
         let committee = context.get_committee();
         let backfill_context = BackfillContext {
             now: context.now.monotonic,

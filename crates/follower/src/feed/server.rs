@@ -233,15 +233,10 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result
     );
     transactions.iter().try_for_each(|item| jonquil_exchange::check_payload(item.get_payload()))?;
     let (reply, receiver) = oneshot::channel();
-    let error = match backend.get_phase() {
-        NodePhase::Active => {
-            backend.submit_transactions(transactions, reply);
-            return Ok(receiver);
-        }
-        NodePhase::Stalled => Refusal::ChainStalled,
-        NodePhase::Recovering | NodePhase::Syncing => Refusal::NodeBehind,
-    };
-    let _ = reply.send(Admission::refuse_all(count, error));
+    match Refusal::from_phase(backend.get_phase()) {
+        None => backend.submit_transactions(transactions, reply),
+        Some(refusal) => drop(reply.send(Admission::refuse_all(count, refusal))),
+    }
     Ok(receiver)
 }
 

@@ -47,7 +47,7 @@ fn is_overload(refusal: &Refusal) -> bool {
 
 /// Whether `refusal` is about the upstream, and so says less than any other.
 fn is_unavailability(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::NodeBehind | Refusal::ChainStalled)
+    matches!(refusal, Refusal::NodeBehind | Refusal::ChainStalled | Refusal::ChainHalted)
 }
 
 impl Dispatcher {

@@ -132,7 +132,7 @@ impl Synchronizer {
             is_next_block_pruned: false,
             next_restore_at: Instant::now(),
             body_source: BodySourceSelector::new(parameters.height_window),
-            phase: PhaseTracker::new(parameters.block_interval),
+            phase: PhaseTracker::new(parameters.block_interval, parameters.halt_height),
             metrics: SyncMetrics::default(),
         }
     }
@@ -336,7 +336,13 @@ impl Synchronizer {
         let phase = self.phase.update_phase(self.height, self.get_target_height(), &self.upstreams);
         let mut counters = Counters::new();
         self.metrics.add_counters(&mut counters);
-        let status = EngineStatus { phase, height: self.height, counters, ..Default::default() };
+        let status = EngineStatus {
+            phase,
+            height: self.height,
+            halt_height: self.phase.halt_height,
+            counters,
+            ..Default::default()
+        };
         (self.ports.publish_status)(status);
     }
 }

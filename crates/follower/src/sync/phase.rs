@@ -16,6 +16,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct PhaseTracker {
     stall_timeout: Duration,
+    pub halt_height: Option<Height>,
     started_at: Instant,
     /// When the newest block was committed here, and its own time.
     last_commit: Option<(Instant, Timestamp)>,
@@ -23,9 +24,15 @@ pub(super) struct PhaseTracker {
 }
 
 impl PhaseTracker {
-    pub fn new(block_interval: Duration) -> Self {
+    pub fn new(block_interval: Duration, halt_height: Option<Height>) -> Self {
         let stall_timeout = compute_stall_timeout(block_interval);
-        Self { stall_timeout, started_at: Instant::now(), last_commit: None, phase: NodePhase::Recovering }
+        Self {
+            stall_timeout,
+            halt_height,
+            started_at: Instant::now(),
+            last_commit: None,
+            phase: NodePhase::Recovering,
+        }
     }
 
     pub fn record_commit(&mut self, block_time: Timestamp) {
@@ -51,6 +58,8 @@ impl PhaseTracker {
             NodePhase::Recovering
         } else if target_height > height + upstreams.get_max_active_lag() {
             NodePhase::Syncing
+        } else if self.halt_height.is_some_and(|halt_height| height >= halt_height) {
+            NodePhase::Halted
         } else if is_fresh && synchronized_count > 0 {
             NodePhase::Active
         } else {

@@ -163,7 +163,7 @@ impl Upstreams {
     pub(crate) fn count_synchronized(&self) -> usize {
         let is_synchronized = |member: &&Upstream| {
             let state = member.state.lock();
-            state.height > Height(0) && matches!(state.phase, NodePhase::Active | NodePhase::Stalled)
+            state.height > Height(0) && state.phase.is_caught_up()
         };
         self.members.iter().filter(is_synchronized).count()
     }

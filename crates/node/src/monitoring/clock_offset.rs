@@ -21,7 +21,7 @@ impl ClockOffsetCheck {
     /// `offset_seconds` is the time of the newest block, less the system clock at its commit.
     pub(super) fn record_offset(&mut self, offset_seconds: f64, phase: NodePhase) {
         // A node that catches up commits old blocks.
-        if matches!(phase, NodePhase::Recovering | NodePhase::Syncing) {
+        if !phase.is_caught_up() {
             return;
         }
         let fault = (offset_seconds.abs() > self.max_offset.as_secs_f64()).then(|| {

@@ -18,7 +18,6 @@ pub(super) struct Health {
     /// Describes a block time that is far from the system clock.
     pub(super) clock_fault: Option<String>,
     pub(super) is_stopping: bool,
-    pub(super) halt_height: Option<Height>,
     /// The heights by which the newest own vote of a ready validator may trail its chain.
     pub(super) max_vote_lag: u64,
     pub(super) role: NodeRole,
@@ -71,7 +70,8 @@ impl Health {
             self.status.as_ref().ok_or("starting: reading the chain from the disk")?;
         let (height, round, reachable_count) =
             (status.height, status.round, status.reachable_validator_count);
-        if let Some(halt_height) = self.halt_height.filter(|halt_height| height >= *halt_height) {
+        // A node that the others have left at its halt height is `Syncing`, but its operator must act.
+        if let Some(halt_height) = status.halt_height.filter(|halt_height| height >= *halt_height) {
             return Err(format!("halted: height {height}, engine.halt_height {halt_height}"));
         }
         let phase = match status.phase {
@@ -79,6 +79,7 @@ impl Health {
             NodePhase::Recovering => "recovering",
             NodePhase::Syncing => "behind",
             NodePhase::Stalled => "stalled",
+            NodePhase::Halted => "halted",
         };
         Err(match (UpstreamMetrics::from_counters(&status.counters), validator_index) {
             (Some(UpstreamMetrics { upstream_connections: count, .. }), _) => {
@@ -129,7 +130,6 @@ mod tests {
                 heartbeat_age: Duration::ZERO,
                 clock_fault: None,
                 is_stopping: false,
-                halt_height: None,
                 max_vote_lag: 4,
                 role,
             };
@@ -148,7 +148,6 @@ mod tests {
             heartbeat_age: Duration::from_secs(seconds),
             clock_fault: None,
             is_stopping: false,
-            halt_height: None,
             max_vote_lag: 4,
             role: NodeRole::Validator,
         };

@@ -26,7 +26,7 @@ use hyper_util::service::TowerToHyperService;
 use jonquil_engine::compute_max_active_lag;
 use jonquil_rpc::Feed;
 use jonquil_storage::Disk;
-use jonquil_types::{Height, NodePhase};
+use jonquil_types::NodePhase;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -60,7 +60,6 @@ pub(crate) struct Monitor {
     heartbeat_at: Mutex<Option<Instant>>,
     clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
-    halt_height: Option<Height>,
     max_vote_lag: u64,
     role: NodeRole,
     data_directory: PathBuf,
@@ -95,7 +94,6 @@ impl Monitor {
             heartbeat_age: self.heartbeat_at.lock().map(|time| time.elapsed()).unwrap_or_default(),
             clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
-            halt_height: self.halt_height,
             max_vote_lag: self.max_vote_lag,
             role: self.role,
         }
@@ -112,7 +110,6 @@ impl MonitoringServer {
             heartbeat_at: Mutex::default(),
             clock_check: Mutex::new(ClockOffsetCheck::new(home.genesis.block_interval)),
             is_stopping: AtomicBool::new(false),
-            halt_height: home.config.engine.halt_height,
             max_vote_lag: compute_max_active_lag(home.genesis.block_interval),
             role: match &home.config.follower {
                 None => NodeRole::Validator,

@@ -60,6 +60,7 @@ fn encode_status(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::R
     let engine = &status.engine;
     let gauges = [
         ("height", "Highest committed height.", engine.height.0),
+        ("halt_height", "The setting engine.halt_height, or 0.", engine.halt_height.unwrap_or_default().0),
         ("earliest_height", "Lowest height from which every block is readable.", status.earliest_height.0),
         ("last_vote_height", "Highest height of an own vote since the start.", engine.last_vote_height.0),
         ("round", "Failed rounds of the next height.", engine.round.0.into()),

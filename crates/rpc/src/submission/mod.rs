@@ -74,7 +74,7 @@ impl RefusalMeaning for Refusal {
         let kind = match self {
             Self::InvalidSignature => ErrorKind::InvalidTransaction,
             Self::Overloaded => ErrorKind::RateLimited,
-            Refusal::ChainStalled => ErrorKind::ChainStalled,
+            Refusal::ChainStalled | Refusal::ChainHalted => ErrorKind::ChainStalled,
             Refusal::NodeBehind => ErrorKind::NodeBehind,
             Refusal::Refused(error) => match error {
                 Expired | NotYetValid | NonceUsed | NonceConflict | InsufficientFee => {
@@ -92,7 +92,8 @@ impl RefusalMeaning for Refusal {
     }
 
     fn may_hide_commit(self) -> bool {
-        self.matches_resend() || matches!(self, Refusal::ChainStalled | Refusal::NodeBehind)
+        self.matches_resend()
+            || matches!(self, Refusal::ChainStalled | Refusal::ChainHalted | Refusal::NodeBehind)
     }
 }
 
@@ -285,8 +286,11 @@ impl Submissions {
         if phase == NodePhase::Active && !transactions.is_empty() {
             self.backend.submit_transactions(transactions, reply);
         } else {
-            let refusal =
-                if phase == NodePhase::Syncing { Refusal::NodeBehind } else { Refusal::ChainStalled };
+            let refusal = match phase {
+                NodePhase::Syncing => Refusal::NodeBehind,
+                NodePhase::Halted => Refusal::ChainHalted,
+                _ => Refusal::ChainStalled,
+            };
             let results = vec![Err(refusal); transactions.len()];
             let _ = reply.send(Admission { height: self.tip.get_dispatched_height(), results });
         }
