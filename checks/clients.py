@@ -95,6 +95,7 @@ class Clients:
     def start_threads(self) -> None:
         for node in self.network.nodes:
             self.start_thread(partial(self.run_client, node))
+        self.start_thread(self.run_waiting_client)
         self.start_thread(self.run_archiver)
 
     def stop_threads(self) -> None:
@@ -192,6 +193,19 @@ class Clients:
             earlier = generator.choice(generator.choice([recent, transactions]))
             call_method("sendTransaction", transaction=earlier.encoded)
             call_method("getTransaction", id=generator.choice(transactions).id)
+
+    def run_waiting_client(self) -> None:
+        """Sends new and earlier transfers with `sendTransactionAndWait`, each to a random node."""
+        generator = random.Random(-1)
+        while not self.stop_event.wait(self.round_interval / 2):
+            nodes = [call.node for call in list(self.statuses.values()) if call.result]
+            if nodes:
+                for transfer in self.draw_transfer(generator), *generator.choices(self.transfers, k=3):
+                    connection = Connection(self.network, generator.choice(nodes))
+                    # `check_statuses` judges a refusal by the height of the preceding status.
+                    if connection.call_method("getStatus").result:
+                        parameters = {"transaction": transfer.encoded, "timeoutMs": 1000}
+                        self.call_node(connection, "sendTransactionAndWait", **parameters)
 
     def archive_block(self, height: int) -> None:
         """Fetches the transaction IDs at `height` from any node that answers and has not pruned it."""

@@ -198,6 +198,10 @@ class History:
                     )
             case _, {"status": "confirmed"}:
                 self.verify_confirmation(call, call.result["confirmation"], [self.get_transaction_id(call)])
+                if call.method == "sendTransactionAndWait":
+                    is_success = self.confirmations[-1].receipt[0] == 0
+                    is_consistent = is_success == (call.result["outcome"]["result"] == "success")
+                    require_valid(is_consistent, "outcome differs from the proven receipt")
 
 
 def describe_call(call: Call) -> str:

@@ -86,6 +86,13 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
     )
     quarantined = add_call(status, counters={"quarantined_peers": len(record.liars) + 1})
     yield "an honest peer in quarantine", verdicts.check_quarantines, quarantined
+    final_status = replace(status, sent_at=record.healed_at + 1)
+    pruned = replace(final_status, method="getBlock", result=None, error="HistoryPruned")
+    pruned = replace(pruned, parameters={"height": status.result["earliestHeight"]})
+    unreadable = replace(record, calls=[*record.calls, final_status, pruned, final_status])
+    yield "an unreadable earliestHeight", verdicts.check_earliest_heights, unreadable
+    false_outcome = add_call(replace(call, method="sendTransactionAndWait"), outcome={"result": "failure"})
+    yield "a false outcome", verdicts.check_proofs, false_outcome
     unmet = replace(record, expectations=[Expectation("mutation", False)])
     yield "an unmet expectation", verdicts.check_expectations, unmet
     yield "an empty record", verdicts.check_coverage, replace(record, calls=[])

@@ -108,6 +108,22 @@ def check_reads(history: History) -> Iterator[str]:
             yield f"{describe_call(call)}: height {call.result['height']} is below {call.parameters}"
 
 
+def check_earliest_heights(history: History) -> Iterator[str]:
+    """A node serves each block from its `earliestHeight` on, unless its next status has raised that height."""
+    earliest_heights: dict[int, int] = {}
+    refused_heights: dict[int, int] = {}
+    for call in history.record.calls:
+        if call.sent_at < history.record.healed_at or call.node in history.record.liars:
+            continue
+        if call.method == "getStatus" and call.result:
+            earliest_height = earliest_heights[call.node] = call.result["earliestHeight"]
+            if (height := refused_heights.pop(call.node, 0)) >= earliest_height:
+                yield f"{describe_call(call)}: earliestHeight is {earliest_height}, but {height} is pruned"
+        elif call.method == "getBlock" and call.error == "HistoryPruned" and call.node in earliest_heights:
+            if call.parameters["height"] >= earliest_heights[call.node]:
+                refused_heights[call.node] = max(call.parameters["height"], refused_heights.get(call.node, 0))
+
+
 def build_height_lookup(history: History) -> Callable[[float], int]:
     """Returns a function from a time to the highest certified height that was shown until then."""
     shown = sorted((call.received_at, commit.height) for call, commit in history.commits)
@@ -202,6 +218,7 @@ CHECKS: list[Check] = [
     check_balances,
     check_statuses,
     check_reads,
+    check_earliest_heights,
     check_restarts,
     check_stalls,
     check_evidence,

@@ -7,7 +7,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from ._event_loop import await_call
 from ._native import Call, NativeClient, NativeStream
-from .streams import AsyncStream, Stream
+from .streams import AsyncStream, Stream, StreamCoroutine
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -91,9 +91,12 @@ def make_blocking_stream(
 
 def make_awaitable_stream(
     method: Callable[Concatenate[NativeClient, P], Call[NativeStream[T]]],
-) -> Callable[Concatenate[BaseClient, P], Coroutine[Any, Any, AsyncStream[T]]]:
-    async def open_stream(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> AsyncStream[T]:
-        return AsyncStream(await await_call(method(self._native, *args, **kwargs)))
+) -> Callable[Concatenate[BaseClient, P], StreamCoroutine[T]]:
+    def open_stream(self: BaseClient, /, *args: P.args, **kwargs: P.kwargs) -> StreamCoroutine[T]:
+        async def await_stream() -> AsyncStream[T]:
+            return AsyncStream(await await_call(method(self._native, *args, **kwargs)))
+
+        return StreamCoroutine(await_stream())
 
     functools.update_wrapper(open_stream, method)
     return open_stream

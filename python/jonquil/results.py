@@ -1,6 +1,7 @@
 """What the client returns. Addresses are bech32m text, and hashes are hexadecimal text."""
 
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from typing import Generic, Literal, TypeVar
 
 from ._native import Transaction
@@ -16,6 +17,11 @@ class Verified:
     height: int
     time_us: int
     """The time of that block, in microseconds since the Unix epoch."""
+
+    @property
+    def time(self) -> datetime:
+        """The time of that block, in UTC."""
+        return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=self.time_us)
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,6 +1,7 @@
 """Verified updates in ascending order of height. A stream fails over by itself, with no gap or duplicate."""
 
-from typing import Generic, Self, TypeVar
+from collections.abc import Coroutine, Generator
+from typing import Any, Generic, Self, TypeVar
 
 from ._event_loop import await_call
 from ._native import NativeStream
@@ -57,3 +58,35 @@ class AsyncStream(BaseStream[T]):
             return await self.receive_update()
         except ClientClosedError:
             raise StopAsyncIteration from None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+
+class StreamCoroutine(Coroutine[Any, Any, AsyncStream[T]]):
+    """The coroutine that opens a stream. `async with` awaits it, and closes the stream on exit."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, AsyncStream[T]]) -> None:
+        self._coroutine = coroutine
+
+    def send(self, value: Any, /) -> Any:
+        return self._coroutine.send(value)
+
+    def throw(self, *exception: Any) -> Any:
+        return self._coroutine.throw(*exception)
+
+    def close(self) -> None:
+        self._coroutine.close()
+
+    def __await__(self) -> Generator[Any, None, AsyncStream[T]]:
+        return self._coroutine.__await__()
+
+    async def __aenter__(self) -> AsyncStream[T]:
+        self._stream = await self._coroutine
+        return self._stream
+
+    async def __aexit__(self, *exception: object) -> None:
+        self._stream.close()

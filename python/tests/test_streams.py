@@ -82,6 +82,23 @@ def test_cancellations_lose_no_block(localnet: Localnet) -> None:
     assert heights == list(range(1, len(heights) + 1))
 
 
+def test_async_with_closes_a_stream(localnet: Localnet) -> None:
+    async def check_streams() -> None:
+        async with AsyncClient(localnet.genesis, localnet.endpoints) as client:
+            async with (
+                client.subscribe_blocks(from_height=1) as first,
+                await client.subscribe_blocks(from_height=1) as second,
+                await asyncio.create_task(client.subscribe_blocks(from_height=1)) as third,
+            ):
+                streams = first, second, third
+                assert [(await anext(stream)).height for stream in streams] == [1, 1, 1]
+            for stream in streams:
+                with pytest.raises(jonquil.ClientClosedError):
+                    await stream.receive_update()
+
+    asyncio.run(check_streams())
+
+
 def test_close_ends_an_iteration_in_another_thread(client: Client) -> None:
     stream = client.subscribe_blocks()
     with ThreadPoolExecutor(1) as pool:

@@ -1,7 +1,7 @@
 //! The transactions of one account, and their pages.
 
 use jonquil_exchange::{ListHeads, Payload, Position, Receipt};
-use jonquil_types::{Address, Height, Transaction};
+use jonquil_types::{Address, Height, Timestamp, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::{Base64, ConfirmationBatch, StateResult};
@@ -19,6 +19,11 @@ pub struct AccountBatch {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DecodedTransaction {
+    /// The time of the including block.
+    pub time: Timestamp,
+    /// The same in RFC 3339.
+    #[serde(rename = "timeText")]
+    pub time_text: String,
     pub signer: Address,
     /// `None` if it is malformed, as the receipt then says.
     pub payload: Option<Payload>,
@@ -41,8 +46,8 @@ pub struct HistoryResult {
 }
 
 impl DecodedTransaction {
-    pub fn new(transaction: &Transaction, receipt: Receipt) -> Self {
+    pub fn new(transaction: &Transaction, receipt: Receipt, time: Timestamp) -> Self {
         let payload = Payload::from_bytes(transaction.get_payload()).ok();
-        Self { signer: transaction.get_signer(), payload, receipt }
+        Self { time, time_text: time.to_rfc3339(), signer: transaction.get_signer(), payload, receipt }
     }
 }

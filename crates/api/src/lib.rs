@@ -25,6 +25,7 @@ pub use validators::*;
 /// Method names.
 pub mod methods {
     pub const SEND_TRANSACTION: &str = "sendTransaction";
+    pub const SEND_TRANSACTION_AND_WAIT: &str = "sendTransactionAndWait";
     pub const SEND_TRANSACTIONS: &str = "sendTransactions";
     pub const GET_TRANSACTION: &str = "getTransaction";
     pub const GET_ACCOUNT: &str = "getAccount";

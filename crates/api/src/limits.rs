@@ -13,3 +13,5 @@ pub const MAX_RESPONSE_BYTES: u32 = 512 << 20;
 pub const MAX_KNOWN_HEIGHTS: usize = 16;
 /// Entries in one page of `getAccountHistory`. A larger `limit` is reduced to this.
 pub const MAX_HISTORY_LIMIT: u32 = 1000;
+/// `timeoutMs` of `sendTransactionAndWait`.
+pub const MAX_WAIT_TIMEOUT_MS: u64 = 60_000;

@@ -9,6 +9,7 @@ use crate::Base64;
 
 const DEFAULT_BOOK_DEPTH: u32 = 10;
 const DEFAULT_PAGE_LIMIT: u32 = 100;
+const DEFAULT_WAIT_TIMEOUT_MS: u64 = 10_000;
 
 /// Defines the parameters of a read: the given members, then those that every read takes.
 macro_rules! define_read_parameters {
@@ -32,6 +33,15 @@ macro_rules! define_read_parameters {
 #[serde(deny_unknown_fields)]
 pub struct SendTransactionParameters {
     pub transaction: Base64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct SendAndWaitParameters {
+    pub transaction: Base64,
+    /// The node answers `pending` after this time.
+    #[serde(default = "get_default_timeout")]
+    pub timeout_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,4 +134,8 @@ fn get_default_depth() -> u32 {
 
 fn get_default_limit() -> u32 {
     DEFAULT_PAGE_LIMIT
+}
+
+fn get_default_timeout() -> u64 {
+    DEFAULT_WAIT_TIMEOUT_MS
 }

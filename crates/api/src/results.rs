@@ -67,6 +67,28 @@ pub struct TransactionResult {
     pub was_pending: bool,
 }
 
+/// The result of `sendTransactionAndWait`.
+#[derive(Clone, Debug, Serialize)]
+pub struct SendAndWaitResult {
+    pub id: TransactionId,
+    pub status: TransactionStatus,
+    /// The height of the including block, or else the committed height of the node.
+    pub height: Height,
+    /// The decoded receipt of a confirmed transaction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Box<Receipt>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confirmation: Option<ConfirmationBatch>,
+}
+
+impl SendAndWaitResult {
+    pub fn new(TransactionResult { id, status, height, confirmation, .. }: TransactionResult) -> Self {
+        let outcome = confirmation.as_ref().and_then(|batch| batch.transactions.first()?.outcome.clone());
+        let height = confirmation.as_ref().map_or(height, |batch| batch.height);
+        Self { id, status, height, outcome, confirmation }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum SubmissionResult {

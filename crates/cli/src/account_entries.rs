@@ -23,7 +23,8 @@ fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }
 pub fn format_entries(entries: &[AccountEntry]) -> (Value, Vec<String>) {
     let build_value = |AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry| {
         json!({"id": confirmation.transaction_id, "height": confirmation.get_height(), "index": confirmation.index,
-            "time": confirmation.header.header.time, "signer": transaction.get_signer(), "payload": payload,
+            "time": confirmation.header.header.time, "timeText": confirmation.header.header.time.to_rfc3339(),
+            "signer": transaction.get_signer(), "payload": payload,
             "memoText": payload.as_ref().and_then(|payload| str::from_utf8(&payload.memo).ok()), "receipt": receipt})
     };
     (

@@ -166,8 +166,11 @@ async fn show_history(
     let Verified { header, value: page } = session.client.get_account_history(address, cursor, limit).await?;
     let (mut value, lines) = format_entries(&page.entries);
     (value["height"], value["nextCursor"]) = (json!(header.get_height()), json!(page.next_cursor));
-    let heights = page.entries.iter().map(|entry| entry.confirmation.get_height());
-    let mut text: String = heights.zip(lines).map(|(height, line)| format!("{height}  {line}\n")).collect();
+    let headers = page.entries.iter().map(|entry| &entry.confirmation.header.header);
+    let mut text: String = headers
+        .zip(lines)
+        .map(|(header, line)| format!("{}  {}  {line}\n", header.height, header.time.to_rfc3339()))
+        .collect();
     text += &match page.next_cursor {
         Some(cursor) => format!("next page: --cursor {cursor}"),
         None => "end of the history".to_owned(),
@@ -238,7 +241,7 @@ async fn show_block(session: &Session, height: Option<Height>, lists_transaction
     let (header, result) = (&block.header.header, block.header.result);
     session.client.raise_highest_height(header.height);
     let mut value = json!({"height": header.height, "blockId": block.header.block_id, "parentId": header.parent_id,
-        "round": header.round, "proposer": header.proposer, "time": header.time,
+        "round": header.round, "proposer": header.proposer, "time": header.time, "timeText": header.time.to_rfc3339(),
         "transactionCount": header.transaction_count, "bodyBytes": header.body_bytes,
         "stateRoot": result.state_root, "receiptsRoot": result.receipts_root,
         "eventsRoot": result.events_root});

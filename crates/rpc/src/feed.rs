@@ -71,4 +71,5 @@ fn dispatch_block(service: &Service, block: Arc<BlockReceipts>) {
     let _evicted = service.blocks.insert_block(&block);
     service.submissions.send_confirmations(&block);
     service.tip.set_dispatched_height(block.summary.height);
+    service.submissions.commit_signals.wake_waiters(&block.ids);
 }

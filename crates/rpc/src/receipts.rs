@@ -103,8 +103,13 @@ impl BlockReceipts {
     /// As [`Self::build_confirmations`], with the transactions.
     pub fn build_account_batch(&self, indexes: &[usize], proof_only: bool) -> AccountBatch {
         let transactions = self.block.get_transactions();
-        let decode_entry =
-            |&index: &usize| Some(DecodedTransaction::new(&transactions[index], self.decode_receipt(index)?));
+        let decode_entry = |&index: &usize| {
+            Some(DecodedTransaction::new(
+                &transactions[index],
+                self.decode_receipt(index)?,
+                self.summary.time,
+            ))
+        };
         AccountBatch {
             confirmations: self.build_confirmations(indexes, !proof_only),
             transactions: indexes

@@ -144,6 +144,11 @@ fn build_table() -> RouteTable {
         })
         .priority = Priority::High;
     table
+        .add_method(SEND_TRANSACTION_AND_WAIT, async |service, parameters, connection| {
+            service.submissions.send_transaction_and_wait(parameters, connection).await
+        })
+        .priority = Priority::High;
+    table
         .add_method(SEND_TRANSACTIONS, async |service, parameters, connection| {
             service.submissions.send_transactions(parameters, connection).await
         })

@@ -60,6 +60,13 @@ impl Timestamp {
         Duration::from_micros(self.0.abs_diff(other.0))
     }
 
+    /// Returns UTC with microseconds. The format ends with the year 9999, and so does the result.
+    pub fn to_rfc3339(self) -> String {
+        const MAX_MICROS: u64 = 253_402_300_799_999_999;
+        let time = UNIX_EPOCH + Duration::from_micros(self.0.min(MAX_MICROS));
+        humantime::format_rfc3339_micros(time).to_string()
+    }
+
     /// Reads the system clock. Protocol code receives [`Now`] instead.
     pub fn read_system_clock() -> Self {
         Self(convert_to_micros(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()))

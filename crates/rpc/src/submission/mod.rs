@@ -4,6 +4,7 @@ mod confirmations;
 mod fee_hold;
 mod status;
 mod tracker;
+mod waiting;
 
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
@@ -21,6 +22,7 @@ use tokio::sync::oneshot;
 
 use self::fee_hold::{FeeHold, HoldCapacity};
 use self::tracker::{Registration, Tracker};
+use self::waiting::CommitSignals;
 use crate::blocks::{BlockStore, Inclusion};
 use crate::connection::Connection;
 use crate::index::WindowSearch;
@@ -36,6 +38,7 @@ pub struct Submissions {
     tip: Arc<ChainTip>,
     blocks: Arc<BlockStore>,
     tracker: Tracker,
+    pub commit_signals: CommitSignals,
     hold_capacity: HoldCapacity,
     block_interval: Duration,
 }
@@ -136,6 +139,7 @@ impl Submissions {
             tip,
             blocks,
             tracker: Tracker::default(),
+            commit_signals: CommitSignals::default(),
             block_interval,
             hold_capacity: HoldCapacity::default(),
         }

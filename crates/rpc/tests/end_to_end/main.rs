@@ -24,6 +24,7 @@ mod proxy;
 mod rate_limits;
 mod read_overload;
 mod retired_sets;
+mod send_and_wait;
 mod slow_streams;
 mod streams;
 mod submissions;

@@ -1,0 +1,105 @@
+//! `sendTransactionAndWait` over HTTP. `expired` tells a caller to sign again, so it must never be wrong.
+
+use std::time::Duration;
+
+use jonquil_types::{NodePhase, Timestamp, Transaction};
+use serde_json::{Value, json};
+
+use crate::mock_chain::*;
+use crate::protocol::{encode_transaction, post_request};
+
+const LONG_TIMEOUT_MS: u64 = 60_000;
+
+async fn send_and_wait(node: &Node, transaction: &Transaction, timeout_ms: u64) -> Value {
+    let parameters = json!({"transaction": encode_transaction(transaction), "timeoutMs": timeout_ms});
+    let body = json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactionAndWait", "params": parameters})
+        .to_string();
+    let response = post_request(&node.get_endpoint(), &body, body.len()).await;
+    serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+/// Runs `action` once `node` has received `transaction`, and returns the response.
+async fn send_during(node: &Node, transaction: &Transaction, action: impl FnOnce()) -> Value {
+    node.backend.submitted_ids.lock().clear();
+    let run_action = async {
+        wait_until(async || node.backend.submitted_ids.lock().contains(&transaction.get_id())).await;
+        action();
+    };
+    tokio::join!(send_and_wait(node, transaction, LONG_TIMEOUT_MS), run_action).0
+}
+
+/// Returns a transfer whose window has ended by the system clock, but not by the block time.
+fn sign_old_transfer(chain: &Chain) -> Transaction {
+    let expires_at = Timestamp::read_system_clock();
+    chain.set_block_time(Some(expires_at - Duration::from_secs(1)));
+    chain.commit_block(Vec::new());
+    chain.sign_expiring_transfer(1, expires_at)
+}
+
+#[tokio::test]
+async fn the_call_returns_the_outcome_and_repeating_it_pays_once() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    for (amount, expected) in [(1, "success"), (INITIAL_BALANCE + 1, "failure")] {
+        let transfer = chain.sign_transfer(amount);
+        assert_eq!(send_and_wait(&node, &transfer, 1).await["result"]["status"], "pending");
+        let response = send_during(&node, &transfer, || _ = chain.commit_block(Vec::new())).await;
+        assert_eq!(response["result"]["status"], "confirmed", "{response}");
+        assert_eq!(response["result"]["outcome"]["result"], expected);
+        chain.commit_block(Vec::new());
+        assert_eq!(send_and_wait(&node, &transfer, 0).await, response);
+        assert_eq!(chain.count_inclusions(&transfer), 1);
+    }
+}
+
+#[tokio::test]
+async fn only_the_block_time_expires_a_transaction() {
+    let chain = Chain::new(4);
+    let (node, other) = (chain.start_node().await, chain.start_node().await);
+    let transfer = sign_old_transfer(&chain);
+    chain.withhold_transaction(&transfer);
+    assert_eq!(send_and_wait(&node, &transfer, 20).await["result"]["status"], "pending");
+    chain.set_block_time(Some(transfer.get_window().expires_at));
+    let response = send_during(&node, &transfer, || _ = chain.commit_block(Vec::new())).await;
+    assert_eq!(response["result"], json!({"id": transfer.get_id(), "status": "expired", "height": 2}));
+    assert_eq!(send_and_wait(&other, &transfer, 0).await, response);
+}
+
+#[tokio::test]
+async fn a_node_that_skipped_the_including_block_never_answers_expired() {
+    let chain = Chain::new(4);
+    let (node, archive) = (chain.start_node().await, chain.start_node().await);
+    let transfer = sign_old_transfer(&chain);
+    let skip_blocks = || {
+        node.backend.behavior.lock().is_partitioned = true;
+        chain.commit_block(Vec::new());
+        chain.set_block_time(None);
+        chain.commit_block(Vec::new());
+        node.restore_snapshot();
+        chain.commit_block(Vec::new());
+    };
+    for response in
+        [send_during(&node, &transfer, skip_blocks).await, send_and_wait(&node, &transfer, 0).await]
+    {
+        assert!(
+            ["HistoryPruned", "NodeBehind"].iter().any(|name| response["error"]["data"]["name"] == *name),
+            "{response}"
+        );
+    }
+    assert_eq!(send_and_wait(&archive, &transfer, 0).await["result"]["status"], "confirmed");
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_wait() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    for (phase, transfer, timeout_ms, expected) in [
+        (NodePhase::Active, Chain::new(4).sign_transfer(1), LONG_TIMEOUT_MS, "InvalidTransaction"),
+        (NodePhase::Active, chain.sign_transfer(1), LONG_TIMEOUT_MS + 1, "InvalidParams"),
+        (NodePhase::Halted, chain.sign_transfer(1), LONG_TIMEOUT_MS, "ChainStalled"),
+    ] {
+        node.backend.behavior.lock().phase = phase;
+        assert_eq!(send_and_wait(&node, &transfer, timeout_ms).await["error"]["data"]["name"], expected);
+    }
+}
