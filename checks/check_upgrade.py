@@ -5,8 +5,8 @@ throughout. Every node listens on loopback only.
 """
 
 import argparse
+import itertools
 import json
-import socket
 import subprocess
 import tempfile
 import time
@@ -17,6 +17,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 from formats import Json, build_committee, verify_certified_header, verify_rules_version
+from ports import reserve_port_range
 from validator_sets import verify_change_proof
 
 HOST = "127.0.0.1"
@@ -31,12 +32,6 @@ def require_equal(description: str, actual: object, expected: object) -> None:
     if actual != expected:
         raise SystemExit(f"FAILED: {description}: expected {expected!r:.2000}, found {actual!r:.2000}")
     print(f"ok: {description}", flush=True)
-
-
-def allocate_ports(port_count: int) -> list[int]:
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server((HOST, 0))) for _ in range(port_count)]
-        return [listener.getsockname()[1] for listener in listeners]
 
 
 @dataclass
@@ -91,9 +86,9 @@ class Chain:
     def __init__(self, old_binary: Path, directory: Path) -> None:
         self.old_binary, self.directory = old_binary, directory
         names = [*(f"validator-{index}" for index in range(5)), "follower", "archive"]
-        ports = allocate_ports(4 * len(names))
+        ports = itertools.count(reserve_port_range())
         self.nodes = [
-            Node(directory / name, ports.pop(), ports.pop(), ports.pop(), ports.pop()) for name in names
+            Node(directory / name, next(ports), next(ports), next(ports), next(ports)) for name in names
         ]
         *self.validators, self.follower, self.archive = self.nodes
         # The set change replaces validator 0 with validator 4.

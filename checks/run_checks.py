@@ -14,21 +14,19 @@ from pathlib import Path
 from cluster import Binaries, Cluster
 from history import History
 from mutations import run_mutations
+from ports import reserve_port_range
 from record import Record, read_record
 from run import Run
 from scenarios import SCENARIOS
 from verdicts import list_checks
 
-PORTS_PER_SCENARIO = 20
 MAX_PRINTED_VIOLATIONS = 5
 RECORD_FILE_NAME = "record.json.gz"
 
 
-def record_scenario(
-    name: str, binaries: Binaries, directory: Path, base_port: int, block_interval: str
-) -> Record:
+def record_scenario(name: str, binaries: Binaries, directory: Path, block_interval: str) -> Record:
     layout, schedule = SCENARIOS[name]
-    cluster = Cluster(binaries, directory, layout, base_port, block_interval)
+    cluster = Cluster(binaries, directory, layout, reserve_port_range(), block_interval)
     run = Run(cluster)
     try:
         run.run_schedule(schedule)
@@ -70,13 +68,11 @@ def judge_record(name: str, record: Record) -> bool:
     return has_passed
 
 
-def run_scenario(
-    name: str, binaries: Binaries, output_directory: Path, base_port: int, block_interval: str
-) -> bool:
+def run_scenario(name: str, binaries: Binaries, output_directory: Path, block_interval: str) -> bool:
     # A full collection traverses the whole record, and pauses every client beyond its connect timeout.
     gc.set_threshold(*gc.get_threshold()[:2], 10**9)
     directory = output_directory / name
-    has_passed = judge_record(name, record_scenario(name, binaries, directory, base_port, block_interval))
+    has_passed = judge_record(name, record_scenario(name, binaries, directory, block_interval))
     if has_passed:
         for home in directory.glob("*-*/"):
             shutil.rmtree(home)
@@ -88,7 +84,6 @@ def main() -> int:
     parser.add_argument("jonquil", type=Path, nargs="?", help="path of the jonquil binary")
     parser.add_argument("chaos", type=Path, nargs="?", help="path of the jonquil-chaos binary")
     parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all, concurrently")
-    parser.add_argument("--base-port", type=int, default=6000, help="first of 160 loopback ports")
     parser.add_argument("--block-interval", default="80ms", help="default: %(default)s")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
@@ -100,16 +95,8 @@ def main() -> int:
     output_directory = Path(tempfile.mkdtemp(prefix="jonquil-checks-"))
     with ProcessPoolExecutor(len(SCENARIOS)) as executor:
         futures = [
-            executor.submit(
-                run_scenario,
-                name,
-                binaries,
-                output_directory,
-                arguments.base_port + PORTS_PER_SCENARIO * index,
-                arguments.block_interval,
-            )
-            for index, name in enumerate(SCENARIOS)
-            if name in (arguments.scenario or SCENARIOS)
+            executor.submit(run_scenario, name, binaries, output_directory, arguments.block_interval)
+            for name in dict.fromkeys(arguments.scenario or SCENARIOS)
         ]
         results = [future.result() for future in as_completed(futures)]
     print(f"{'PASSED' if all(results) else 'FAILED'}; the records and logs are in {output_directory}")

@@ -109,7 +109,7 @@ def check_reads(history: History) -> Iterator[str]:
 
 
 def check_earliest_heights(history: History) -> Iterator[str]:
-    """A node serves each block from its `earliestHeight` on, unless its next status has raised that height."""
+    """A node serves each block from its `earliestHeight` on, unless its next status has raised it."""
     earliest_heights: dict[int, int] = {}
     refused_heights: dict[int, int] = {}
     for call in history.record.calls:
@@ -119,9 +119,10 @@ def check_earliest_heights(history: History) -> Iterator[str]:
             earliest_height = earliest_heights[call.node] = call.result["earliestHeight"]
             if (height := refused_heights.pop(call.node, 0)) >= earliest_height:
                 yield f"{describe_call(call)}: earliestHeight is {earliest_height}, but {height} is pruned"
-        elif call.method == "getBlock" and call.error == "HistoryPruned" and call.node in earliest_heights:
-            if call.parameters["height"] >= earliest_heights[call.node]:
-                refused_heights[call.node] = max(call.parameters["height"], refused_heights.get(call.node, 0))
+        elif call.method == "getBlock" and call.error == "HistoryPruned":
+            height = call.parameters["height"]
+            if height >= earliest_heights.get(call.node, height + 1):
+                refused_heights[call.node] = max(height, refused_heights.get(call.node, 0))
 
 
 def build_height_lookup(history: History) -> Callable[[float], int]:

@@ -4,7 +4,6 @@ import itertools
 import json
 import os
 import signal
-import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -12,13 +11,13 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import jonquil
+from ports import reserve_port_range
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("JONQUIL_BINARY", str(REPOSITORY / "target/debug/jonquil"))
 VALIDATOR_COUNT = 4
 # A validator and the first follower.
 ENDPOINT_INDEXES = [3, VALIDATOR_COUNT]
-PORT_COUNT = 20
 TIMEOUT_SECONDS = 60
 
 
@@ -27,15 +26,6 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"{condition} is still false after {TIMEOUT_SECONDS} s"
         time.sleep(0.02)
-
-
-def find_base_port() -> int:
-    for base_port in range(13500, 14000, PORT_COUNT):
-        with suppress(OSError), ExitStack() as stack:
-            for port in range(base_port, base_port + PORT_COUNT):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise RuntimeError(f"no {PORT_COUNT} consecutive ports are free")
 
 
 @contextmanager
@@ -53,7 +43,7 @@ class Localnet:
         self.stack = stack
         command = [BINARY, "localnet", "--json", "--no-latency", "--accounts", "200", *options]
         process = stack.enter_context(
-            start_process(*command, "--data-dir", directory, "--base-port", find_base_port())
+            start_process(*command, "--data-dir", directory, "--base-port", reserve_port_range())
         )
         assert process.stdout is not None
         text = process.stdout.readline()

@@ -74,7 +74,10 @@ def test_walkthrough_pays_and_prints_the_verified_history(
     (entry,) = client.get_account_history(application.payee).entries
     time_text, description = line.split(" ", 1)
     assert (description, entry.transaction.memo) == ("1500 invoice 42 success", b"invoice 42")
-    assert (entry.confirmation.time, entry.confirmation.height) == (datetime.fromisoformat(time_text), int(height))
+    assert (entry.confirmation.time, entry.confirmation.height) == (
+        datetime.fromisoformat(time_text),
+        int(height),
+    )
     command = [BINARY, "query", "history", application.payee, f"--genesis={localnet.genesis}"]
     command += [f"--endpoints={application.endpoints[0]}", f"--state-dir={application.directory}"]
     assert subprocess.check_output(command, text=True).startswith(f"{height}  {time_text}  ")
@@ -113,5 +116,11 @@ def test_expiry_failure_and_invalid_input_pay_nothing(application: Application, 
           }
         }
     """)
-    assert lines == ["expired", "insufficient_balance", "InvalidTransaction", "invalid address", "-1 is not a u64"]
+    assert lines == [
+        "expired",
+        "insufficient_balance",
+        "InvalidTransaction",
+        "invalid address",
+        "-1 is not a u64",
+    ]
     assert client.get_account_history(application.payee).entries == ()

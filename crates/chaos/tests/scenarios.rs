@@ -23,7 +23,7 @@ fn run_program(arguments: &str) -> Output {
 /// Returns whether the command succeeded, and its report.
 fn run_scenario(arguments: &str) -> (bool, Value) {
     let _guard = CLUSTER_LOCK.lock();
-    let base_port = ports::find_port_range(PORT_COUNT);
+    let base_port = ports::reserve_port_range(PORT_COUNT);
     // Without latency a fast machine commits a block before its fragment broadcast is due, so no
     // proposer could exit during one.
     let network = if arguments.starts_with("proposer-crash") { "" } else { "--no-latency" };

@@ -10,7 +10,7 @@ use std::process::{Child, Stdio};
 use clap::CommandFactory;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use support::{Workspace, find_base_port, wait_until};
+use support::{Workspace, reserve_base_port, wait_until};
 
 #[test]
 fn every_command_has_an_example() {
@@ -90,7 +90,7 @@ fn start_localnet(workspace: &Workspace, arguments: &str) -> (Launcher, Value) {
 
 #[test]
 fn localnet_resumes_its_chain_and_leaves_no_process() {
-    let (mut workspace, base_port) = (Workspace::new(), find_base_port());
+    let (mut workspace, base_port) = (Workspace::new(), reserve_base_port());
     workspace.endpoints = format!("127.0.0.1:{}", base_port + 1);
     let localnet = format!("localnet --data-dir net --base-port {base_port}");
     let are_ports_free =
@@ -127,7 +127,7 @@ fn localnet_replays_a_trace() {
     std::fs::write(workspace.get_path("trace.jsonl"), trace).unwrap();
     let report = workspace.run_json(&format!(
         "localnet --trace trace.jsonl --report report.json --base-port {}",
-        find_base_port()
+        reserve_base_port()
     ));
     assert_eq!([&report["validators"], &report["offered"], &report["confirmed"]], [4, 1, 1]);
     assert!(workspace.get_path("report.json").exists());

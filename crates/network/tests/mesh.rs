@@ -1,9 +1,12 @@
 //! Real sockets on loopback. Timeouts only bound a failing test; nothing here asserts speed.
 
+#[path = "../../cli/tests/support/ports.rs"]
+mod ports;
+
 use std::io::{self, Read};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -42,18 +45,6 @@ struct TestNode {
     events: Receiver<PeerEvent>,
 }
 
-/// Returns free ports below the ephemeral range, so that no outgoing connection takes one meanwhile.
-fn allocate_addresses(count: usize) -> Vec<SocketAddr> {
-    static NEXT_OFFSET: AtomicU16 = AtomicU16::new(0);
-    let base_port = 10_000 + (std::process::id() % 50) as u16 * 100;
-    std::iter::repeat_with(|| {
-        ([127, 0, 0, 1], base_port + NEXT_OFFSET.fetch_add(1, Ordering::Relaxed)).into()
-    })
-    .filter(|address| TcpListener::bind(address).is_ok())
-    .take(count)
-    .collect()
-}
-
 fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkConfig {
     let peers = (0..).zip(addresses).map(|(index, address)| Peer {
         index: ValidatorIndex(index),
@@ -72,7 +63,7 @@ fn build_config(addresses: &[SocketAddr], own_index: ValidatorIndex) -> NetworkC
 
 /// Starts `count` nodes and waits for the full mesh.
 fn start_mesh(count: u16, edit_config: impl Fn(&mut NetworkConfig)) -> Vec<TestNode> {
-    let addresses = allocate_addresses(count.into());
+    let addresses = ports::reserve_addresses(count.into());
     let start_node = |index| {
         let mut config = build_config(&addresses, ValidatorIndex(index));
         edit_config(&mut config);
@@ -149,7 +140,7 @@ fn broadcast_frames_arrive_whole_and_in_order() {
 
 #[test]
 fn restarted_dialer_and_listener_are_reconnected() {
-    let addresses = allocate_addresses(2);
+    let addresses = ports::reserve_addresses(2);
     for (survivor_index, restarted_index) in [(FIRST, SECOND), (SECOND, FIRST)] {
         let survivor = TestNode::start_validator(build_config(&addresses, survivor_index));
         for _ in 0..3 {
@@ -170,7 +161,7 @@ fn unknown_key_or_other_chain_is_rejected() {
         config.peers[index.to_usize()].public_key = config.key.get_public_key();
     };
     for case in ["dialer key", "listener key", "chain ID"] {
-        let addresses = allocate_addresses(2);
+        let addresses = ports::reserve_addresses(2);
         let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
         match case {
             "dialer key" => use_unknown_key(&mut dialer, FIRST),
@@ -185,7 +176,7 @@ fn unknown_key_or_other_chain_is_rejected() {
 
 #[test]
 fn silent_connections_are_evicted_and_do_not_block_a_validator() {
-    let addresses = allocate_addresses(2);
+    let addresses = ports::reserve_addresses(2);
     let mut listener_config = build_config(&addresses, SECOND);
     listener_config.peers[0].addresses.clear();
     let listener = TestNode::start_validator(listener_config);
@@ -265,7 +256,7 @@ fn start_proxy(target: SocketAddr, generation: Arc<AtomicU64>) -> SocketAddr {
 
 #[test]
 fn silent_session_times_out_and_a_newer_one_replaces_it() {
-    let (addresses, generation) = (allocate_addresses(2), Arc::new(AtomicU64::new(0)));
+    let (addresses, generation) = (ports::reserve_addresses(2), Arc::new(AtomicU64::new(0)));
     let [mut dialer, mut listener] = [FIRST, SECOND].map(|index| build_config(&addresses, index));
     dialer.peers[1].addresses = vec![start_proxy(addresses[1], generation.clone()).to_string()];
     listener.peers[0].addresses.clear();
@@ -285,7 +276,7 @@ fn silent_session_times_out_and_a_newer_one_replaces_it() {
 
 #[test]
 fn added_peer_joins_and_removed_peer_is_refused() {
-    let addresses = allocate_addresses(3);
+    let addresses = ports::reserve_addresses(3);
     let all_peers = build_config(&addresses, ValidatorIndex(0)).peers;
     let select_peers = |indexes: [usize; 2]| indexes.map(|index| all_peers[index].clone()).to_vec();
     let start_node = |index, peers| {
@@ -343,7 +334,7 @@ fn validator_that_cannot_be_dialled_joins() {
 
 #[test]
 fn simultaneous_dials_give_one_session_that_is_never_replaced() {
-    let addresses = allocate_addresses(12);
+    let addresses = ports::reserve_addresses(12);
     let mut peers = build_config(&addresses, FIRST).peers;
     for (peer, address) in peers.iter_mut().zip(&addresses) {
         peer.addresses.push(address.to_string());

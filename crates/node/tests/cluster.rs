@@ -1,8 +1,9 @@
 //! Whole validators in one process, on loopback sockets and real files.
 
-use std::net::{SocketAddr, TcpListener};
+#[path = "../../cli/tests/support/ports.rs"]
+mod ports;
+
 use std::num::NonZeroUsize;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use jonquil_client::{Client, ClientConfig, Outcome, TransactionSigner};
@@ -23,17 +24,6 @@ struct Cluster {
     client: Client,
     runtime: Runtime,
     _directory: TempDir,
-}
-
-/// Returns a free port below the ephemeral range, so that no outgoing connection takes it meanwhile.
-fn allocate_address() -> SocketAddr {
-    static NEXT_OFFSET: AtomicU16 = AtomicU16::new(0);
-    let base_port = 15_000 + (std::process::id() % 50) as u16 * 100;
-    std::iter::repeat_with(|| {
-        ([127, 0, 0, 1], base_port + NEXT_OFFSET.fetch_add(1, Ordering::Relaxed)).into()
-    })
-    .find(|address| TcpListener::bind(address).is_ok())
-    .unwrap()
 }
 
 fn get_address(account_index: u64) -> Address {
@@ -58,13 +48,13 @@ impl Cluster {
             NodeConfig { genesis_state_file: "../genesis.state".into(), ..NodeConfig::default() };
         config.threads.verification = NonZeroUsize::new(2);
         for validator in genesis.validators.as_slice() {
-            config.network.peers.insert(validator.public_key, allocate_address().to_string());
+            config.network.peers.insert(validator.public_key, ports::reserve_addresses(1)[0].to_string());
         }
         let create_home = |index| {
             let (key, path) =
                 (derive_validator_key(0, index), directory.path().join(format!("node-{index}")));
             config.network.listen_address = config.network.peers[&key.get_public_key()].parse().unwrap();
-            config.rpc.listen_address = allocate_address();
+            config.rpc.listen_address = ports::reserve_addresses(1)[0];
             write_home(&path, &config, &genesis, &key).unwrap();
             load_home(&path).unwrap()
         };

@@ -1,6 +1,8 @@
 //! `load` and `check` against four real validators in this process.
 
-use std::net::{SocketAddr, TcpListener};
+#[path = "../../cli/tests/support/ports.rs"]
+mod ports;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,15 +14,11 @@ use jonquil_workload::{Allocations, CheckArguments, LoadOptions, Shard, run_chec
 const NETWORK_SEED: u64 = 7;
 const ACCOUNT_COUNT: u32 = 200;
 
-/// Uses ports below the ephemeral range, so that no outgoing connection takes one during a restart.
 fn create_homes(directory: &Path) -> Vec<Home> {
     let state = Allocations::for_generator(ACCOUNT_COUNT).unwrap().build_genesis_state(NETWORK_SEED).unwrap();
     jonquil_workers::write_genesis_state(&directory.join("genesis.state"), &state).unwrap();
     let genesis = build_genesis(NETWORK_SEED, 4, Duration::from_millis(100), state.get_root());
-    let ports = 21_000 + (std::process::id() % 100) as u16 * 20..25_000;
-    let mut addresses = ports
-        .map(|port| SocketAddr::from(([127, 0, 0, 1], port)))
-        .filter(|address| TcpListener::bind(address).is_ok());
+    let mut addresses = ports::reserve_addresses(8).into_iter();
     let mut config = NodeConfig { genesis_state_file: "../genesis.state".into(), ..NodeConfig::default() };
     for validator in genesis.validators.as_slice() {
         config.network.peers.insert(validator.public_key, addresses.next().unwrap().to_string());

@@ -78,6 +78,31 @@ fn chain_of_followers_survives_a_killed_upstream_and_empty_disks() {
 }
 
 #[test]
+fn earliest_height_is_readable_after_a_snapshot_a_restart_and_a_lost_index() {
+    let mut cluster = Cluster::new(1, 1);
+    // The backfill must not supply the receipts that precede the snapshot.
+    cluster.edit_config(1, |config| config.engine.sync.backfill_bytes_per_second = 1.try_into().ok());
+    cluster.localnet.start_node(0).unwrap();
+    cluster.wait_for_height(0, 2 * SNAPSHOT_THRESHOLD);
+    for deletes_index in [false, true, false] {
+        cluster.localnet.start_node(1).unwrap();
+        let end_height = cluster.get_height(0) + 20;
+        wait_until("the follower has caught up", || {
+            let status = cluster.get_status(1);
+            let is_active = status["phase"] == "active";
+            if is_active {
+                cluster.run_json(1, &format!("query block {} --transactions", status["earliestHeight"]));
+            }
+            is_active && status["height"].as_u64() >= Some(end_height)
+        });
+        cluster.localnet.kill_node(1).unwrap();
+        if deletes_index {
+            std::fs::remove_dir_all(cluster.localnet.get_home(1).join("data/index")).unwrap();
+        }
+    }
+}
+
+#[test]
 fn refusals_of_the_validator_reach_the_client() {
     let mut cluster = Cluster::new(1, 1);
     cluster.localnet.start_all().unwrap();

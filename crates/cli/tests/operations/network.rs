@@ -8,7 +8,7 @@ use std::process::{Child, ExitStatus};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{Workspace, find_base_port, wait_until};
+use crate::support::{Workspace, reserve_base_port, wait_until};
 
 pub const VALIDATOR_COUNT: usize = 4;
 
@@ -35,7 +35,7 @@ pub fn get_text(value: &Value) -> String {
 
 impl Operator {
     pub fn new(name: &str) -> Self {
-        let port = find_base_port();
+        let port = reserve_base_port();
         let [peer_port, rpc_port, monitoring_port, feed_port] = [port, port + 1, port + 2, port + 3];
         Self { home: name.into(), peer_port, rpc_port, monitoring_port, feed_port, process: None }
     }

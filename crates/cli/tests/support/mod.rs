@@ -12,7 +12,7 @@ use jonquil::{Localnet, NodeCommand};
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub use self::ports::find_port_range;
+pub use self::ports::reserve_port_range;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_jonquil");
 /// Only bounds a failing test; no test asserts a speed.
@@ -46,7 +46,7 @@ impl Workspace {
         let command = format!(
             "jonquil localnet --no-latency --validators {validator_count} --followers {follower_count} \
              --base-port {} {arguments}",
-            find_port_range(3 * validator_count + 2 * follower_count)
+            reserve_port_range(3 * validator_count + 2 * follower_count)
         );
         let jonquil::Command::Localnet(mut options) =
             jonquil::Command::parse_from(command.split_whitespace())
@@ -87,8 +87,8 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-pub fn find_base_port() -> u16 {
-    find_port_range(8)
+pub fn reserve_base_port() -> u16 {
+    reserve_port_range(8)
 }
 
 /// Fields drop in order, so the processes end before their directory is removed.

@@ -1,15 +1,31 @@
-//! Free ports for the clusters of tests.
+//! Loopback ports for nodes that must know their addresses before they start, or keep them across a restart.
+//!
+//! The ports are below the ephemeral range, so no outgoing connection takes one. A process reserves a range of TCP
+//! ports by binding the UDP port with its first number. `checks/ports.py` follows the same convention.
+#![allow(dead_code, reason = "each test binary uses a subset")]
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
-/// Returns the first of `count` free ports, below the ephemeral range. One process never gets a range twice,
-/// and its process ID selects the start of the search, so that concurrent test runs rarely meet.
-pub fn find_port_range(count: u16) -> u16 {
-    static NEXT_OFFSET: AtomicU32 = AtomicU32::new(0);
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let candidates = std::iter::repeat_with(|| {
-        let offset = std::process::id() * 64 + NEXT_OFFSET.fetch_add(count.into(), Ordering::Relaxed);
-        10_000 + (offset % 3000) as u16
-    });
-    candidates.take(100).find(|&base| (base..base + count).all(is_free)).expect("a range of ports is free")
+const FIRST_PORT: u16 = 10_000;
+const RANGE_SIZE: u16 = 32;
+const RANGE_COUNT: u32 = 500;
+
+/// Returns the first of `count` free ports, which stay reserved until this process exits.
+pub fn reserve_port_range(count: u16) -> u16 {
+    assert!(count <= RANGE_SIZE, "count {count} exceeds the range size {RANGE_SIZE}");
+    let try_reserve = |offset: u32| {
+        // The process ID spreads the searches, so that a range is not reused as soon as it is released.
+        let base_port = FIRST_PORT + ((std::process::id() + offset) % RANGE_COUNT) as u16 * RANGE_SIZE;
+        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, base_port)).ok()?;
+        (base_port..base_port + count)
+            .try_for_each(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(drop))
+            .ok()?;
+        std::mem::forget(reservation);
+        Some(base_port)
+    };
+    (0..RANGE_COUNT).find_map(try_reserve).expect("a range of ports is free")
+}
+
+pub fn reserve_addresses(count: usize) -> Vec<SocketAddr> {
+    (reserve_port_range(count as u16)..).take(count).map(|port| (Ipv4Addr::LOCALHOST, port).into()).collect()
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, Refusal};
 use jonquil_types::metrics::FeedMetrics;
-use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
+use jonquil_types::{Counters, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};

@@ -140,7 +140,7 @@ impl Fixture {
     async fn check_request(&self, method: &Value, request: Value) {
         let (name, mut connection) =
             (get_name(method), RawConnection::connect_to(&self.node.get_endpoint()).await);
-        let response = connection.call_method(name, request.clone()).await;
+        let response = connection.call_until_admitted(name, request.clone()).await;
         assert!(response.get("result").is_some(), "{name} with {request}: {response}");
         self.assert_valid(&method["result"]["schema"], &response["result"]);
         let Some(expected) = method.get("x-notification") else { return };

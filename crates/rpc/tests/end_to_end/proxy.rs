@@ -44,6 +44,20 @@ impl RawConnection {
         self.send_json(json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})).await;
         self.receive_json().await
     }
+
+    /// As [`Self::call_method`], but obeys `retryAfterMs`: a node sheds reads whenever its machine is slow.
+    pub async fn call_until_admitted(&mut self, method: &str, parameters: Value) -> Value {
+        let repeat_call = async {
+            loop {
+                let response = self.call_method(method, parameters.clone()).await;
+                let Some(delay_ms) = response["error"]["data"]["retryAfterMs"].as_u64() else {
+                    return response;
+                };
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), repeat_call).await.expect("the call is admitted within 60 s")
+    }
 }
 
 /// Returns the endpoint of a proxy for `target`. `rewrite_request` gets each request, and

@@ -146,14 +146,18 @@ async fn expiry_is_reported_only_when_the_chain_has_passed_the_window() {
 async fn the_expiry_scan_covers_the_first_and_last_block_of_a_window() {
     let chain = Chain::new(4);
     let node = chain.start_node().await;
-    (0..5).for_each(|_| _ = chain.commit_block(Vec::new()));
-    let valid_from = Timestamp::read_system_clock();
-    let window =
-        jonquil_types::ValidityWindow { valid_from, expires_at: valid_from + Duration::from_secs(1) };
+    let expires_at = Timestamp::read_system_clock();
+    let valid_from = expires_at - Duration::from_micros(7);
+    let window = jonquil_types::ValidityWindow { valid_from, expires_at };
     let sign = |nonce| chain.build_signer(0).sign_payload(&build_transfer(1).into(), nonce, window).unwrap();
-    let heights: Vec<Height> = (0..7).map(|nonce| chain.commit_block(vec![sign(nonce)])).collect();
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    (0..9).for_each(|_| _ = chain.commit_block(Vec::new()));
+    let commit_at = |time, transactions| {
+        chain.set_block_time(Some(Timestamp(time)));
+        chain.commit_block(transactions)
+    };
+    (valid_from.0 - 5..valid_from.0).for_each(|time| _ = commit_at(time, Vec::new()));
+    let heights: Vec<Height> =
+        (0..7).map(|nonce| commit_at(valid_from.0 + nonce, vec![sign(nonce)])).collect();
+    (expires_at.0..expires_at.0 + 9).for_each(|time| _ = commit_at(time, Vec::new()));
     let client = chain.build_client(&[node.get_endpoint()]);
     for (nonce, height) in (0..).zip(heights) {
         assert_eq!(expect_confirmed(client.resolve_transaction(&sign(nonce)).await).get_height(), height);
