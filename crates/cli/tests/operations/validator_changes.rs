@@ -47,8 +47,36 @@ fn submit_change(workspace: &Workspace, command: &str) -> Value {
     set
 }
 
+/// Waits until the node at `endpoint` is active, and then for `block_count` blocks.
+fn wait_for_uptime(workspace: &Workspace, endpoint: &str, block_count: u64) {
+    let mut first_height = None;
+    wait_until(&format!("{endpoint} has been active for {block_count} blocks"), || {
+        let output = workspace.run_command(&format!("status --json --endpoints {endpoint}"));
+        let status = &serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()[0]["status"];
+        let height = status["height"].as_u64().filter(|_| status["phase"] == "active");
+        height.is_some_and(|height| height >= *first_height.get_or_insert(height) + block_count)
+    });
+}
+
 #[test]
 fn set_changes_under_load_without_a_halt() {
+    let report = run_changes(true);
+    assert_eq!(report["confirmed"], report["offered"], "{}", report["causes"]);
+}
+
+/// One validator is down while another repeats its handshake, which exceeds `f` and stalls the chain for 2 s.
+#[test]
+fn set_changes_right_after_a_start_lose_no_accepted_transaction() {
+    let report = run_changes(false);
+    assert!(report["expired"] == 0 && report["unresolved"] == 0, "{}", report["causes"]);
+    let mut refusals =
+        report["causes"].as_object().unwrap().keys().filter_map(|it| it.strip_prefix("refused: "));
+    assert!(refusals.all(|name| ["ChainStalled", "NodeBehind"].contains(&name)), "{}", report["causes"]);
+}
+
+/// Returns the report of the load. A change within two windows of a node's start repeats its handshake, during
+/// which it neither votes nor answers reads. `waits_after_starts` keeps the later changes out of that time.
+fn run_changes(waits_after_starts: bool) -> Value {
     let Cluster { localnet, workspace } = &mut start_cluster();
     let homes = ["net/validator-0", "net/validator-1", "net/validator-2", "net/validator-3"];
     let (mut added, mut rotated) =
@@ -57,18 +85,17 @@ fn set_changes_under_load_without_a_halt() {
     added.wait_for_readiness("nonmember");
     let added_endpoint = format!("--endpoints 127.0.0.1:{}", added.rpc_port);
     workspace.assert_failure(&format!("query account 1 {added_endpoint}"), "not in the validator set");
-    let load_command = "load --accounts 1000 --rate 300 --duration 8s --history history.jsonl --json";
+    let load_command = "load --accounts 1000 --rate 300 --duration 12s --history history.jsonl --json";
     let mut load = workspace.build_command(&format!(
         "{load_command} --genesis net/genesis.json --endpoints {}",
         workspace.endpoints
     ));
     let load = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
 
-    // A change within two windows of a start repeats the handshake, during which a node answers no read.
-    let min_height = 4 * localnet.get_genesis().get_height_window();
+    let window = localnet.get_genesis().get_height_window();
     wait_until("the load runs, and the start is several windows old", || {
         let block = workspace.run_json("query block");
-        block["height"].as_u64() > Some(min_height) && block["transactionCount"] != 0
+        block["height"].as_u64() > Some(4 * window) && block["transactionCount"] != 0
     });
     let addition = "--add added/validator.json";
     workspace
@@ -81,11 +108,18 @@ fn set_changes_under_load_without_a_halt() {
     let status = workspace.run_json(&format!("status {added_endpoint}"));
     assert_eq!(status[0]["status"]["region"], set["validators"][4]["region"]);
 
+    if waits_after_starts {
+        wait_for_uptime(workspace, &format!("127.0.0.1:{}", added.rpc_port), 2 * window);
+    }
+
     // Validator 2 is down for this change, and the chain then needs it for the next.
     localnet.kill_node(2).unwrap();
     let signers = [homes[1], homes[2], homes[3], "added"];
     submit_change(workspace, &sign_change(workspace, "remove", "--remove validator-0", &signers));
     localnet.start_node(2).unwrap();
+    if waits_after_starts {
+        wait_for_uptime(workspace, &localnet.get_endpoints()[2], 2 * window);
+    }
     let rotation =
         sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
     let set = submit_change(workspace, &rotation);
@@ -100,7 +134,7 @@ fn set_changes_under_load_without_a_halt() {
     });
 
     let report = parse_output(load.wait_with_output().unwrap());
-    assert_eq!((&report["violations"], &report["confirmed"]), (&json!([]), &report["offered"]), "{report}");
+    assert_eq!(report["violations"], json!([]));
     // The two new validators now complete every quorum.
     localnet.kill_node(3).unwrap();
     workspace.endpoints = format!("127.0.0.1:{}", rotated.rpc_port);
@@ -112,4 +146,5 @@ fn set_changes_under_load_without_a_halt() {
     let check = workspace
         .run_json(&format!("check --history history.jsonl --home {} added rotated", homes.join(" ")));
     assert_eq!(check["violations"], json!([]));
+    report
 }
