@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::io::InspectReader;
 
 use crate::client::Context;
@@ -215,11 +215,12 @@ pub(crate) async fn receive_confirmations(
 ) {
     let get_endpoint = || Some(context.upgrade()?.get_endpoint(index));
     while let Some(Ok(batch)) = subscription.next().await {
+        let received_at = Instant::now();
         let Some(endpoint) = get_endpoint() else { return };
         match endpoint.verify_answer(|verifier| verifier.verify_confirmations(&batch)).await {
             Ok(confirmations) => {
                 endpoint.context.raise_highest_height(batch.height);
-                endpoint.report_height(batch.height, confirmations);
+                endpoint.report_confirmations(batch.height, confirmations, received_at);
             }
             Err(error) => {
                 tracing::warn!(endpoint = endpoint.get_name(), %error, "a confirmation failed verification");

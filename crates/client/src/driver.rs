@@ -16,9 +16,9 @@ use crate::client::Context;
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
 use crate::routing::{Action, CallId, EndpointIndex, Event, Reply, Resolution, RouteId, Router};
+use crate::{Delivery, SubmissionTrace};
 
-/// How a submission ended, and when a node first accepted it.
-pub(crate) type Completion = (Resolution, Option<Instant>);
+pub(crate) type Completion = (Resolution, SubmissionTrace);
 type QueuedCall = (CallId, Vec<Transaction>);
 
 pub(crate) struct Driver {
@@ -81,7 +81,12 @@ fn convert_time(started_at: Instant, time: MonotonicTime) -> Instant {
 
 impl Context {
     pub fn handle_event(self: &Arc<Self>, event: Event) {
-        self.apply_event(&mut self.driver.state.lock(), event);
+        self.handle_delivery(event, None);
+    }
+
+    /// Adds `delivery` to the trace of each submission that `event` resolves.
+    pub fn handle_delivery(self: &Arc<Self>, event: Event, delivery: Option<Delivery>) {
+        self.apply_event(&mut self.driver.state.lock(), event, delivery);
     }
 
     pub fn start_wait(self: &Arc<Self>, route: RouteId) -> WaitGuard<'_> {
@@ -96,21 +101,21 @@ impl Context {
     ) -> oneshot::Receiver<Completion> {
         let ((sender, receiver), mut state) = (oneshot::channel(), self.driver.state.lock());
         state.waiters.entry(transaction.get_id()).or_default().push(sender);
-        self.apply_event(&mut state, Event::Submitted { route, transaction });
+        self.apply_event(&mut state, Event::Submitted { route, transaction }, None);
         receiver
     }
 
-    fn apply_event(self: &Arc<Self>, state: &mut State, event: Event) {
+    fn apply_event(self: &Arc<Self>, state: &mut State, event: Event, delivery: Option<Delivery>) {
         state.router.handle_event(
             event,
             Now { monotonic: self.driver.read_time(), wall: Timestamp::read_system_clock() },
         );
-        self.perform_actions(state);
+        self.perform_actions(state, delivery);
     }
 
-    fn perform_actions(self: &Arc<Self>, state: &mut State) {
+    fn perform_actions(self: &Arc<Self>, state: &mut State, delivery: Option<Delivery>) {
         while let Some(action) = state.router.poll_action() {
-            self.perform_action(state, action);
+            self.perform_action(state, action, delivery);
         }
         let deadline = state.router.get_deadline();
         state.deadline.send_if_modified(|current| std::mem::replace(current, deadline) != deadline);
@@ -126,12 +131,15 @@ impl Context {
         }
     }
 
-    fn perform_action(self: &Arc<Self>, state: &mut State, action: Action) {
+    fn perform_action(self: &Arc<Self>, state: &mut State, action: Action, delivery: Option<Delivery>) {
         match action {
             Action::Resolve { id, resolution, accepted_at } => {
-                let accepted_at = accepted_at.map(|time| convert_time(self.driver.started_at, time));
+                let accepted_at = accepted_at.map(|time| convert_time(self.driver.started_at, time).into());
                 let waiters = state.waiters.remove(&id).unwrap_or_default();
-                let completions = std::iter::repeat_n((resolution, accepted_at), waiters.len());
+                let completions = std::iter::repeat_n(
+                    (resolution, SubmissionTrace { accepted_at, delivery }),
+                    waiters.len(),
+                );
                 waiters
                     .into_iter()
                     .zip(completions)
@@ -179,7 +187,7 @@ async fn run_timer(
         let Some(context) = context.upgrade() else { return };
         let mut state = context.driver.state.lock();
         state.router.handle_timeout(context.driver.read_time());
-        context.perform_actions(&mut state);
+        context.perform_actions(&mut state, None);
     }
 }
 

@@ -19,7 +19,7 @@ use crate::connection::{Connection, Purpose, receive_confirmations};
 use crate::connector::Connector;
 use crate::method_pauses::MethodPauses;
 use crate::routing::{EndpointIndex, Event, Fault, Reply};
-use crate::{ClientError, Confirmation, TransactionLookup, VerificationError, VerifiedHeader};
+use crate::{ClientError, Confirmation, Delivery, TransactionLookup, VerificationError, VerifiedHeader};
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
 const MAX_CONCURRENT_READS: usize = 1024;
@@ -61,9 +61,27 @@ impl Endpoint {
     }
 
     /// Reports that the node has shown the certificate of `height`.
-    pub fn report_height(&self, height: Height, confirmations: Vec<Confirmation>) {
+    pub fn report_height(&self, height: Height) {
+        self.context.handle_event(Event::Certified {
+            endpoint: self.index,
+            height,
+            confirmations: Vec::new(),
+        });
+    }
+
+    /// Reports the verified `confirmations` of a notification that arrived at `received_at`.
+    pub fn report_confirmations(
+        &self,
+        height: Height,
+        confirmations: Vec<Confirmation>,
+        received_at: Instant,
+    ) {
         let confirmations = confirmations.into_iter().map(|item| (item.transaction_id, item)).collect();
-        self.context.handle_event(Event::Certified { endpoint: self.index, height, confirmations });
+        let delivery = Delivery { endpoint: self.index, received_at: received_at.into() };
+        self.context.handle_delivery(
+            Event::Certified { endpoint: self.index, height, confirmations },
+            Some(delivery),
+        );
     }
 
     /// Suspends the node for an answer that failed verification.

@@ -36,7 +36,7 @@ pub use history::{AccountEntry, HistoryPage};
 pub use jonquil_api::{BlockDetail, BlockResult, ErrorKind, NodeStatus, RetryHint, RpcError};
 pub use signing::{SigningError, TransactionSigner, build_default_window, build_next_window, reserve_window};
 pub use stream::Stream;
-pub use submission::Outcome;
+pub use submission::{Delivery, Outcome, SubmissionTrace};
 pub use topics::AccountFill;
 pub use verification::{
     Confirmation, TransactionLookup, VerificationError, Verified, VerifiedBlock, VerifiedHeader, Verifier,

@@ -81,7 +81,7 @@ impl Client {
             let endpoint = self.context.get_endpoint(endpoint_index);
             async move {
                 let header = endpoint.fetch_tip(Vec::new()).await?;
-                endpoint.report_height(header.get_height(), Vec::new());
+                endpoint.report_height(header.get_height());
                 Ok::<_, ClientError>(Tip { endpoint_index, header })
             }
         };

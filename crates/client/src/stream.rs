@@ -275,7 +275,7 @@ impl<T> Stream<T> {
                 if self.source.take_if(is_slow).is_some() {
                     endpoint.report_fault(Fault::Unresponsive);
                 }
-                endpoint.report_height(update.get_height(), Vec::new());
+                endpoint.report_height(update.get_height());
                 Ok(Some(update))
             }
             Err(error) => {

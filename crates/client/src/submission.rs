@@ -21,6 +21,25 @@ pub enum Outcome {
     Unknown(ClientError),
 }
 
+/// The steps of a submission before its outcome. None of them is verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct SubmissionTrace {
+    /// When a node first answered that it had accepted the transaction.
+    pub accepted_at: Option<Instant>,
+    /// `None` unless a notification brought the confirmation.
+    pub delivery: Option<Delivery>,
+}
+
+/// The arrival of a notification, before its verification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Delivery {
+    /// An index into the endpoints given to [`Client::new`].
+    pub endpoint: usize,
+    pub received_at: Instant,
+}
+
 impl Outcome {
     /// A retired set can certify only times before its end, and so no transaction that was signed later.
     pub(crate) fn from_confirmation(transaction: &Transaction, confirmation: Confirmation) -> Self {
@@ -58,6 +77,14 @@ impl Client {
         &self,
         transaction: Transaction,
     ) -> impl Future<Output = (Outcome, Option<Instant>)> + Send + use<> {
+        self.submit_traced_transaction(transaction).map(|(outcome, trace)| (outcome, trace.accepted_at))
+    }
+
+    /// [`Self::submit_transaction`], which also returns the times of its steps.
+    pub fn submit_traced_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> impl Future<Output = (Outcome, SubmissionTrace)> + Send + use<> {
         let predates_client =
             transaction.get_window().valid_from < build_default_window(self.context.created_at).valid_from;
         self.start_submission(transaction, predates_client)
@@ -67,11 +94,11 @@ impl Client {
         &self,
         transaction: Transaction,
         may_be_repeated: bool,
-    ) -> impl Future<Output = (Outcome, Option<Instant>)> + Send + use<> {
+    ) -> impl Future<Output = (Outcome, SubmissionTrace)> + Send + use<> {
         let (client, completion) =
             (self.clone(), self.context.start_submission(self.route.id, transaction.clone()));
         async move {
-            let (resolution, accepted_at) = completion.await.expect("the client outlives its submissions");
+            let (resolution, trace) = completion.await.expect("the client outlives its submissions");
             // The rare paths are boxed, because they would otherwise set the size of every submission.
             let outcome = match resolution {
                 Resolution::Confirmed(confirmation) => Outcome::from_confirmation(&transaction, confirmation),
@@ -80,7 +107,7 @@ impl Client {
                 }
                 Resolution::WindowEnded => Box::pin(client.resolve_transaction(&transaction)).await,
             };
-            (outcome, accepted_at.map(Into::into))
+            (outcome, trace)
         }
     }
 

@@ -65,6 +65,9 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let counts = report.total.counts;
     assert_eq!((counts.offered, counts.confirmed, counts.verified_reads), (1600, 1600, 80), "{report}");
     assert_eq!((report.per_region.len(), report.nodes.node_restarts), (4, 1), "{report}");
+    let stages = &report.stage_trace.as_ref().unwrap().stages;
+    assert_eq!(stages.last().unwrap().duration_ms.count, 1600, "{report}");
+    assert!(stages.iter().all(|stage| stage.duration_ms.count > 0), "{report}");
     assert!(report.violations.is_empty() && report.measurements.warnings.is_empty(), "{report}");
 
     let genesis = Some(homes[0].directory.join("genesis.json"));

@@ -246,3 +246,51 @@ fn html_of_an_empty_or_day_long_run_is_small_and_keeps_the_worst_second() {
     let page = build_report(0, &samples).render_html();
     assert!(page.len() < 500_000 && page.contains("p99: 7,000 ms"), "{} bytes", page.len());
 }
+
+/// Each transaction takes 1, 100, 200, 10 and 2 ms in its five stages. One in `slow_interval` is received 500 ms later.
+/// The clock of the node, which also proposes, is 50 ms ahead.
+fn build_traced_report(index: u32, transaction_count: u64, slow_interval: u64) -> Report {
+    let (mut report, mut sampler) = (build_report(index, &[]), TraceSampler::default());
+    report.measurements.started_at = START;
+    let (height, to_node_time) = (Height(9), |milliseconds: u64| START + convert_millis(milliseconds + 50));
+    for number in 1..=transaction_count {
+        let received_at_us = if number % slow_interval == 0 { 1_811_000 } else { 1_311_000 };
+        sampler.offer_trace(ClientTrace {
+            key: RequestKey { at_us: 1_000_000, ..RequestKey::default() },
+            submitted_at_us: 1_001_000,
+            accepted_at_us: Some(1_005_000),
+            delivery: Some((0, received_at_us)),
+            verified_at_us: received_at_us + 2000,
+            height,
+            proposer: ValidatorIndex(3),
+            block_time: to_node_time(1101),
+        });
+    }
+    let mut node = NodeObservation::default();
+    let (node_time, validator) = (to_node_time(0), Some(ValidatorIndex(3)));
+    node.record_status(StatusSample { requested_at: START, node_time, validator, ..Default::default() });
+    node.record_timelines(vec![BlockTimeline {
+        height,
+        committed_at: to_node_time(1301),
+        ..Default::default()
+    }]);
+    let (regions, endpoints) = (vec![format!("region-{index}")], vec![format!("host-{index}")]);
+    let samples = sampler.into_samples(&report.measurements, &[node], regions, endpoints);
+    report.measurements.stage_samples.push(samples);
+    serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap()
+}
+
+#[test]
+fn merged_stage_trace_weights_the_parts_and_attributes_the_tail() {
+    // The first part is sampled. The second has a fifth of the samples, but only 2.4% of the transactions.
+    let report =
+        build_traced_report(0, 80_000, u64::MAX).merge_report(build_traced_report(1, 2000, 2)).unwrap();
+    let trace = report.stage_trace.as_ref().unwrap();
+    let medians: Vec<_> = trace.stages.iter().map(|stage| stage.duration_ms.p50.unwrap()).collect();
+    assert_eq!(medians, [1.0, 100.0, 200.0, 10.0, 2.0, 4.0, 313.0]);
+    let tail_means: Vec<_> = trace.stages.iter().map(|stage| stage.tail_mean_ms).collect();
+    assert_eq!(tail_means, [1.0, 100.0, 200.0, 510.0, 2.0, 4.0, 813.0]);
+    assert_eq!(trace.stages[0].duration_ms.count, 82_000);
+    assert_eq!(trace.tail_shares["region"], [("region-1".to_owned(), 1.0)]);
+    assert!(report.to_string().contains("Slowest 1% by endpoint: host-1 (100%)"), "{report}");
+}

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -194,18 +194,23 @@ impl Dispatcher {
     ) -> impl Future<Output = ()> + use<> {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
         let is_audited = transaction.get_nonce().is_multiple_of(AUDIT_INTERVAL);
+        let submitted_at_us = self.clock.read_elapsed_us();
         // The client queues the transaction in this call, which keeps each account's order.
         let outcome =
-            self.endpoints.select_client(key.region, endpoint).submit_timed_transaction(transaction);
+            self.endpoints.select_client(key.region, endpoint).submit_traced_transaction(transaction);
         async move {
-            let (outcome, accepted_at) = outcome.await;
-            let accepted_at_us = accepted_at.map(|time| (time - dispatcher.clock.start).as_micros() as u64);
+            let (outcome, trace) = outcome.await;
+            let convert_time = |time: Instant| (time - dispatcher.clock.start).as_micros() as u64;
+            let accepted_at_us = trace.accepted_at.map(convert_time);
+            let delivery =
+                trace.delivery.map(|delivery| (delivery.endpoint, convert_time(delivery.received_at)));
             let mut audited = None;
             if let Outcome::Confirmed(confirmation) = &outcome {
                 dispatcher.raise_shown_height(key.account, confirmation.get_height());
                 audited = is_audited.then(|| confirmation.get_height());
             }
-            dispatcher.report_step(key, Step::Resolved { id, outcome, accepted_at_us });
+            dispatcher
+                .report_step(key, Step::Resolved { id, outcome, submitted_at_us, accepted_at_us, delivery });
             if let Some(first_height) = audited {
                 tokio::spawn(dispatcher.audit_confirmation(key, endpoint, id, first_height));
             }

@@ -134,7 +134,7 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
 
     let clock = RunClock::new(options.start_at)?;
     let is_first_part = part.shard.index == 0 && part.region_index.unwrap_or(0) == 0;
-    let monitor = is_first_part.then(|| Monitor::start_polling(&endpoints, clock));
+    let monitor = Monitor::start_polling(&endpoints, clock, is_first_part);
     let signer =
         Signer::new(network_seed, account_count, chain_id, clock.started_at, options.validity_window);
     let batches = schedule.start_signing(signer, clock)?;
@@ -145,12 +145,21 @@ async fn execute_run(options: &LoadOptions, genesis: &Genesis, addresses: &[Stri
     let run = record_events(&mut recorder, &events, clock, options).await?;
     drop((events, stop_signal));
 
-    let measurements =
+    let mut measurements =
         Measurements { run, started_at: clock.started_at, parts: vec![part], warnings, ..Default::default() };
-    let nodes = match monitor {
-        Some(monitor) => NodeFigures::for_run(&monitor.stop_polling().await?, &measurements),
-        None => NodeFigures::default(),
+    let observations = monitor.stop_polling().await?;
+    let nodes = if is_first_part {
+        NodeFigures::for_run(&observations, &measurements)
+    } else {
+        NodeFigures::default()
     };
+    let samples = recorder.take_sampler().into_samples(
+        &measurements,
+        &observations,
+        list_regions(genesis),
+        addresses.to_vec(),
+    );
+    measurements.stage_samples.push(samples);
     let report = Report::new(recorder.complete_measurements(measurements)?, nodes);
     report.write_files(options)?;
     Ok(report)

@@ -1,4 +1,4 @@
-//! Polls the telemetry of every node during a run: two small calls per node and second.
+//! Polls the telemetry of every node during a run: two small calls per node and interval.
 
 use std::time::Duration;
 
@@ -13,7 +13,9 @@ use super::endpoints::Endpoints;
 use super::{RunClock, fetch_status};
 use crate::report::{NodeObservation, StatusSample};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const FIRST_PART_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The other parts need only clock offsets and commit times, for their stage trace.
+const OTHER_PART_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const TIMELINES_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Monitor {
@@ -31,14 +33,15 @@ struct NodePoller {
 }
 
 impl Monitor {
-    pub fn start_polling(endpoints: &Endpoints, clock: RunClock) -> Self {
+    pub fn start_polling(endpoints: &Endpoints, clock: RunClock, is_first_part: bool) -> Self {
+        let interval = if is_first_part { FIRST_PART_POLL_INTERVAL } else { OTHER_PART_POLL_INTERVAL };
         let (stop_sender, stop_receiver) = watch::channel(());
         let start_task = |(index, node): (usize, &Client)| {
             let poller =
                 NodePoller { node: node.clone(), clock, next_height: None, observation: Default::default() };
             // Staggered, so that the client never handles all answers at once.
-            let first_delay = POLL_INTERVAL * (index as u32 + 1) / endpoints.nodes.len() as u32;
-            tokio::spawn(poller.poll_until_stopped(first_delay, stop_receiver.clone()))
+            let first_delay = interval * (index as u32 + 1) / endpoints.nodes.len() as u32;
+            tokio::spawn(poller.poll_until_stopped(first_delay, interval, stop_receiver.clone()))
         };
         Self { tasks: endpoints.nodes.iter().enumerate().map(start_task).collect(), stop_sender }
     }
@@ -54,6 +57,7 @@ impl NodePoller {
     async fn poll_until_stopped(
         mut self,
         mut delay: Duration,
+        interval: Duration,
         mut stop: watch::Receiver<()>,
     ) -> NodeObservation {
         self.poll_node().await;
@@ -63,7 +67,7 @@ impl NodePoller {
             if is_stopped {
                 return self.observation;
             }
-            delay = POLL_INTERVAL;
+            delay = interval;
         }
     }
 

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use jonquil_client::{ClientError, Confirmation, Outcome, VerificationError, VerifiedHeader};
 use jonquil_exchange::Receipt;
-use jonquil_types::{Height, TransactionId};
+use jonquil_types::{Header, Height, TransactionId};
 
 use crate::check::ShownBlocks;
-use crate::report::{Counts, Measurements, OutcomeTallies, RequestKey, RunDescription};
+use crate::report::{
+    ClientTrace, Counts, Measurements, OutcomeTallies, RequestKey, RunDescription, TraceSampler,
+};
 use crate::violation::ViolationLog;
 use crate::{HistoryEvent, HistoryWriter, ReceiptDigest, ViolationKind};
 
@@ -36,7 +38,10 @@ pub(super) enum Step {
     Resolved {
         id: TransactionId,
         outcome: Outcome,
+        submitted_at_us: u64,
         accepted_at_us: Option<u64>,
+        /// See [`ClientTrace::delivery`].
+        delivery: Option<(usize, u64)>,
     },
     Read {
         started_at_us: u64,
@@ -53,6 +58,7 @@ pub(super) enum Step {
 #[derive(Default)]
 pub(super) struct Recorder {
     tallies: OutcomeTallies,
+    sampler: TraceSampler,
     outstanding_count: u64,
     shown_blocks: ShownBlocks,
     /// Consecutive outcomes mostly share their block, which then needs no second look.
@@ -68,6 +74,10 @@ impl Recorder {
 
     pub fn count_outstanding(&self) -> u64 {
         self.outstanding_count
+    }
+
+    pub fn take_sampler(&mut self) -> TraceSampler {
+        std::mem::take(&mut self.sampler)
     }
 
     pub fn format_progress(&self) -> String {
@@ -87,7 +97,20 @@ impl Recorder {
         match step {
             Step::Sent { transaction_bytes } => self.tallies.record_send(key, time_us, transaction_bytes),
             Step::Dropped => self.tallies.count_cause("not sent: too many outstanding requests".into()),
-            Step::Resolved { id, outcome, accepted_at_us } => {
+            Step::Resolved { id, outcome, submitted_at_us, accepted_at_us, delivery } => {
+                if let Outcome::Confirmed(confirmation) = &outcome {
+                    let Header { height, proposer, time: block_time, .. } = confirmation.header.header;
+                    self.sampler.offer_trace(ClientTrace {
+                        key,
+                        submitted_at_us,
+                        accepted_at_us,
+                        delivery,
+                        verified_at_us: time_us,
+                        height,
+                        proposer,
+                        block_time,
+                    });
+                }
                 let is_answered = matches!(outcome, Outcome::Confirmed(_) | Outcome::Refused(_));
                 if let Some(decided_at_us) = accepted_at_us.or(is_answered.then_some(time_us)) {
                     self.tallies.record_decision(key, decided_at_us);

@@ -75,8 +75,12 @@ impl TryFrom<String> for Buckets {
 
 impl Histogram {
     pub fn record_duration(&mut self, duration: Duration) {
+        self.record_durations(duration, 1);
+    }
+
+    pub fn record_durations(&mut self, duration: Duration, count: u64) {
         let micros = duration.as_micros().min(u128::from(u64::MAX / 2)) as u64;
-        *self.buckets.0.entry(find_bucket(micros)).or_default() += 1;
+        *self.buckets.0.entry(find_bucket(micros)).or_default() += count;
         self.max_us = self.max_us.max(micros);
     }
 

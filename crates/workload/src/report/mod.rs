@@ -8,6 +8,7 @@ mod histogram;
 mod html;
 mod nodes;
 mod outcomes;
+mod stage_trace;
 mod summary;
 mod surge;
 
@@ -23,6 +24,7 @@ pub use self::blocks::BlockFigures;
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::nodes::*;
 pub use self::outcomes::{OutcomeTallies, RequestKey};
+pub use self::stage_trace::{ClientTrace, StageSamples, StageTrace, TraceSampler, TracedStage};
 pub use self::surge::SurgeFigures;
 use crate::{LoadOptions, Shard, Surge, Violation};
 
@@ -98,6 +100,9 @@ pub struct Measurements {
     /// The confirmations that were verified in each second.
     #[serde(default)]
     pub goodput_per_second: Vec<u64>,
+    /// One element for each part.
+    #[serde(default)]
+    pub stage_samples: Vec<StageSamples>,
     /// Counts of refusals, failed receipts and failed reads, by cause.
     pub causes: Counters,
     pub violations: Vec<Violation>,
@@ -134,6 +139,7 @@ pub struct Report {
     #[serde(flatten)]
     pub nodes: NodeFigures,
     pub surge: Option<SurgeFigures>,
+    pub stage_trace: Option<StageTrace>,
     pub causes: Counters,
     pub violations: Vec<Violation>,
     pub warnings: Vec<String>,
@@ -272,6 +278,7 @@ impl Measurements {
         }
         self.measured_confirmation_count += other.measured_confirmation_count;
         self.parts.extend(other.parts);
+        self.stage_samples.extend(other.stage_samples);
         self.violations.extend(other.violations);
         self.warnings.extend(other.warnings);
         Ok(())
@@ -312,6 +319,7 @@ impl Report {
             ),
             mean_tx_bytes: compute_ratio(total.counts.offered_bytes as f64, offered as f64),
             surge: SurgeFigures::new(&measurements, &nodes),
+            stage_trace: StageTrace::new(&measurements.stage_samples),
             nodes,
             causes: measurements.causes.clone(),
             violations: measurements.violations.clone(),

@@ -21,7 +21,7 @@ const OFFSET_SAMPLE_RADIUS: usize = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeFigures {
-    /// Nodes that answered a poll. It is 0 in the report of a shard that does not poll.
+    /// Nodes that answered a poll. It is 0 in the report of any part but the first.
     pub observed_nodes: usize,
     pub node_restarts: u64,
     pub blocks: u64,
@@ -156,6 +156,11 @@ impl NodeObservation {
         Timestamp(node_time.0.saturating_sub_signed(self.estimate_offset(node_time)))
     }
 
+    /// Returns when the node committed `height`, by the client's clock.
+    pub(super) fn get_commit_time(&self, height: Height) -> Option<Timestamp> {
+        Some(self.convert_time(self.timelines.get(&height)?.committed_at))
+    }
+
     /// Returns each interval between polls whose middle is in `window`, with the poll that ends it.
     fn iter_intervals(&self, window: &Range<Timestamp>) -> impl Iterator<Item = (Duration, &Poll)> {
         self.polls.array_windows().filter_map(|[previous, poll]| {
@@ -185,17 +190,16 @@ impl NodeObservation {
 }
 
 /// Converts block times to the client's clock.
-struct ProposerClocks<'a>(BTreeMap<ValidatorIndex, &'a NodeObservation>);
+pub(super) struct ProposerClocks<'a>(BTreeMap<ValidatorIndex, &'a NodeObservation>);
 
 impl<'a> ProposerClocks<'a> {
-    fn new(nodes: &[&'a NodeObservation]) -> Self {
+    pub(super) fn new(nodes: &[&'a NodeObservation]) -> Self {
         Self(nodes.iter().filter_map(|node| Some((node.last_sample.as_ref()?.validator?, *node))).collect())
     }
 
     /// The clock of a proposer that was never polled is taken to equal the client's.
-    fn convert_proposal_time(&self, timeline: &BlockTimeline) -> Timestamp {
-        let proposer = self.0.get(&timeline.proposer);
-        proposer.map_or(timeline.proposed_at, |proposer| proposer.convert_time(timeline.proposed_at))
+    pub(super) fn convert_block_time(&self, proposer: ValidatorIndex, time: Timestamp) -> Timestamp {
+        self.0.get(&proposer).map_or(time, |proposer| proposer.convert_time(time))
     }
 
     fn describe_block(
@@ -204,7 +208,7 @@ impl<'a> ProposerClocks<'a> {
         timeline: &BlockTimeline,
         gap: Option<Duration>,
     ) -> BlockFigures {
-        let proposed_at = self.convert_proposal_time(timeline);
+        let proposed_at = self.convert_block_time(timeline.proposer, timeline.proposed_at);
         let to_millis = |duration: Duration| duration.as_micros() as f64 / 1000.0;
         let measure_stage = |(stage, get_time): &(&str, StageAccessor)| {
             Some(((*stage).to_owned(), to_millis(node.convert_time(get_time(timeline)?) - proposed_at)))
@@ -349,7 +353,7 @@ impl NodeFigures {
                 }
             }
             for timeline in node.timelines.values() {
-                let proposed_at = clocks.convert_proposal_time(timeline);
+                let proposed_at = clocks.convert_block_time(timeline.proposer, timeline.proposed_at);
                 let committed_at = node.convert_time(timeline.committed_at);
                 if let Some(second) = window.find_second(committed_at) {
                     seconds[second].1.record_duration(committed_at - proposed_at);
