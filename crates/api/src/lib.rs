@@ -40,6 +40,7 @@ pub mod methods {
     pub const GET_EVIDENCE: &str = "getEvidence";
     pub const GET_VALIDATOR_CHANGES: &str = "getValidatorChanges";
     pub const SEND_VALIDATOR_CHANGE: &str = "sendValidatorChange";
+    pub const WATCH_CERTIFICATES: &str = "watchCertificates";
     pub const DISCOVER: &str = "rpc.discover";
 
     /// The three method names of one subscription.

@@ -2,6 +2,7 @@
 
 const OMIT_OUTCOMES: (&str, &str) = ("outcomes", "false");
 const SPLIT_CONFIRMATIONS: (&str, &str) = ("splitConfirmations", "true");
+const EARLY_RECEIPTS: (&str, &str) = ("earlyReceipts", "true");
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ConnectionOptions {
@@ -11,14 +12,22 @@ pub struct ConnectionOptions {
     /// next. Off by default, because only the first part has the certified header; set it in a client that caches
     /// headers. See `journal/rpc-transport.md`.
     pub splits_confirmations: bool,
+    /// Sends receipts when their block is executed and the certificate when it is decided, which takes the node's
+    /// commit out of the latency. Off by default, because a client could mistake an unproven receipt for a
+    /// confirmation; set it in a client that verifies proofs. See `journal/early-receipts.md`.
+    pub has_early_receipts: bool,
 }
 
 impl ConnectionOptions {
     /// The names and values that the client library sets.
-    pub const LIBRARY_QUERY: [(&str, &str); 2] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS];
+    pub const LIBRARY_QUERY: [(&str, &str); 3] = [OMIT_OUTCOMES, SPLIT_CONFIRMATIONS, EARLY_RECEIPTS];
 
     pub fn from_query(query: &str) -> Self {
         let has_pair = |pair| query.split('&').any(|option| option.split_once('=') == Some(pair));
-        Self { has_outcomes: !has_pair(OMIT_OUTCOMES), splits_confirmations: has_pair(SPLIT_CONFIRMATIONS) }
+        Self {
+            has_outcomes: !has_pair(OMIT_OUTCOMES),
+            splits_confirmations: has_pair(SPLIT_CONFIRMATIONS),
+            has_early_receipts: has_pair(EARLY_RECEIPTS),
+        }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use jonquil_exchange::Receipt;
 use jonquil_state::RangeProof;
 use jonquil_types::{
-    Block, BlockId, CertifiedHeader, ChainId, EngineStatus, Evidence, Hash, Height, Receipts, Round,
-    Timestamp, TransactionId, ValidatorIndex,
+    Block, BlockId, CertifiedHeader, ChainId, EngineStatus, Evidence, ExecutionResult, Hash, Header, Height,
+    Receipts, Round, Timestamp, TransactionId, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +22,20 @@ pub struct ConfirmationBatch {
     pub height: Height,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub certified_header: OptionalHeader,
-    /// In ascending order of index.
+    /// Set if the block is only executed. Its receipts count once a certified header of `height` has this commitment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unproven: Option<ReceiptsCommitment>,
+    /// In ascending order of index. Empty in a notification that only delivers `certified_header`.
     pub transactions: Vec<ConfirmedTransaction>,
     pub proof: Encoded<Vec<Hash>>,
+}
+
+/// What a proof of receipts is verified against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ReceiptsCommitment {
+    pub receipts_root: Hash,
+    pub transaction_count: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,6 +171,12 @@ pub struct EvidenceResult {
     pub height: Height,
     pub round: Round,
     pub votes: Encoded<Evidence>,
+}
+
+impl ReceiptsCommitment {
+    pub fn new(header: &Header, result: &ExecutionResult) -> Self {
+        Self { receipts_root: result.receipts_root, transaction_count: header.transaction_count }
+    }
 }
 
 impl BlockResult {

@@ -12,6 +12,8 @@ use crate::{AccountBatch, Base64, BlockResult, Encoded, OptionalHeader, RpcError
 
 /// A stream of one account reports a height without data once it has been silent for this long.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// A connection gets every certificate for this long after `watchCertificates`.
+pub const WATCH_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]

@@ -8,6 +8,7 @@ use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, Timestamp, hash_v
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::confirmations::UnprovenStore;
 use crate::connection::Purpose;
 use crate::driver::Driver;
 use crate::endpoint::{Endpoint, EndpointState};
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub chain: Arc<ChainCache>,
     pub endpoints: Vec<EndpointState>,
     pub driver: Driver,
+    pub unproven: Mutex<UnprovenStore>,
     pub created_at: Timestamp,
     highest_height: AtomicU64,
 }
@@ -121,6 +123,7 @@ impl Client {
             driver: Driver::new(Router::new(&names, &config, genesis.block_interval)),
             config: config.scale_timeouts(genesis.block_interval),
             chain: get_chain_cache(trusted),
+            unproven: Mutex::default(),
             created_at: Timestamp::read_system_clock(),
             highest_height: 0.into(),
         });

@@ -1,8 +1,8 @@
 //! One WebSocket connection to one node.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use jonquil_api::coalescing::{FlushHandle, wrap_stream};
@@ -19,11 +19,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 
-use crate::client::Context;
-use crate::routing::EndpointIndex;
 use crate::{ClientConfig, ClientError};
 
 /// Further calls wait for the socket.
@@ -202,33 +200,5 @@ fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {
     match object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok()) {
         Some(data) => RpcError::from_data(data, object.message().to_owned()),
         None => ErrorKind::InternalError.with_message(object.message()),
-    }
-}
-
-/// Verifies each notification and wakes its submissions, until the connection ends or the node lies.
-/// Holds weak references, so that dropping the last client closes the connection.
-pub(crate) async fn receive_confirmations(
-    context: Weak<Context>,
-    index: EndpointIndex,
-    connection: Weak<Connection>,
-    mut subscription: Subscription<ConfirmationBatch>,
-) {
-    let get_endpoint = || Some(context.upgrade()?.get_endpoint(index));
-    while let Some(Ok(batch)) = subscription.next().await {
-        let received_at = Instant::now();
-        let Some(endpoint) = get_endpoint() else { return };
-        match endpoint.verify_answer(|verifier| verifier.verify_confirmations(&batch)).await {
-            Ok(confirmations) => {
-                endpoint.context.raise_highest_height(batch.height);
-                endpoint.report_confirmations(batch.height, confirmations, received_at);
-            }
-            Err(error) => {
-                tracing::warn!(endpoint = endpoint.get_name(), %error, "a confirmation failed verification");
-                break;
-            }
-        }
-    }
-    if let Some(endpoint) = get_endpoint() {
-        endpoint.close_connection(&connection);
     }
 }

@@ -155,6 +155,7 @@ impl Context {
             }
             Action::Activate { route, endpoint } => _ = state.active_endpoints[&route].send_replace(endpoint),
             Action::Probe(index) => _ = tokio::spawn(probe_endpoint(self.get_endpoint(index))),
+            Action::Watch(index) => _ = tokio::spawn(watch_endpoint(self.get_endpoint(index))),
             Action::FetchRegion(index) => _ = tokio::spawn(locate_endpoint(self.get_endpoint(index))),
         }
     }
@@ -164,6 +165,12 @@ async fn probe_endpoint(endpoint: Endpoint) {
     let header = endpoint.fetch_tip(endpoint.context.chain.verifier.get_known_heights()).await;
     let result = header.map(|header| header.get_height());
     endpoint.context.handle_event(Event::Probed { endpoint: endpoint.index, result });
+}
+
+async fn watch_endpoint(endpoint: Endpoint) {
+    if endpoint.watch_certificates().await == Ok(true) {
+        endpoint.context.handle_event(Event::Watched(endpoint.index));
+    }
 }
 
 async fn locate_endpoint(endpoint: Endpoint) {

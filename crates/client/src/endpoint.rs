@@ -15,11 +15,12 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Context;
-use crate::connection::{Connection, Purpose, receive_confirmations};
+use crate::confirmations::receive_confirmations;
+use crate::connection::{Connection, Purpose};
 use crate::connector::Connector;
 use crate::method_pauses::MethodPauses;
 use crate::routing::{EndpointIndex, Event, Fault, Reply};
-use crate::{ClientError, Confirmation, Delivery, TransactionLookup, VerificationError, VerifiedHeader};
+use crate::{ClientError, TransactionLookup, VerificationError, VerifiedHeader};
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
 const MAX_CONCURRENT_READS: usize = 1024;
@@ -62,26 +63,7 @@ impl Endpoint {
 
     /// Reports that the node has shown the certificate of `height`.
     pub fn report_height(&self, height: Height) {
-        self.context.handle_event(Event::Certified {
-            endpoint: self.index,
-            height,
-            confirmations: Vec::new(),
-        });
-    }
-
-    /// Reports the verified `confirmations` of a notification that arrived at `received_at`.
-    pub fn report_confirmations(
-        &self,
-        height: Height,
-        confirmations: Vec<Confirmation>,
-        received_at: Instant,
-    ) {
-        let confirmations = confirmations.into_iter().map(|item| (item.transaction_id, item)).collect();
-        let delivery = Delivery { endpoint: self.index, received_at: received_at.into() };
-        self.context.handle_delivery(
-            Event::Certified { endpoint: self.index, height, confirmations },
-            Some(delivery),
-        );
+        self.context.handle_event(Event::Certified { endpoint: self.index, height });
     }
 
     /// Suspends the node for an answer that failed verification.
@@ -171,6 +153,11 @@ impl Endpoint {
         let block = self
             .verify_answer(|verifier| verifier.verify_block(None, min_height, detail, Clone::clone(&result)));
         Ok(block.await?.header)
+    }
+
+    pub async fn watch_certificates(&self) -> Result<bool, ClientError> {
+        let connection = self.get_connection(Purpose::Interactive).await?;
+        self.call_on_connection(&connection, methods::WATCH_CERTIFICATES, [(); 0]).await
     }
 
     /// Leaves no new connection open, because most of the nodes that are asked become no standby.

@@ -6,6 +6,7 @@
 mod book;
 mod client;
 mod config;
+mod confirmations;
 mod connection;
 mod connector;
 mod driver;

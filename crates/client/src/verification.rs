@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use jonquil_api::{
-    BlockDetail, BlockResult, ConfirmationBatch, DecodeError, EvidenceResult, OptionalHeader, StateResult,
-    TransactionResult, TransactionStatus,
+    BlockDetail, BlockResult, ConfirmationBatch, DecodeError, EvidenceResult, OptionalHeader,
+    ReceiptsCommitment, StateResult, TransactionResult, TransactionStatus,
 };
 use jonquil_exchange::{Position, Query, QueryError, Receipt};
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
@@ -22,6 +22,8 @@ const MAX_CACHED_HEADERS: usize = 4096;
 /// Nodes are rarely further apart than this many heights.
 const KNOWN_HEIGHT_COUNT: usize = 11;
 const VERIFICATION_LOCK_COUNT: usize = 8;
+/// The memory of a stored receipt beside its bytes, which is highest if it is the only one of its height.
+const RECEIPT_OVERHEAD_BYTES: usize = 256;
 
 /// Verifies each certificate once, however many threads and connections present it.
 pub struct Verifier {
@@ -56,6 +58,13 @@ pub struct Confirmation {
     pub header: Arc<VerifiedHeader>,
     pub index: u32,
     pub receipt_bytes: Vec<u8>,
+}
+
+/// Receipts that match a commitment which no certificate covers yet. Their contents cannot be read.
+pub(crate) struct UnprovenReceipts {
+    commitment: ReceiptsCommitment,
+    /// The ID of each transaction, its index and its receipt.
+    items: Vec<(TransactionId, u32, Vec<u8>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,6 +124,47 @@ pub enum VerificationError {
 impl VerifiedHeader {
     pub fn get_height(&self) -> Height {
         self.header.height
+    }
+
+    fn get_receipts_commitment(&self) -> ReceiptsCommitment {
+        ReceiptsCommitment::new(&self.header, &self.result)
+    }
+}
+
+impl UnprovenReceipts {
+    pub fn from_batch(
+        batch: &ConfirmationBatch,
+        commitment: ReceiptsCommitment,
+    ) -> Result<Self, VerificationError> {
+        let mut items = Vec::with_capacity(batch.transactions.len());
+        let mut leaves = Vec::with_capacity(batch.transactions.len());
+        for item in &batch.transactions {
+            let receipt_bytes = item.receipt.decode_bytes()?;
+            leaves.push((item.index as usize, hash_receipt(item.id, &receipt_bytes)));
+            items.push((item.id, item.index, receipt_bytes));
+        }
+        let (root, leaf_count) = (commitment.receipts_root, commitment.transaction_count as usize);
+        if !merkle::verify_proof(root, leaf_count, leaves, &batch.proof.decode_value()?) {
+            return Err(VerificationError::InvalidReceiptProof);
+        }
+        Ok(Self { commitment, items })
+    }
+
+    pub fn estimate_size(&self) -> usize {
+        self.items.iter().map(|(.., receipt_bytes)| receipt_bytes.len() + RECEIPT_OVERHEAD_BYTES).sum()
+    }
+
+    pub fn prove_with(self, header: &Arc<VerifiedHeader>) -> Result<Vec<Confirmation>, VerificationError> {
+        if self.commitment != header.get_receipts_commitment() {
+            return Err(VerificationError::InvalidReceiptProof);
+        }
+        let build_confirmation = |(transaction_id, index, receipt_bytes)| Confirmation {
+            transaction_id,
+            header: header.clone(),
+            index,
+            receipt_bytes,
+        };
+        Ok(self.items.into_iter().map(build_confirmation).collect())
     }
 }
 
@@ -251,24 +301,7 @@ impl Verifier {
         batch: &ConfirmationBatch,
     ) -> Result<Vec<Confirmation>, VerificationError> {
         let header = self.resolve_header(batch.height, &batch.certified_header)?;
-        let mut confirmations = Vec::with_capacity(batch.transactions.len());
-        let mut leaves = Vec::with_capacity(batch.transactions.len());
-        for item in &batch.transactions {
-            let receipt_bytes = item.receipt.decode_bytes()?;
-            leaves.push((item.index as usize, hash_receipt(item.id, &receipt_bytes)));
-            let header = header.clone();
-            confirmations.push(Confirmation {
-                transaction_id: item.id,
-                header,
-                index: item.index,
-                receipt_bytes,
-            });
-        }
-        let (root, leaf_count) = (header.result.receipts_root, header.header.transaction_count as usize);
-        if !merkle::verify_proof(root, leaf_count, leaves, &batch.proof.decode_value()?) {
-            return Err(VerificationError::InvalidReceiptProof);
-        }
-        Ok(confirmations)
+        UnprovenReceipts::from_batch(batch, header.get_receipts_commitment())?.prove_with(&header)
     }
 
     /// Checks the answer to a request about transaction `id`.

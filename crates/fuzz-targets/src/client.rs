@@ -165,6 +165,7 @@ fn build_answers() -> Vec<(Value, AnswerCheck)> {
     let confirmation = Some(ConfirmationBatch {
         height,
         certified_header: certified_header.clone(),
+        unproven: None,
         transactions: vec![ConfirmedTransaction { index: 1, id: ids[1], receipt, outcome: None }],
         proof: Encoded::from_value(&receipts.build_tree(block).build_proof(&[1]).unwrap()),
     });

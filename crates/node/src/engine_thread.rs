@@ -166,7 +166,8 @@ impl<P: Protocol> EngineThread<P> {
             Action::WriteVoteLog { sequence, state } => _ = workers.vote_log.send((sequence, state)),
             Action::WriteBlockLog { sequence, record } => _ = workers.block_log.send((sequence, record)),
             Action::Execute(job) => {
-                if matches!(job, ExecutionJob::Commit(_)) {
+                if let ExecutionJob::Commit(certified) = &job {
+                    self.ports.feed.publish_decision(certified);
                     self.status_due_at = MonotonicTime(0);
                 }
                 _ = workers.execution.send(job);

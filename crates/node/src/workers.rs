@@ -271,6 +271,7 @@ impl ExecutionStage {
         mut handle_event: impl FnMut(Event),
     ) -> Result<()> {
         self.publisher.publish_job(&job);
+        let executed_block = if let ExecutionJob::Execute(block) = &job { Some(block.clone()) } else { None };
         for outcome in self.worker.handle_job(job)? {
             match outcome {
                 ExecutionOutcome::Event(event) => handle_event(event),
@@ -289,6 +290,12 @@ impl ExecutionStage {
                 // The queue is closed only after a failure, which its thread reports.
                 ExecutionOutcome::Checkpoint(job) => _ = self.checkpoints.send(job),
             }
+        }
+        if let Some(block) = executed_block
+            && let Some((output, receipt_tree)) =
+                self.worker.get_overlays().get_unproven_receipts(block.get_id())
+        {
+            self.feed.publish_execution(jonquil_rpc::ExecutedBlock { block, output, receipt_tree });
         }
         self.worker.prepare_next_block();
         Ok(())

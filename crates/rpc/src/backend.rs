@@ -85,6 +85,14 @@ impl Admission {
     }
 }
 
+/// A block that has been executed, and may never be committed.
+#[derive(Clone, Debug)]
+pub struct ExecutedBlock {
+    pub block: Arc<Block>,
+    pub output: Arc<ExecutionOutput>,
+    pub receipt_tree: Arc<MerkleTree>,
+}
+
 /// A block that has been applied to the committed state.
 #[derive(Clone, Debug)]
 pub struct CommittedBlock {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use futures_util::future::{AbortHandle, AbortRegistration};
 use jonquil_api::methods::{CONFIRMATIONS, SubscriptionMethods};
-use jonquil_api::{ConfirmationBatch, ConnectionOptions, ErrorKind, Notification, RpcError};
+use jonquil_api::{ConnectionOptions, ErrorKind, Notification, RpcError};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -120,11 +120,11 @@ impl Connection {
         message
     }
 
-    /// Never waits: a subscriber that is too far behind is disconnected.
-    pub fn send_confirmations(&self, batch: &ConfirmationBatch) {
+    /// Takes an encoded `ConfirmationBatch`. Never waits: a subscriber that is too far behind is disconnected.
+    pub fn send_confirmations(&self, batch: Result<Json, RpcError>) {
         let Some(subscription) = self.subscriptions.lock().confirmations else { return };
         if self.outbox.get_unsent_bytes(Priority::High) <= MAX_CONFIRMATION_BACKLOG_BYTES
-            && let Ok(json) = self.encode_json(batch)
+            && let Ok(json) = batch
         {
             self.outbox.push_message(Priority::High, self.build_notification(subscription, json));
         } else {

@@ -1,7 +1,7 @@
 //! The JSON-RPC server of a node, over HTTP and WebSocket on one port.
 //!
 //! The node implements [`Backend`] and reports each commit to the [`Feed`]. Nothing in this crate
-//! blocks the thread that reports, and every answer comes from committed state.
+//! blocks the thread that reports, and everything but the receipts that are marked unproven comes from committed state.
 
 mod backend;
 mod blocks;

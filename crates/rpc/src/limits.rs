@@ -67,6 +67,11 @@ pub const MAX_EXPIRED_TRANSACTIONS: usize = 65_536;
 
 /// Committed blocks that wait for dispatch. A further one is not notified, and is indexed from the log.
 pub const MAX_QUEUED_BLOCKS: u64 = 32;
+/// An executed block sends no early receipts if this many blocks wait for dispatch, or if its receipts are larger.
+pub const MAX_QUEUED_EXECUTIONS: usize = 4;
+pub const MAX_EARLY_RECEIPT_BYTES: usize = 2 << 20;
+/// Executed blocks that wait for their certificates. The lowest is evicted, and its commit sends its receipts again.
+pub const MAX_UNCOMMITTED_EXECUTIONS: usize = 256;
 /// Blocks in each block cache. The oldest is evicted.
 pub const MAX_CACHED_BLOCKS: usize = 768;
 /// Estimated size of each block cache. The oldest block is evicted.

@@ -4,15 +4,15 @@ use std::sync::{Arc, OnceLock};
 
 use jonquil_api::{
     AccountBatch, Base64, BlockResult, ConfirmationBatch, ConfirmedTransaction, DecodedTransaction, Encoded,
-    TransactionOutcome,
+    ReceiptsCommitment, TransactionOutcome,
 };
 use jonquil_exchange::{Link, LinkedReceipt, Receipt};
 use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{Address, Block, CertifiedHeader, ExecutionOutput, TransactionId};
 
-use crate::CommittedBlock;
 use crate::events::EventProver;
 use crate::index::AccountTable;
+use crate::{CommittedBlock, ExecutedBlock};
 
 /// The memory of a cached transaction beside its encoding and its receipt: IDs, tree nodes and tables.
 const TRANSACTION_OVERHEAD_BYTES: usize = 200;
@@ -36,12 +36,53 @@ pub fn build_summary(certified: &CertifiedHeader) -> BlockResult {
     }
 }
 
+/// Returns the receipts at `indexes` with their proof, and with nothing that states its root.
+fn build_batch(
+    block: &Block,
+    output: &ExecutionOutput,
+    tree: &MerkleTree,
+    indexes: &[usize],
+    has_outcomes: bool,
+) -> ConfirmationBatch {
+    let build_item = |&index: &usize| {
+        let receipt = output.receipts.get_receipt(index).unwrap_or_default();
+        ConfirmedTransaction {
+            index: index as u32,
+            id: block.get_transactions()[index].get_id(),
+            receipt: Base64::from_bytes(receipt),
+            outcome: if has_outcomes { Receipt::from_bytes(receipt).ok().map(Box::new) } else { None },
+        }
+    };
+    ConfirmationBatch {
+        height: block.get_height(),
+        certified_header: None,
+        unproven: None,
+        transactions: indexes.iter().map(build_item).collect(),
+        proof: Encoded::from_value(&tree.build_proof(indexes).unwrap_or_default()),
+    }
+}
+
+impl ExecutedBlock {
+    pub(crate) fn build_unproven_receipts(&self, indexes: &[usize], has_outcomes: bool) -> ConfirmationBatch {
+        ConfirmationBatch {
+            unproven: Some(ReceiptsCommitment::new(self.block.get_header(), &self.output.result)),
+            ..build_batch(&self.block, &self.output, &self.receipt_tree, indexes, has_outcomes)
+        }
+    }
+}
+
+impl CommittedBlock {
+    pub(crate) fn build_certified_header(&self) -> CertifiedHeader {
+        let (header, certificate) = (self.block.get_header().clone(), self.certificate.clone());
+        CertifiedHeader { header, result: self.output.result, certificate }
+    }
+}
+
 impl BlockReceipts {
-    pub fn new(CommittedBlock { block, certificate, output, receipt_tree }: CommittedBlock) -> Self {
-        let certified =
-            CertifiedHeader { header: block.get_header().clone(), result: output.result, certificate };
+    pub fn new(committed: CommittedBlock) -> Self {
+        let summary = build_summary(&committed.build_certified_header());
+        let CommittedBlock { block, output, receipt_tree, .. } = committed;
         let ids = block.get_transactions().iter().map(|transaction| transaction.get_id()).collect();
-        let summary = build_summary(&certified);
         let events = Arc::new(EventProver::new(&summary, output.clone()));
         Self { summary, ids, block, output, tree: receipt_tree, accounts: OnceLock::new(), events }
     }
@@ -73,17 +114,9 @@ impl BlockReceipts {
 
     /// Proves the transactions at `indexes`, which must be non-empty, ascending and in range.
     pub fn build_confirmations(&self, indexes: &[usize], has_outcomes: bool) -> ConfirmationBatch {
-        let build_item = |&index: &usize| ConfirmedTransaction {
-            index: index as u32,
-            id: self.ids[index],
-            receipt: Base64::from_bytes(self.get_receipt(index)),
-            outcome: if has_outcomes { self.decode_receipt(index).map(Box::new) } else { None },
-        };
         ConfirmationBatch {
-            height: self.summary.height,
             certified_header: self.summary.certified_header.clone(),
-            transactions: indexes.iter().map(build_item).collect(),
-            proof: Encoded::from_value(&self.tree.build_proof(indexes).unwrap_or_default()),
+            ..build_batch(&self.block, &self.output, &self.tree, indexes, has_outcomes)
         }
     }
 

@@ -159,6 +159,11 @@ fn build_table() -> RouteTable {
     table.add_subscription(CONFIRMATIONS, Priority::High, async |_, NoParameters {}, connection| {
         Ok::<_, RpcError>(connection.subscribe_confirmations().id)
     });
+    let route = table.add_method(WATCH_CERTIFICATES, async |service, NoParameters {}, connection| {
+        service.submissions.certificates.renew_watch(&connection);
+        Ok::<_, RpcError>(connection.has_confirmation_subscription())
+    });
+    (route.priority, route.needs_websocket) = (Priority::High, true);
     table.add_method(GET_TRANSACTION, async |service, parameters: GetTransactionParameters, connection| {
         let height = service.state.begin_read(parameters.min_height, &parameters.known_heights).await?;
         service.submissions.get_transaction(parameters, height, connection.get_options().has_outcomes).await

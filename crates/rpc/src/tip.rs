@@ -1,6 +1,7 @@
 //! The newest height of this node, and whether the node may answer for it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use jonquil_api::{ErrorKind, RpcError};
@@ -18,6 +19,8 @@ pub struct ChainTip {
     has_validator_key: bool,
     /// The highest height whose confirmations have been sent. The state may be ahead of it.
     dispatched_height: watch::Sender<Height>,
+    /// The highest height that has confirmed a transaction before its dispatch.
+    confirmed_height: AtomicU64,
     height_waiters: Semaphore,
 }
 
@@ -35,6 +38,7 @@ impl ChainTip {
             backend,
             has_validator_key,
             dispatched_height,
+            confirmed_height: 0.into(),
             height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
         }
     }
@@ -45,6 +49,11 @@ impl ChainTip {
 
     pub fn set_dispatched_height(&self, height: Height) {
         self.dispatched_height.send_replace(height);
+    }
+
+    /// Makes reads wait for the dispatch of `height`, so that they show what a client has seen confirmed.
+    pub fn set_confirmed_height(&self, height: Height) {
+        self.confirmed_height.store(height.0, Ordering::Release);
     }
 
     pub fn watch_dispatched_height(&self) -> watch::Receiver<Height> {
@@ -62,12 +71,15 @@ impl ChainTip {
             }));
         }
         let min_height = min_height.max(Height(1));
-        let is_behind = self.get_dispatched_height() < min_height;
+        let awaited_height = min_height.max(Height(self.confirmed_height.load(Ordering::Acquire)));
+        let is_behind = self.get_dispatched_height() < awaited_height;
         if is_behind && let Ok(_permit) = self.height_waiters.try_acquire() {
             let mut receiver = self.dispatched_height.subscribe();
-            let _ =
-                tokio::time::timeout(HEIGHT_WAIT_TIMEOUT, receiver.wait_for(|height| *height >= min_height))
-                    .await;
+            let _ = tokio::time::timeout(
+                HEIGHT_WAIT_TIMEOUT,
+                receiver.wait_for(|height| *height >= awaited_height),
+            )
+            .await;
         }
         let mut height = self.get_dispatched_height();
         if height < min_height {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use jonquil_types::merkle::MerkleTree;
 use jonquil_types::{Block, BlockId, Certificate, ExecutionOutput};
 
 use crate::execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
@@ -85,6 +86,15 @@ impl OverlayTree {
         committed: &State,
     ) -> Result<Arc<ExecutionOutput>, ParentMismatch> {
         Ok(self.find_or_execute::<A>(block, committed)?.committed_output.output.clone())
+    }
+
+    /// Returns the output of an executed block, which may never be committed, and the tree of its receipts.
+    pub fn get_unproven_receipts(
+        &self,
+        block_id: BlockId,
+    ) -> Option<(Arc<ExecutionOutput>, Arc<MerkleTree>)> {
+        let CommittedOutput { output, receipt_tree } = self.find_overlay(block_id)?.committed_output.clone();
+        Some((output, receipt_tree))
     }
 
     /// Applies the newest overlay to the speculative state before a child waits for that. It affects no result.

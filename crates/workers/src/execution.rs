@@ -99,6 +99,10 @@ impl<A: Application> ExecutionWorker<A> {
         &self.committed
     }
 
+    pub fn get_overlays(&self) -> &OverlayTree {
+        &self.overlays
+    }
+
     pub fn handle_job(&mut self, job: ExecutionJob) -> Result<Vec<ExecutionOutcome>, WorkerError> {
         let mut outcomes = Vec::new();
         match job {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use jonquil_api::ErrorKind;
 use jonquil_types::{Backoff, Height, MonotonicTime};
 
+use super::lag::LagMeter;
 use crate::ClientError;
 
 const SUSPENSION: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
@@ -97,6 +98,8 @@ pub(super) struct Suspension {
     required_height: Height,
     /// Whether the last probe since the last fault has.
     pub has_recovered: bool,
+    /// Whether it has also shown a current height.
+    was_current: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -114,8 +117,11 @@ pub(super) struct Health {
     /// When the latest probe was sent.
     pub probed_at: Option<MonotonicTime>,
     pub is_probing: bool,
+    /// Whether the probe in flight is late.
+    pub is_silent: bool,
     pub answered_probe: Option<AnsweredProbe>,
     pub suspension: Option<Suspension>,
+    pub lag: LagMeter,
     penalty: Penalty,
     drop_penalty: Penalty,
     lag_penalty: Penalty,
@@ -129,17 +135,13 @@ impl Health {
             advanced_at: MonotonicTime(0),
             probed_at: None,
             is_probing: false,
+            is_silent: false,
             answered_probe: None,
             suspension: None,
+            lag: LagMeter::default(),
             penalty: Penalty::new(SUSPENSION),
             drop_penalty: Penalty::new(DROP_SUSPENSION),
             lag_penalty: Penalty::new(LAG_SUSPENSION),
-        }
-    }
-
-    pub fn record_height(&mut self, height: Height, now: MonotonicTime) {
-        if height > self.height {
-            (self.height, self.advanced_at) = (height, now);
         }
     }
 
@@ -148,8 +150,15 @@ impl Health {
         let required_height = best_height.max(self.height + 1);
         let was_available = self
             .suspension
-            .replace(Suspension { fault, failed_at: now, required_height, has_recovered: false })
+            .replace(Suspension {
+                fault,
+                failed_at: now,
+                required_height,
+                has_recovered: false,
+                was_current: false,
+            })
             .is_none();
+        self.lag = LagMeter::default();
         if fault == Fault::Dropping {
             self.drop_penalty.start_period(now);
         } else if fault == Fault::Lagging {
@@ -186,15 +195,21 @@ impl Health {
         is_due
     }
 
-    /// Ends the suspension after its penalty, if `probed_height` is at least the best height as of the previous
-    /// probe. No request of the user so pays for finding that out.
-    pub fn review_suspension(&mut self, probed_height: Height, best_height: Height, now: MonotonicTime) {
+    /// Ends the suspension after its penalty, once two probes in a row were current. A node that is catching up so gets
+    /// no request of the user.
+    pub fn review_suspension(
+        &mut self,
+        probed_height: Height,
+        best_height: Height,
+        is_current: bool,
+        now: MonotonicTime,
+    ) {
         let is_penalized = self.is_penalized(now);
         self.suspension.take_if(|suspension| {
             suspension.has_recovered = probed_height >= suspension.required_height;
             suspension.required_height = suspension.required_height.max(best_height);
-            let is_lagging = suspension.fault == Fault::Lagging && probed_height + 1 < best_height;
-            suspension.has_recovered && !is_penalized && !is_lagging
+            let is_current = is_current && suspension.has_recovered;
+            std::mem::replace(&mut suspension.was_current, is_current) && is_current && !is_penalized
         });
     }
 }

@@ -1,59 +1,75 @@
-//! Detects that the active endpoint of a busy route trails another node, long before it looks faulty.
+//! Measures by how much an endpoint trails the other nodes of its region.
+//!
+//! Only a watched endpoint is measured, because only it shows every height without being asked.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use jonquil_api::WATCH_DURATION;
 use jonquil_types::{Height, MonotonicTime};
 
-use super::TICK_INTERVAL;
-use super::health::Health;
+/// A certificate may arrive this long after the first copy from the region. The excess adds up, and an earlier
+/// arrival reduces the sum, so one limit covers a long stall and a lasting small lag.
+const LAG_ALLOWANCE: Duration = Duration::from_millis(30);
+const MAX_EXCESS: Duration = Duration::from_millis(100);
+/// Further missing heights are not timed.
+const MAX_MISSING_COUNT: usize = 16;
 
-/// An endpoint lags if it lacks a height for this long after another endpoint showed it.
-const MAX_LAG: Duration = Duration::from_millis(125);
-/// The delay that starts a comparison with the standby, and the interval between its probes.
-pub(super) const COMPARISON_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-pub(super) struct LagDetector {
-    /// The height of the active endpoint at the previous tick.
-    height: Height,
-    /// How far that height has fallen behind one block per interval since the last comparison.
-    drift: Duration,
-    missing_height: Option<(Height, MonotonicTime)>,
-    /// For how long `missing_height` has been missing. It counts ticks, so that a pause of the client adds only one.
-    lag: Duration,
+/// The `run_time` of its methods excludes the pauses of the client, which would look like a lag of the endpoints whose
+/// sockets are read last.
+#[derive(Clone, Default)]
+pub(super) struct LagMeter {
+    requested_at: Option<MonotonicTime>,
+    watched_until: MonotonicTime,
+    /// The heights that only other nodes have shown, with the `run_time` of that.
+    missing_heights: VecDeque<(Height, Duration)>,
+    excess: Duration,
 }
 
-impl LagDetector {
-    /// Takes the `height` of the active endpoint, and returns whether to probe the standby.
-    pub fn handle_tick(
-        &mut self,
-        height: Height,
-        missing_height: Option<(Height, MonotonicTime)>,
-        block_interval: Duration,
-        now: MonotonicTime,
-    ) -> bool {
-        let block_count = u32::try_from(height.0.saturating_sub(self.height.0)).unwrap_or(u32::MAX);
-        let drift = (self.drift + TICK_INTERVAL).saturating_sub(block_interval.saturating_mul(block_count));
-        let has_drifted = drift >= block_interval + COMPARISON_INTERVAL;
-        self.lag = match missing_height {
-            Some(_) if missing_height == self.missing_height => self.lag + TICK_INTERVAL,
-            Some((_, shown_at)) => (now - shown_at).min(COMPARISON_INTERVAL),
-            None => Duration::ZERO,
-        };
-        self.drift = if has_drifted { Duration::ZERO } else { drift };
-        (self.height, self.missing_height) = (height, missing_height);
-        has_drifted || self.needs_probes()
+impl LagMeter {
+    /// Returns whether to request or renew the watch.
+    pub fn start_request(&mut self, now: MonotonicTime) -> bool {
+        let is_due = self.requested_at.is_none_or(|time| now - time >= WATCH_DURATION * 2 / 3);
+        if is_due {
+            self.requested_at = Some(now);
+        }
+        is_due
     }
 
-    pub fn needs_probes(&self) -> bool {
-        (COMPARISON_INTERVAL..=MAX_LAG * 2).contains(&self.lag)
+    pub fn record_watch(&mut self, now: MonotonicTime) {
+        if !self.is_watched(now) {
+            *self = Self { requested_at: self.requested_at, ..Self::default() };
+        }
+        self.watched_until = self.requested_at.map_or(now, |time| time + WATCH_DURATION);
     }
 
-    /// A block without a confirmation for this client shows no height, so only a probe of `active` proves a lag.
-    pub fn is_lagging(&self, active: &Health, successor: &Health, now: MonotonicTime) -> bool {
-        let Some((_, shown_at)) = self.missing_height.filter(|_| self.lag >= MAX_LAG) else { return false };
-        let round_trip = successor.answered_probe.map_or(MAX_LAG, |probe| probe.answered_at - probe.sent_at);
-        active.answered_probe.is_some_and(|probe| probe.sent_at >= shown_at + COMPARISON_INTERVAL * 2)
-            || active.get_probe_duration(now) >= round_trip + COMPARISON_INTERVAL
+    pub fn is_watched(&self, now: MonotonicTime) -> bool {
+        now < self.watched_until
+    }
+
+    pub fn record_missing_height(&mut self, height: Height, run_time: Duration) {
+        if self.missing_heights.len() < MAX_MISSING_COUNT
+            && self.missing_heights.back().is_none_or(|(last, _)| *last < height)
+        {
+            self.missing_heights.push_back((height, run_time));
+        }
+    }
+
+    pub fn record_own_height(&mut self, height: Height, run_time: Duration) {
+        self.excess = self.compute_excess(run_time).min(MAX_EXCESS);
+        self.missing_heights.retain(|(missing, _)| *missing > height);
+    }
+
+    fn compute_excess(&self, run_time: Duration) -> Duration {
+        let lag = self.missing_heights.front().map_or(Duration::ZERO, |(_, time)| run_time - *time);
+        (self.excess + lag).saturating_sub(LAG_ALLOWANCE)
+    }
+
+    pub fn is_lagging(&self, run_time: Duration, now: MonotonicTime) -> bool {
+        self.is_watched(now) && self.compute_excess(run_time).max(self.excess) >= MAX_EXCESS
+    }
+
+    pub fn is_current(&self, run_time: Duration, now: MonotonicTime) -> bool {
+        self.is_watched(now) && self.compute_excess(run_time).is_zero()
     }
 }

@@ -65,8 +65,14 @@ pub enum Event<C = Confirmation> {
     Certified {
         endpoint: EndpointIndex,
         height: Height,
+    },
+    /// A certificate from any endpoint has proven receipts that `endpoint` sent.
+    Confirmed {
+        endpoint: EndpointIndex,
         confirmations: Vec<(TransactionId, C)>,
     },
+    /// The endpoint has granted the latest `Action::Watch`.
+    Watched(EndpointIndex),
     /// The verified latest height of the endpoint.
     Probed {
         endpoint: EndpointIndex,
@@ -97,6 +103,8 @@ pub enum Action<C = Confirmation> {
     /// Fetch and verify the latest header, and keep the connection open.
     Probe(EndpointIndex),
     FetchRegion(EndpointIndex),
+    /// Call `watchCertificates`. A failure needs no event.
+    Watch(EndpointIndex),
     /// The route has a new active endpoint, to which its reads and streams move.
     Activate {
         route: RouteId,
@@ -186,6 +194,7 @@ impl<C> Router<C> {
         self.next_tick_at.get_or_insert(time + TICK_INTERVAL);
         match event {
             Event::Submitted { route, transaction } => {
+                self.routes.record_submission(route);
                 if let Some(attempt) = self.streams.add_parallel_attempt(route, transaction.get_id()) {
                     let endpoint = self.routes.get_active(route);
                     self.start_call(
@@ -197,8 +206,9 @@ impl<C> Router<C> {
                 }
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
-            Event::Certified { endpoint, height, confirmations } => {
-                self.routes.record_height(endpoint, height, time);
+            Event::Certified { endpoint, height } => self.routes.record_height(endpoint, height, time),
+            Event::Watched(endpoint) => self.routes.record_watch(endpoint, time),
+            Event::Confirmed { endpoint, confirmations } => {
                 self.checks.record_confirmations(endpoint, confirmations.len());
                 for (id, confirmation) in confirmations {
                     self.streams.resolve_entry(

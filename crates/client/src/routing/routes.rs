@@ -1,17 +1,15 @@
 //! Selects the active endpoint of each route, and replaces it when another endpoint is provably better.
 //!
-//! The liveness signal is a new certified height. A busy client gets it with its confirmations; while it is
+//! The liveness signal is a new certified height. A busy client watches for it; while it is
 //! absent, probes ask for it. Every verdict compares two endpoints, so neither a slow chain nor a pause of the
 //! client causes a failover.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use jonquil_types::{Backoff, Height, MonotonicTime};
 
 use super::health::{AnsweredProbe, Fault, Health, Penalty, Region};
-use super::lag::{COMPARISON_INTERVAL, LagDetector};
 use super::{Action, EndpointIndex, RouteId, TICK_INTERVAL};
 use crate::ClientError;
 use crate::config::REFERENCE_BLOCK_INTERVAL;
@@ -25,8 +23,12 @@ const OVERLOAD_PERIOD: Backoff = Backoff::new(Duration::from_millis(500), Durati
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A route is monitored for this long after its last wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The `wait_count` at which a route leaves a lagging endpoint. A larger load would slow the successor too.
-const BUSY_WAIT_COUNTS: RangeInclusive<usize> = 4..=4096;
+/// A route is busy with this many open requests, or after this many submissions without an idle period.
+const BUSY_REQUEST_COUNT: usize = 4;
+/// A route with more open requests stays on a lagging endpoint, because it would slow the successor too.
+const MAX_MOVABLE_COUNT: usize = 4096;
+/// Healthy nodes of different regions commit a height up to this far apart.
+const COMMIT_SPREAD: Duration = Duration::from_millis(100);
 /// A route that has left this many preferred endpoints for their lag stays, because the lag is then not theirs alone.
 const MAX_LAGGING_COUNT: usize = 3;
 
@@ -40,7 +42,8 @@ struct Route {
     idle_at: MonotonicTime,
     /// A height that the active endpoint lacks, and when another endpoint showed it.
     missing_height: Option<(Height, MonotonicTime)>,
-    lag_detector: LagDetector,
+    /// Since the route was last idle.
+    submission_count: usize,
     liveness_timeout: Penalty,
     overload: Penalty,
 }
@@ -52,7 +55,7 @@ enum Rank {
     AheadLocally,
     /// It has answered since the active endpoint came under suspicion, with a higher block.
     Ahead,
-    /// The same, with the same block.
+    /// The same, with about the same block.
     Responsive,
     Untested,
     /// It is behind, or has yet to answer a probe.
@@ -68,7 +71,10 @@ pub(super) struct Routes {
     route_ids: BTreeMap<Vec<EndpointIndex>, RouteId>,
     endpoints: Vec<Health>,
     best_height: Height,
-    block_interval: Duration,
+    /// `COMMIT_SPREAD` in heights.
+    height_spread: u64,
+    /// The time of the last tick, and the run time then. See [`Self::get_run_time`].
+    last_tick: (MonotonicTime, Duration),
     /// Time without a new height after which the active endpoint is probed.
     probe_delay: Duration,
     faults: VecDeque<(EndpointIndex, Fault)>,
@@ -82,7 +88,8 @@ impl Routes {
             route_ids: BTreeMap::new(),
             endpoints: vec![Health::new(); endpoint_count],
             best_height: Height(0),
-            block_interval,
+            height_spread: COMMIT_SPREAD.div_duration_f64(block_interval).ceil() as u64,
+            last_tick: Default::default(),
             probe_delay: block_interval.max(REFERENCE_BLOCK_INTERVAL),
             faults: VecDeque::new(),
             activations: VecDeque::new(),
@@ -99,7 +106,7 @@ impl Routes {
                 waiting_since: MonotonicTime(0),
                 idle_at: MonotonicTime(0),
                 missing_height: None,
-                lag_detector: LagDetector::default(),
+                submission_count: 0,
                 liveness_timeout: Penalty::new(LIVENESS_TIMEOUT),
                 overload: Penalty::new(OVERLOAD_PERIOD),
             });
@@ -153,7 +160,9 @@ impl Routes {
         // The active endpoint is the best, so no other is usable if it is not.
         let active = Some(route.active).filter(is_usable)?;
         let mut untried = [active].into_iter().chain(route.order.iter().copied()).filter(|&it| !is_tried(it));
-        untried.clone().find(|&index| self.is_available(index)).or_else(|| untried.find(is_usable))
+        let is_answering =
+            |index| self.is_available(index) && (index == active || !self.endpoints[index].is_silent);
+        untried.clone().find(|&index| is_answering(index)).or_else(|| untried.find(is_usable))
     }
 
     /// Returns the available endpoints of `route` other than `excluded`, in order of preference.
@@ -191,7 +200,7 @@ impl Routes {
                 _ => Rank::Suspended,
             };
         }
-        if active.is_suspended_for_lag() && self.is_ahead_locally(route, health) {
+        if active.is_suspended_for_lag() && self.is_ahead_locally(active, health) {
             return Rank::AheadLocally;
         }
         let quiet_start = self.get_quiet_start(route);
@@ -201,16 +210,16 @@ impl Routes {
         match answered_at.max(health.advanced_at) >= suspected_at {
             _ if health.is_probing && self.is_overtaken(route, health) => Rank::Doubtful,
             true if health.height > active.height => Rank::Ahead,
-            true if health.height == active.height => Rank::Responsive,
+            true if health.height + 2 * self.height_spread >= active.height => Rank::Responsive,
             true => Rank::Doubtful,
             false => Rank::Untested,
         }
     }
 
-    /// Whether `health` is of a current node in the region of the active endpoint, with the height that the latter lacks.
-    fn is_ahead_locally(&self, route: &Route, health: &Health) -> bool {
-        route.missing_height.is_some_and(|(height, _)| health.height >= height.max(self.best_height - 1))
-            && health.shares_region(&self.endpoints[route.active])
+    /// Whether `other` is a current node in the region of `active`.
+    fn is_ahead_locally(&self, active: &Health, other: &Health) -> bool {
+        let (now, run_time) = self.last_tick;
+        other.lag.is_current(run_time, now) && other.height >= active.height && other.shares_region(active)
     }
 
     /// Whether an endpoint of `route` has answered a probe that is not older than the latest of `health`.
@@ -243,8 +252,35 @@ impl Routes {
     }
 
     pub fn record_height(&mut self, endpoint: EndpointIndex, height: Height, now: MonotonicTime) {
-        self.endpoints[endpoint].record_height(height, now);
+        let (run_time, health) = (self.get_run_time(now), &mut self.endpoints[endpoint]);
+        if height <= health.height {
+            return;
+        }
+        (health.height, health.advanced_at) = (height, now);
+        health.lag.record_own_height(height, run_time);
         self.best_height = self.best_height.max(height);
+        for index in 0..self.endpoints.len() {
+            let other = &self.endpoints[index];
+            if other.height < height
+                && other.lag.is_watched(now)
+                && other.shares_region(&self.endpoints[endpoint])
+            {
+                self.endpoints[index].lag.record_missing_height(height, run_time);
+            }
+        }
+    }
+
+    /// Returns the time for which the client has been running. A late tick shows a pause, which does not count.
+    fn get_run_time(&self, now: MonotonicTime) -> Duration {
+        self.last_tick.1 + (now - self.last_tick.0).min(TICK_INTERVAL)
+    }
+
+    pub fn record_submission(&mut self, route: RouteId) {
+        self.routes[route.0].submission_count += 1;
+    }
+
+    pub fn record_watch(&mut self, endpoint: EndpointIndex, now: MonotonicTime) {
+        self.endpoints[endpoint].lag.record_watch(now);
     }
 
     pub fn record_region(&mut self, endpoint: EndpointIndex, region: Option<String>, now: MonotonicTime) {
@@ -261,7 +297,7 @@ impl Routes {
         now: MonotonicTime,
     ) {
         let health = &mut self.endpoints[endpoint];
-        health.is_probing = false;
+        (health.is_probing, health.is_silent) = (false, false);
         if let Some(fault) = result.as_ref().err().and_then(Fault::from_error) {
             return self.record_fault(endpoint, fault, now);
         }
@@ -269,9 +305,10 @@ impl Routes {
         let Ok(height) = result else { return };
         self.record_height(endpoint, height, now);
         let was_available = self.is_available(endpoint);
-        self.endpoints[endpoint].review_suspension(height, self.best_height, now);
-        let is_current = |active: &Health| !was_available || height >= active.height;
-        self.select_active_endpoints(|index, active| index == endpoint && is_current(active), now);
+        let is_current = height + self.height_spread >= self.best_height;
+        self.endpoints[endpoint].review_suspension(height, self.best_height, is_current, now);
+        let can_replace = |active: &Health| !was_available || height >= active.height;
+        self.select_active_endpoints(|index, active| index == endpoint && can_replace(active), now);
     }
 
     pub fn record_fault(&mut self, endpoint: EndpointIndex, fault: Fault, now: MonotonicTime) {
@@ -322,18 +359,49 @@ impl Routes {
 
     /// Returns whether any route is in use.
     pub fn handle_tick<C>(&mut self, now: MonotonicTime, actions: &mut VecDeque<Action<C>>) -> bool {
-        let mut is_any_in_use = false;
+        self.last_tick = (now, self.get_run_time(now));
+        let (mut is_any_in_use, mut busy_routes) = (false, Vec::new());
         for id in (0..self.routes.len()).map(RouteId) {
-            let route = &self.routes[id.0];
+            let route = &mut self.routes[id.0];
             let is_in_use = route.wait_count > 0 || now < route.idle_at;
             is_any_in_use |= is_in_use;
             if is_in_use && route.order.len() > 1 {
+                busy_routes.extend(
+                    (route.wait_count.max(route.submission_count) >= BUSY_REQUEST_COUNT).then_some(id),
+                );
                 self.judge_active_endpoint(id, now);
-                self.check_lag(id, now, actions);
+                self.check_lag(id, now);
                 self.start_probes(id, now, actions);
+            } else {
+                route.submission_count = 0;
             }
         }
+        self.renew_watches(&busy_routes, now, actions);
         is_any_in_use
+    }
+
+    /// Watches the active endpoint of each of `busy_routes`, and at least one more node of its region.
+    fn renew_watches<C>(
+        &mut self,
+        busy_routes: &[RouteId],
+        now: MonotonicTime,
+        actions: &mut VecDeque<Action<C>>,
+    ) {
+        let mut watched = BTreeSet::from_iter(busy_routes.iter().map(|&id| self.get_active(id)));
+        for &id in busy_routes {
+            let active = self.get_active(id);
+            let is_peer = |&index: &EndpointIndex| {
+                index != active && self.endpoints[index].shares_region(&self.endpoints[active])
+            };
+            if !watched.iter().any(is_peer) {
+                watched.extend(self.iter_available(id).find(is_peer));
+            }
+        }
+        for index in watched {
+            if self.is_available(index) && self.endpoints[index].lag.start_request(now) {
+                actions.push_back(Action::Watch(index));
+            }
+        }
     }
 
     fn judge_active_endpoint(&mut self, id: RouteId, now: MonotonicTime) {
@@ -363,34 +431,21 @@ impl Routes {
         }
     }
 
-    /// Compares the active endpoint of a busy route with the others of its region, and suspends it if it lags.
-    fn check_lag<C>(&mut self, id: RouteId, now: MonotonicTime, actions: &mut VecDeque<Action<C>>) {
-        let (route, index) = (&self.routes[id.0], self.get_active(id));
+    /// Suspends the active endpoint if it lags, and another node of its region does not.
+    fn check_lag(&mut self, id: RouteId, now: MonotonicTime) {
+        let route = &self.routes[id.0];
+        let (index, active) = (route.active, &self.endpoints[route.active]);
         let preferred = route.order.iter().take_while(|&&other| other != index);
-        let may_leave = BUSY_WAIT_COUNTS.contains(&route.wait_count)
-            && self.is_available(index)
+        let must_leave = active.lag.is_lagging(self.get_run_time(now), now)
+            && route.wait_count <= MAX_MOVABLE_COUNT
             && !self.routes.iter().any(|route| route.overload.is_running(now))
             && preferred.filter(|&&other| self.endpoints[other].is_suspended_for_lag()).count()
-                < MAX_LAGGING_COUNT;
-        // `start_probes` covers a longer gap, with fewer probes.
-        let is_advancing = now - self.get_quiet_start(route) < self.probe_delay * 3 / 2;
-        let (route, height) = (&mut self.routes[id.0], self.endpoints[index].height);
-        let needs_standby =
-            route.lag_detector.handle_tick(height, route.missing_height, self.block_interval, now);
-        if !may_leave {
-            return;
-        }
-        let route = &self.routes[id.0];
-        let successor = (self.iter_alternatives(id, index).map(|other| &self.endpoints[other]))
-            .find(|other| self.is_ahead_locally(route, other));
-        if successor.is_some_and(|other| route.lag_detector.is_lagging(&self.endpoints[index], other, now)) {
-            return self.record_fault(index, Fault::Lagging, now);
-        }
-        let standby = self.iter_alternatives(id, index).next().filter(|_| needs_standby && is_advancing);
-        for probed in standby.into_iter().chain(route.lag_detector.needs_probes().then_some(index)) {
-            if self.endpoints[probed].start_probe(COMPARISON_INTERVAL, now) {
-                actions.push_back(Action::Probe(probed));
-            }
+                < MAX_LAGGING_COUNT
+            && self
+                .iter_alternatives(id, index)
+                .any(|other| self.is_ahead_locally(active, &self.endpoints[other]));
+        if must_leave {
+            self.record_fault(index, Fault::Lagging, now);
         }
     }
 
@@ -415,9 +470,13 @@ impl Routes {
             let is_urgent = is_active && overdue_time >= delay
                 || is_standby && (overdue_time >= delay * 3 / 2 || is_probe_late);
             let may_return = is_preferred && health.suspension.is_some() && !health.is_penalized(now);
-            if (is_active || is_standby || needs_all || may_return)
-                && health.start_probe(if is_urgent { urgent_interval } else { REFRESH_INTERVAL }, now)
-            {
+            let interval = match health.suspension {
+                _ if is_urgent => urgent_interval,
+                Some(suspension) if suspension.has_recovered => REFRESH_INTERVAL / 2,
+                _ => REFRESH_INTERVAL,
+            };
+            health.is_silent = health.get_probe_duration(now) >= delay;
+            if (is_active || is_standby || needs_all || may_return) && health.start_probe(interval, now) {
                 actions.push_back(Action::Probe(index));
             }
         }

@@ -68,6 +68,8 @@ pub struct Network {
     admission_credit: usize,
     height: Height,
     node_heights: Vec<Height>,
+    /// The time until which each node sends every certificate.
+    watch_ends: Vec<u64>,
     pool: Vec<TransactionId>,
     messages: BTreeMap<u64, Vec<Message>>,
     last_sequences: HashMap<PublicKey, u64>,
@@ -98,6 +100,7 @@ impl Network {
             admission_credit: 0,
             height: Height(0),
             node_heights: vec![Height(0); order.len()],
+            watch_ends: vec![0; order.len()],
             pool: Vec::new(),
             messages: BTreeMap::new(),
             last_sequences: HashMap::new(),
@@ -189,14 +192,22 @@ impl Network {
 
     fn publish_block(&mut self, endpoint: usize, height: Height, confirmations: Vec<(TransactionId, ())>) {
         self.node_heights[endpoint] = self.node_heights[endpoint].max(height);
-        if !confirmations.is_empty() && self.behaviors[endpoint] != Behavior::Withholding {
-            self.send_response(endpoint, Event::Certified { endpoint, height, confirmations });
+        let has_confirmations =
+            !confirmations.is_empty() && self.behaviors[endpoint] != Behavior::Withholding;
+        if has_confirmations {
+            self.send_response(endpoint, Event::Confirmed { endpoint, confirmations });
+        }
+        if has_confirmations || self.time < self.watch_ends[endpoint] {
+            self.send_response(endpoint, Event::Certified { endpoint, height });
         }
     }
 
     fn perform_action(&mut self, action: Action<()>) {
         match action {
-            Action::Send { endpoint, .. } | Action::Probe(endpoint) | Action::FetchRegion(endpoint) => {
+            Action::Send { endpoint, .. }
+            | Action::Probe(endpoint)
+            | Action::FetchRegion(endpoint)
+            | Action::Watch(endpoint) => {
                 let arrival_time = self.time + ROUND_TRIPS[endpoint / REGION_SIZE] / 2;
                 self.messages.entry(arrival_time).or_default().push(Message::Request(action));
             }
@@ -243,6 +254,12 @@ impl Network {
                 let region =
                     self.check_responsive(endpoint).ok().map(|()| (endpoint / REGION_SIZE).to_string());
                 self.send_response(endpoint, Event::RegionFetched { endpoint, region });
+            }
+            Action::Watch(endpoint) => {
+                if self.check_responsive(endpoint).is_ok() {
+                    self.watch_ends[endpoint] = self.time + jonquil_api::WATCH_DURATION.as_millis() as u64;
+                    self.send_response(endpoint, Event::Watched(endpoint));
+                }
             }
             other => panic!("{other:?} is no request"),
         }

@@ -1,37 +1,45 @@
-//! From a committed block to the confirmations of each connection.
+//! From an executed or a committed block to the receipts of each connection.
 
 use std::sync::Weak;
 
 use foldhash::HashMap;
-use jonquil_api::ConnectionOptions;
-use jonquil_types::Timestamp;
+use jonquil_api::{ConfirmationBatch, ConnectionOptions};
+use jonquil_types::{CertifiedHeader, Timestamp, Transaction, TransactionId};
 
 use super::Submissions;
+use super::certificates::ExecutionNumber;
+use crate::ExecutedBlock;
 use crate::connection::Connection;
 use crate::receipts::BlockReceipts;
 
 /// A connection with split confirmations gets a part as soon as this many of its transactions are found.
 const PART_TRANSACTION_COUNT: usize = 256;
 
+/// Takes the indexes of transactions, and whether to add their outcomes.
+type BuildBatch<'a> = &'a dyn Fn(&[usize], bool) -> ConfirmationBatch;
+
 impl Submissions {
+    /// Serves the connections with the option `earlyReceipts`.
+    pub fn send_unproven_receipts(&self, executed: &ExecutedBlock, number: ExecutionNumber) {
+        let holders = send_receipts(
+            &Vec::from_iter(executed.block.get_transactions().iter().map(Transaction::get_id)),
+            |ids, subscribers| self.tracker.mark_executed(ids, number, subscribers),
+            &|indexes, has_outcomes| executed.build_unproven_receipts(indexes, has_outcomes),
+        );
+        self.certificates.record_execution(executed, number, holders);
+    }
+
     /// Call it after `block` is queryable, and before the dispatched height advances.
-    pub fn send_confirmations(&self, block: &BlockReceipts) {
+    pub fn send_confirmations(&self, block: &BlockReceipts, certified: CertifiedHeader) {
         if block.summary.height > self.tip.get_dispatched_height() + 1 {
             self.tracker.forget_acceptances();
         }
-        let (mut receivers, mut subscribers) = (HashMap::default(), Vec::new());
-        for (chunk_index, ids) in block.ids.chunks(PART_TRANSACTION_COUNT).enumerate() {
-            self.tracker.remove_committed(ids, &mut subscribers);
-            for (offset, subscriber) in subscribers.drain(..) {
-                let receiver =
-                    receivers.entry(subscriber.as_ptr()).or_insert_with(|| Receiver::new(subscriber));
-                receiver.indexes.push(chunk_index * PART_TRANSACTION_COUNT + offset);
-                if receiver.options.splits_confirmations && receiver.indexes.len() == PART_TRANSACTION_COUNT {
-                    receiver.send_part(block);
-                }
-            }
-        }
-        receivers.values_mut().for_each(|receiver| receiver.send_part(block));
+        let number = self.certificates.record_commit(block.summary.block_id, certified);
+        send_receipts(
+            &block.ids,
+            |ids, subscribers| self.tracker.remove_committed(ids, number, subscribers),
+            &|indexes, has_outcomes| block.build_confirmations(indexes, has_outcomes),
+        );
     }
 
     pub fn expire_transactions(&self, block_time: Timestamp) {
@@ -39,11 +47,32 @@ impl Submissions {
     }
 }
 
+/// Returns the connections that `find_subscribers` has named for any of `ids`.
+fn send_receipts(
+    ids: &[TransactionId],
+    find_subscribers: impl Fn(&[TransactionId], &mut Vec<(usize, Weak<Connection>)>),
+    build_batch: BuildBatch<'_>,
+) -> Vec<Weak<Connection>> {
+    let (mut receivers, mut subscribers) = (HashMap::default(), Vec::new());
+    for (chunk_index, ids) in ids.chunks(PART_TRANSACTION_COUNT).enumerate() {
+        find_subscribers(ids, &mut subscribers);
+        for (offset, subscriber) in subscribers.drain(..) {
+            let receiver = receivers.entry(subscriber.as_ptr()).or_insert_with(|| Receiver::new(subscriber));
+            receiver.indexes.push(chunk_index * PART_TRANSACTION_COUNT + offset);
+            if receiver.options.splits_confirmations && receiver.indexes.len() == PART_TRANSACTION_COUNT {
+                receiver.send_part(build_batch);
+            }
+        }
+    }
+    receivers.values_mut().for_each(|receiver| receiver.send_part(build_batch));
+    receivers.into_values().map(|receiver| receiver.connection).collect()
+}
+
 /// One connection that has transactions in the block that is being dispatched.
 struct Receiver {
     connection: Weak<Connection>,
     options: ConnectionOptions,
-    /// The indexes in the block of the transactions whose confirmations are not yet sent.
+    /// The indexes in the block of the transactions whose receipts are not yet sent.
     indexes: Vec<usize>,
     has_header: bool,
 }
@@ -54,11 +83,11 @@ impl Receiver {
         Self { connection, options, indexes: Vec::new(), has_header: false }
     }
 
-    fn send_part(&mut self, block: &BlockReceipts) {
+    fn send_part(&mut self, build_batch: BuildBatch<'_>) {
         if let Some(connection) = self.connection.upgrade().filter(|_| !self.indexes.is_empty()) {
-            let mut batch = block.build_confirmations(&self.indexes, self.options.has_outcomes);
+            let mut batch = build_batch(&self.indexes, self.options.has_outcomes);
             batch.certified_header.take_if(|_| std::mem::replace(&mut self.has_header, true));
-            connection.send_confirmations(&batch);
+            connection.send_confirmations(connection.encode_json(&batch));
         }
         self.indexes.clear();
     }

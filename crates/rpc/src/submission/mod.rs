@@ -1,5 +1,6 @@
 //! The transactions that are submitted through this node, from `sendTransactions` to their confirmations.
 
+mod certificates;
 mod confirmations;
 mod fee_hold;
 mod status;
@@ -7,7 +8,7 @@ mod tracker;
 mod waiting;
 
 use std::collections::HashSet;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::limits::MAX_SUBMISSION_COUNT;
@@ -20,8 +21,10 @@ use jonquil_mempool::Inserted;
 use jonquil_types::{Height, NodePhase, Timestamp, Transaction, TransactionId};
 use tokio::sync::oneshot;
 
+use self::certificates::CertificateSender;
+pub use self::certificates::ExecutionNumber;
 use self::fee_hold::{FeeHold, HoldCapacity};
-use self::tracker::{Registration, Tracker};
+use self::tracker::{Registration, Subscriber, Tracker};
 use self::waiting::CommitSignals;
 use crate::blocks::{BlockStore, Inclusion};
 use crate::connection::Connection;
@@ -39,6 +42,7 @@ pub struct Submissions {
     blocks: Arc<BlockStore>,
     tracker: Tracker,
     pub commit_signals: CommitSignals,
+    pub certificates: CertificateSender,
     hold_capacity: HoldCapacity,
     block_interval: Duration,
 }
@@ -136,6 +140,7 @@ impl Submissions {
     ) -> Self {
         Self {
             backend,
+            certificates: CertificateSender::new(tip.clone()),
             tip,
             blocks,
             tracker: Tracker::default(),
@@ -176,7 +181,7 @@ impl Submissions {
         sequence: Option<u64>,
         connection: &Arc<Connection>,
     ) -> Vec<ItemResult> {
-        let subscriber = connection.has_confirmation_subscription().then(|| Arc::downgrade(connection));
+        let subscriber = connection.has_confirmation_subscription().then(|| Subscriber::new(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
         let encoded = match connection.get_quota().charge_transactions(encoded.len()) {
             Ok(()) => encoded,
@@ -222,7 +227,7 @@ impl Submissions {
         &self,
         index: usize,
         transaction: Transaction,
-        subscriber: Option<&Weak<Connection>>,
+        subscriber: Option<&Subscriber>,
     ) -> Result<Candidate<'_>, Refusal> {
         let registration =
             self.tracker.register_transaction(&transaction, subscriber).ok_or(AdmissionError::MempoolFull)?;

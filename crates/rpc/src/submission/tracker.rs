@@ -4,14 +4,15 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use foldhash::{HashMap, HashSet};
 use jonquil_api::TransactionStatus;
 use jonquil_types::{Timestamp, Transaction, TransactionId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
+use super::certificates::ExecutionNumber;
 use crate::connection::Connection;
 use crate::limits::{MAX_EXPIRED_TRANSACTIONS, MAX_SUBSCRIBERS_PER_TRANSACTION, MAX_TRACKED_TRANSACTIONS};
 
@@ -36,7 +37,22 @@ struct Tracked {
     is_accepted: bool,
     /// Calls that wait for the decision of the engine.
     open_call_count: u32,
-    subscribers: SmallVec<[Weak<Connection>; 1]>,
+    subscribers: SmallVec<[Subscriber; 1]>,
+}
+
+#[derive(Clone)]
+pub struct Subscriber {
+    connection: Weak<Connection>,
+    has_early_receipts: bool,
+    /// The latest execution whose receipt the connection has got since it last sent the transaction.
+    execution_number: Option<ExecutionNumber>,
+}
+
+impl Subscriber {
+    pub fn new(connection: &Arc<Connection>) -> Self {
+        let has_early_receipts = connection.get_options().has_early_receipts;
+        Self { connection: Arc::downgrade(connection), has_early_receipts, execution_number: None }
+    }
 }
 
 /// One open call for one transaction. Dropping it forgets a transaction that was never accepted.
@@ -61,7 +77,7 @@ impl Tracker {
     pub fn register_transaction(
         &self,
         transaction: &Transaction,
-        subscriber: Option<&Weak<Connection>>,
+        subscriber: Option<&Subscriber>,
     ) -> Option<Registration<'_>> {
         let id = transaction.get_id();
         let mut shard = self.get_shard(&id).lock();
@@ -75,9 +91,8 @@ impl Tracker {
             subscribers: SmallVec::new(),
         });
         tracked.open_call_count += 1;
-        if let Some(subscriber) = subscriber
-            && !tracked.subscribers.iter().any(|other| other.ptr_eq(subscriber))
-        {
+        if let Some(subscriber) = subscriber {
+            tracked.subscribers.retain(|other| !other.connection.ptr_eq(&subscriber.connection));
             if tracked.subscribers.len() == MAX_SUBSCRIBERS_PER_TRANSACTION {
                 tracked.subscribers.remove(0);
             }
@@ -98,15 +113,45 @@ impl Tracker {
         }
     }
 
-    /// Forgets the committed `ids`, and appends each of their subscribers with the index of the ID.
-    pub fn remove_committed(&self, ids: &[TransactionId], subscribers: &mut Vec<(usize, Weak<Connection>)>) {
-        // A lock for each ID would keep the cache misses of the lookups from overlapping.
-        let mut shards = self.shards.each_ref().map(Mutex::lock);
+    /// Appends each subscriber of `ids` that takes early receipts, with the index of the ID.
+    pub fn mark_executed(
+        &self,
+        ids: &[TransactionId],
+        number: ExecutionNumber,
+        subscribers: &mut Vec<(usize, Weak<Connection>)>,
+    ) {
+        let mut shards = self.lock_shards();
         for (index, id) in ids.iter().enumerate() {
-            if let Some(tracked) = shards[get_shard_index(id)].pending.remove(id) {
-                subscribers.extend(tracked.subscribers.into_iter().map(|subscriber| (index, subscriber)));
+            let Some(tracked) = shards[get_shard_index(id)].pending.get_mut(id) else { continue };
+            for subscriber in tracked.subscribers.iter_mut().filter(|it| it.has_early_receipts) {
+                subscriber.execution_number = Some(number);
+                subscribers.push((index, subscriber.connection.clone()));
             }
         }
+    }
+
+    /// Forgets the committed `ids`. Appends each of their subscribers that lacks the receipt of the execution
+    /// `number`, with the index of the ID.
+    pub fn remove_committed(
+        &self,
+        ids: &[TransactionId],
+        number: Option<ExecutionNumber>,
+        subscribers: &mut Vec<(usize, Weak<Connection>)>,
+    ) {
+        let mut shards = self.lock_shards();
+        let lacks_receipt = |it: &Subscriber| number.is_none() || it.execution_number != number;
+        for (index, id) in ids.iter().enumerate() {
+            if let Some(tracked) = shards[get_shard_index(id)].pending.remove(id) {
+                subscribers.extend(
+                    tracked.subscribers.into_iter().filter(lacks_receipt).map(|it| (index, it.connection)),
+                );
+            }
+        }
+    }
+
+    /// A lock for each ID would keep the cache misses of the lookups from overlapping.
+    fn lock_shards(&self) -> [MutexGuard<'_, Shard>; SHARD_COUNT] {
+        self.shards.each_ref().map(Mutex::lock)
     }
 
     /// Makes every pending transaction unknown, after a gap in the feed. It may be in a skipped block,

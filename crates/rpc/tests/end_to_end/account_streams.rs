@@ -69,6 +69,7 @@ fn prove_entry(chain: &Chain, index: usize) -> Value {
     let confirmations = ConfirmationBatch {
         height: Height(2),
         certified_header: None,
+        unproven: None,
         transactions: vec![ConfirmedTransaction {
             index: index as u32,
             id: transaction.get_id(),

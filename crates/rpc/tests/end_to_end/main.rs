@@ -3,6 +3,7 @@
 mod account_history;
 mod account_streams;
 mod backfill;
+mod early_receipts;
 mod envelopes;
 mod failover;
 mod fee_hold;

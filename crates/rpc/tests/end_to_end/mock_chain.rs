@@ -10,8 +10,8 @@ use jonquil_exchange::{Allocation, Exchange, Operation, Parameters, build_genesi
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::Inserted;
 use jonquil_rpc::{
-    Admission, Backend, BackendError, CommittedBlock, Feed, Refusal, RpcConfig, RpcLimits, RpcServer,
-    StoredBlock,
+    Admission, Backend, BackendError, CommittedBlock, ExecutedBlock, Feed, Refusal, RpcConfig, RpcLimits,
+    RpcServer, StoredBlock,
 };
 use jonquil_state::{State, execute_block};
 use jonquil_types::testing::{build_genesis, certify_vote, derive_account_key, sign_certificate};
@@ -68,6 +68,10 @@ pub struct Behavior {
     pub phase: NodePhase,
     /// Applies no further block.
     pub is_partitioned: bool,
+    /// Executes each block, and commits none.
+    pub skips_commits: bool,
+    /// Accepts a transaction that only other nodes have committed.
+    pub accepts_committed: bool,
     /// Acknowledges submissions and discards them.
     pub drops_submissions: bool,
     /// Answers every submission with this, whatever it does with the transaction.
@@ -231,8 +235,13 @@ impl Chain {
         for (backend, feed) in &ledger.followers {
             if let Some(backend) = backend.upgrade().filter(|backend| !backend.behavior.lock().is_partitioned)
             {
-                backend.store_block(&committed);
-                feed.publish_block(committed.clone());
+                let CommittedBlock { block, output, receipt_tree, .. } = committed.clone();
+                feed.publish_execution(ExecutedBlock { block, output, receipt_tree });
+                if !backend.behavior.lock().skips_commits {
+                    feed.publish_decision(&certified);
+                    backend.store_block(&committed);
+                    feed.publish_block(committed.clone());
+                }
             }
         }
         ledger.blocks.push(committed);
@@ -355,7 +364,7 @@ impl Node {
 }
 
 impl MockBackend {
-    fn store_block(&self, CommittedBlock { block, certificate, output, .. }: &CommittedBlock) {
+    pub fn store_block(&self, CommittedBlock { block, certificate, output, .. }: &CommittedBlock) {
         let stored = StoredBlock {
             block: block.clone(),
             certificate: certificate.clone(),
@@ -383,8 +392,7 @@ impl Backend for MockBackend {
             } else if item.get_window().expires_at <= block_time {
                 return Err(AdmissionError::Expired.into());
             } else if ledger.used_nonces.contains(&item.get_nonce_key()) {
-                return behavior
-                    .has_stale_upstream
+                return (behavior.has_stale_upstream || behavior.accepts_committed)
                     .then_some(Inserted::New)
                     .ok_or(AdmissionError::NonceUsed.into());
             }

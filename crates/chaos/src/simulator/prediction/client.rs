@@ -1,7 +1,7 @@
 //! The client machine of one region: the library's router, with the load driver's failover orders. It has
 //! unlimited cores, and a connection takes no time to open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jonquil_client::routing::{
@@ -11,13 +11,13 @@ use jonquil_client::{ClientConfig, ClientError};
 use jonquil_mempool::Inserted;
 use jonquil_rpc::{Refusal, RefusalMeaning};
 use jonquil_types::testing::REGION_NAMES;
-use jonquil_types::{Height, MonotonicTime, TransactionId};
+use jonquil_types::{BlockId, Height, MonotonicTime, TransactionId};
 use jonquil_workload::report::{OutcomeTallies, RequestKey};
 use jonquil_workload::{Request, RequestContent, build_failover_order};
 
 use super::environment::{Environment, read_clock};
 use super::load::LOAD_START;
-use super::packet::{Calls, Outbox, Packet, Payload, RequestId, Response};
+use super::packet::{Calls, Outbox, Packet, Payload, RequestId, Response, TransactionIndex};
 use crate::simulator::scheduler::TaskQueue;
 
 enum Task {
@@ -33,6 +33,7 @@ enum Purpose {
     Send { call: CallId, transaction_count: usize },
     Probe,
     FetchRegion,
+    Watch,
     Read(Read),
 }
 
@@ -61,6 +62,8 @@ pub(super) struct Client {
     calls: BTreeMap<RequestId, (EndpointIndex, Purpose)>,
     next_request_id: RequestId,
     submissions: foldhash::HashMap<TransactionId, RequestKey>,
+    unproven_receipts: BTreeMap<BlockId, Vec<(EndpointIndex, Vec<TransactionIndex>)>>,
+    certified_ids: BTreeSet<BlockId>,
     tasks: TaskQueue<Task>,
     now: MonotonicTime,
     outbox: Outbox,
@@ -104,6 +107,8 @@ impl Client {
             calls: BTreeMap::new(),
             next_request_id: 0,
             submissions: Default::default(),
+            unproven_receipts: BTreeMap::new(),
+            certified_ids: BTreeSet::new(),
             tasks: TaskQueue::default(),
             now: MonotonicTime(0),
             outbox: Outbox::new(),
@@ -121,9 +126,16 @@ impl Client {
         response: Response,
         environment: &Environment,
     ) {
-        if let Response::Confirmations(_, transactions) = &response {
+        let receipt_count = match &response {
+            Response::Confirmations(_, indexes) | Response::UnprovenReceipts(_, indexes) => {
+                Some(indexes.len())
+            }
+            Response::Certificate(..) => Some(0),
+            Response::Admission(..) | Response::Answers(..) => None,
+        };
+        if let Some(count) = receipt_count {
             let (costs, verified_at) = (&environment.costs, &mut self.connections[from].verified_at);
-            let delay = costs.notification_delay + transactions.len() as f64 * costs.confirmation_delay;
+            let delay = costs.notification_delay + count as f64 * costs.confirmation_delay;
             time = time.max(*verified_at) + Duration::from_micros(delay as u64);
             *verified_at = time;
         }
@@ -191,11 +203,14 @@ impl Client {
     }
 
     fn send_query(&mut self, endpoint: EndpointIndex, purpose: Purpose) {
+        let is_watch = matches!(purpose, Purpose::Watch);
         let (id, connection) = (self.start_call(endpoint, purpose), &mut self.connections[endpoint]);
         if connection.unsent_calls.is_none() {
             self.tasks.push_task(self.now.max(connection.next_flush_at), Task::Flush(endpoint));
         }
-        connection.unsent_calls.get_or_insert_default().queries.push(id);
+        let calls = connection.unsent_calls.get_or_insert_default();
+        calls.queries.push(id);
+        calls.has_watch |= is_watch;
     }
 
     fn start_call(&mut self, endpoint: EndpointIndex, purpose: Purpose) -> RequestId {
@@ -233,6 +248,7 @@ impl Client {
             }
             Action::Probe(endpoint) => self.send_query(endpoint, Purpose::Probe),
             Action::FetchRegion(endpoint) => self.send_query(endpoint, Purpose::FetchRegion),
+            Action::Watch(endpoint) => self.send_query(endpoint, Purpose::Watch),
             // A read that is already sent moves only when it times out.
             Action::Activate { .. } => {}
             Action::Resolve { id, resolution, accepted_at } => {
@@ -274,9 +290,21 @@ impl Client {
                 }
             }
             Response::Confirmations(height, indexes) => {
-                let confirmations =
-                    indexes.iter().map(|index| (environment.transactions[*index].get_id(), ())).collect();
-                self.handle_event(Event::Certified { endpoint, height, confirmations });
+                self.confirm_transactions(endpoint, &indexes, environment);
+                self.handle_event(Event::Certified { endpoint, height });
+            }
+            Response::UnprovenReceipts(id, indexes) if self.certified_ids.contains(&id) => {
+                self.confirm_transactions(endpoint, &indexes, environment)
+            }
+            Response::UnprovenReceipts(id, indexes) => {
+                self.unproven_receipts.entry(id).or_default().push((endpoint, indexes))
+            }
+            Response::Certificate(height, id) => {
+                self.certified_ids.insert(id);
+                for (source, indexes) in self.unproven_receipts.remove(&id).unwrap_or_default() {
+                    self.confirm_transactions(source, &indexes, environment);
+                }
+                self.handle_event(Event::Certified { endpoint, height });
             }
             Response::Answers(height, ids) => {
                 ids.into_iter().for_each(|id| self.complete_query(id, height, tallies))
@@ -284,17 +312,29 @@ impl Client {
         }
     }
 
+    fn confirm_transactions(
+        &mut self,
+        endpoint: EndpointIndex,
+        indexes: &[TransactionIndex],
+        environment: &Environment,
+    ) {
+        let confirmations =
+            indexes.iter().map(|index| (environment.transactions[*index].get_id(), ())).collect();
+        self.handle_event(Event::Confirmed { endpoint, confirmations });
+    }
+
     fn complete_query(&mut self, id: RequestId, height: Height, tallies: &mut OutcomeTallies) {
         let Some((endpoint, purpose)) = self.calls.remove(&id) else { return };
         let event = match purpose {
             Purpose::Send { .. } => unreachable!("a send is answered by Response::Admission"),
+            Purpose::Watch => Event::Watched(endpoint),
             Purpose::Probe => Event::Probed { endpoint, result: Ok(height) },
             Purpose::FetchRegion => {
                 Event::RegionFetched { endpoint, region: Some(self.connections[endpoint].region_name.into()) }
             }
             Purpose::Read(read) => {
                 tallies.record_read(read.key, to_run_micros(self.now));
-                self.handle_event(Event::Certified { endpoint, height, confirmations: Vec::new() });
+                self.handle_event(Event::Certified { endpoint, height });
                 Event::WaitEnded(read.route)
             }
         };
@@ -311,6 +351,7 @@ impl Client {
             }
             Purpose::Probe => Event::Probed { endpoint, result: Err(error) },
             Purpose::FetchRegion => Event::RegionFetched { endpoint, region: None },
+            Purpose::Watch => return,
             Purpose::Read(read) => return self.send_read(read),
         };
         self.handle_event(event);

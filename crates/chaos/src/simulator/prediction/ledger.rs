@@ -14,6 +14,7 @@ use super::packet::TransactionIndex;
 
 pub(super) struct ExecutedBlock {
     pub height: Height,
+    pub id: BlockId,
     pub output: Arc<ExecutionOutput>,
     /// Microseconds of one core.
     pub cost: f64,
@@ -58,6 +59,7 @@ impl Ledger {
         let step_count: usize = receipts.map(|receipt| count_steps(&receipt)).sum();
         let transactions = block.get_transactions();
         let executed = Arc::new(ExecutedBlock {
+            id: block.get_id(),
             height: block.get_height(),
             output,
             cost: transactions.len() as f64 * costs.executed_transaction

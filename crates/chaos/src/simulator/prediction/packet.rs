@@ -5,7 +5,7 @@ use std::sync::Arc;
 use jonquil_engine::Event;
 use jonquil_mempool::Inserted;
 use jonquil_rpc::Refusal;
-use jonquil_types::{Channel, Height, MonotonicTime};
+use jonquil_types::{BlockId, Channel, Height, MonotonicTime};
 
 pub(super) type TransactionIndex = usize;
 /// The JSON-RPC ID of a call, which is unique for its client.
@@ -23,12 +23,16 @@ pub(super) struct Calls {
     pub submissions: Vec<(RequestId, Vec<TransactionIndex>)>,
     /// Reads and probes, whose answers matter only for their height.
     pub queries: Vec<RequestId>,
+    /// Whether one of `queries` is `watchCertificates`.
+    pub has_watch: bool,
 }
 
 pub(super) enum Response {
     /// One result for each transaction of the call.
     Admission(RequestId, Vec<Result<Inserted, Refusal>>),
     Confirmations(Height, Vec<TransactionIndex>),
+    UnprovenReceipts(BlockId, Vec<TransactionIndex>),
+    Certificate(Height, BlockId),
     Answers(Height, Vec<RequestId>),
 }
 

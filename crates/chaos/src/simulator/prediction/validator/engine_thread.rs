@@ -179,6 +179,7 @@ impl Validator {
                 if let ExecutionJob::Commit(certified) = &job {
                     self.engine.unremoved_count += certified.block.get_transactions().len();
                     self.engine.status_due_at = self.now;
+                    self.rpc.decided_ids.push_back(certified.block.get_id());
                 }
                 self.workers.execution.push_back(job);
             }

@@ -1,13 +1,14 @@
 //! The threads of the RPC server: calls, the notifications of each commit, and the transaction index.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use jonquil_api::WATCH_DURATION;
 use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_node::queues::{Input, Lane};
 use jonquil_rpc::{Admission, Refusal};
-use jonquil_types::Height;
 use jonquil_types::testing::REGION_NAMES;
+use jonquil_types::{BlockId, Height, MonotonicTime};
 use tokio::sync::oneshot;
 
 use super::{Step, Validator};
@@ -18,6 +19,7 @@ use crate::simulator::prediction::packet::{Calls, Packet, Payload, RequestId, Re
 /// Typical sizes in JSON, with the proofs.
 const RESULT_BYTES: usize = 100;
 const CONFIRMATION_BYTES: usize = 300;
+const CERTIFICATE_BYTES: usize = 9000;
 const READ_BYTES: usize = 2500;
 /// In `RpcServer::subscriptions`, marks a transaction that this validator has committed.
 const COMMITTED_FLAG: u8 = 1 << REGION_NAMES.len();
@@ -31,10 +33,25 @@ struct PendingCall {
     reply: oneshot::Receiver<Admission>,
 }
 
+/// The transactions of one block that each client has sent to this validator.
+type ClientTransactions = [Vec<TransactionIndex>; REGION_NAMES.len()];
+
+/// An executed block whose unproven receipts are sent.
+struct Execution {
+    height: Height,
+    receipts: ClientTransactions,
+    is_certified: bool,
+}
+
 #[derive(Default)]
 pub(super) struct RpcServer {
     pub calls: VecDeque<(usize, Calls)>,
     pub committed_blocks: VecDeque<Arc<ExecutedBlock>>,
+    pub executed_blocks: VecDeque<Arc<ExecutedBlock>>,
+    pub decided_ids: VecDeque<BlockId>,
+    executions: BTreeMap<BlockId, Execution>,
+    /// The end of each client's `watchCertificates`.
+    watch_ends: [MonotonicTime; REGION_NAMES.len()],
     pending_calls: VecDeque<PendingCall>,
     /// For each transaction of the load, one bit per client that has sent it here.
     subscriptions: Vec<u8>,
@@ -47,7 +64,10 @@ impl Validator {
     fn send_response(&mut self, client: usize, response: Response) {
         let byte_count = match &response {
             Response::Admission(_, results) => results.len() * RESULT_BYTES,
-            Response::Confirmations(_, transactions) => transactions.len() * CONFIRMATION_BYTES,
+            Response::Certificate(..) => CERTIFICATE_BYTES,
+            Response::Confirmations(_, transactions) | Response::UnprovenReceipts(_, transactions) => {
+                transactions.len() * CONFIRMATION_BYTES
+            }
             Response::Answers(_, ids) => ids.len() * READ_BYTES,
         };
         if byte_count > 0 {
@@ -62,12 +82,18 @@ impl Validator {
 
     pub(super) fn serve_clients(&mut self, environment: &Environment) -> Option<Step> {
         let costs = &environment.costs;
+        if let Some(id) = self.rpc.decided_ids.pop_front() {
+            return Some(Step::new(costs.rpc_message, move |validator, _| validator.send_certificate(id)));
+        }
         if let Some((client, response)) = self.take_admission() {
             return Some(Step::new(costs.rpc_message, move |validator, _| {
                 validator.send_response(client, response)
             }));
         }
-        let (client, Calls { submissions, queries }) = self.rpc.calls.pop_front()?;
+        let (client, Calls { submissions, queries, has_watch }) = self.rpc.calls.pop_front()?;
+        if has_watch {
+            self.rpc.watch_ends[client] = self.now + WATCH_DURATION;
+        }
         let transaction_count: usize = submissions.iter().map(|(_, indexes)| indexes.len()).sum();
         self.usage.submitted_txs += transaction_count as u64;
         let cost = costs.rpc_message
@@ -128,27 +154,60 @@ impl Validator {
         Some((client, Response::Admission(id, results.collect())))
     }
 
-    pub(super) fn notify_clients(&mut self, environment: &Environment) -> Option<Step> {
-        let (block, costs) = (self.rpc.committed_blocks.pop_front()?, &environment.costs);
-        self.rpc.subscriptions.resize(environment.transactions.len(), 0);
-        self.rpc.height = block.height;
-        let mut notifications = REGION_NAMES.map(|_| Vec::new());
-        for &index in &block.transactions {
-            let clients = std::mem::replace(&mut self.rpc.subscriptions[index], COMMITTED_FLAG);
-            let subscribed =
-                notifications.iter_mut().enumerate().filter(|(client, _)| clients >> client & 1 != 0);
-            subscribed.for_each(|(_, transactions)| transactions.push(index));
+    fn send_certificate(&mut self, id: BlockId) {
+        let Some(execution) = self.rpc.executions.get_mut(&id).filter(|it| !it.is_certified) else { return };
+        execution.is_certified = true;
+        let (height, is_holder) = (execution.height, execution.receipts.each_ref().map(|it| !it.is_empty()));
+        for (client, is_holder) in is_holder.into_iter().enumerate() {
+            if is_holder || self.now < self.rpc.watch_ends[client] {
+                self.send_response(client, Response::Certificate(height, id));
+            }
         }
-        let notified_count: usize = notifications.iter().map(Vec::len).sum();
-        Some(Step::new(
-            costs.rpc_message + notified_count as f64 * costs.notified_transaction,
-            move |validator, _| {
+    }
+
+    /// Leaves out the receipts that are already sent.
+    fn list_receipts(&mut self, block: &ExecutedBlock, environment: &Environment) -> ClientTransactions {
+        self.rpc.subscriptions.resize(environment.transactions.len(), 0);
+        std::array::from_fn(|client| {
+            let mut sent =
+                self.rpc.executions.get(&block.id).into_iter().flat_map(|it| &it.receipts[client]).peekable();
+            let is_due = |index: &TransactionIndex| {
+                self.rpc.subscriptions[*index] >> client & 1 != 0 && sent.next_if_eq(&index).is_none()
+            };
+            block.transactions.iter().copied().filter(is_due).collect()
+        })
+    }
+
+    pub(super) fn notify_clients(&mut self, environment: &Environment) -> Option<Step> {
+        let is_commit = self.rpc.executed_blocks.is_empty();
+        let block = self.rpc.executed_blocks.pop_front().or_else(|| self.rpc.committed_blocks.pop_front())?;
+        let (receipts, costs) = (self.list_receipts(&block, environment), &environment.costs);
+        if is_commit {
+            block.transactions.iter().for_each(|index| self.rpc.subscriptions[*index] = COMMITTED_FLAG);
+        }
+        let cost = costs.rpc_message
+            + receipts.iter().map(Vec::len).sum::<usize>() as f64 * costs.notified_transaction;
+        Some(Step::new(cost, move |validator, _| {
+            let ExecutedBlock { height, id, .. } = *block;
+            let execution = Execution { height, receipts: Default::default(), is_certified: false };
+            let execution = validator.rpc.executions.entry(id).or_insert(execution);
+            if is_commit {
+                validator.send_certificate(id);
+                validator.rpc.executions.retain(|_, execution| execution.height > height);
+                validator.rpc.height = height;
                 validator.rpc.unindexed_count += block.transactions.len();
-                for (client, transactions) in notifications.into_iter().enumerate() {
-                    validator.send_response(client, Response::Confirmations(block.height, transactions));
-                }
-            },
-        ))
+            } else {
+                execution.receipts.clone_from(&receipts);
+            }
+            for (client, indexes) in receipts.into_iter().enumerate() {
+                let response = if is_commit {
+                    Response::Confirmations(height, indexes)
+                } else {
+                    Response::UnprovenReceipts(id, indexes)
+                };
+                validator.send_response(client, response);
+            }
+        }))
     }
 
     pub(super) fn index_block(&mut self, environment: &Environment) -> Option<Step> {

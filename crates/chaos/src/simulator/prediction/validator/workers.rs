@@ -119,10 +119,11 @@ impl Validator {
                 let helper_cost = executed.cost * environment.costs.parallel_execution_share * helper_count
                     / (helper_count + 1.0);
                 self.workers.helper_cost += helper_cost;
-                Step::with_event(
-                    executed.cost - helper_cost,
-                    Event::Executed { block_id: block.get_id(), output: executed.output.clone() },
-                )
+                let event = Event::Executed { block_id: block.get_id(), output: executed.output.clone() };
+                Step::new(executed.cost - helper_cost, |validator, _| {
+                    validator.inbox.push_inputs([(Lane::Consensus, Input::Event(event, None))]);
+                    validator.rpc.executed_blocks.push_back(executed);
+                })
             }
             ExecutionJob::Commit(certified) => {
                 let executed = ledger.execute_block(&certified.block, environment)?;

@@ -1,0 +1,126 @@
+//! Turns the notifications of the connections into confirmations.
+//!
+//! A node sends receipts when it has executed their block. They wait here, invisible to callers, until any
+//! connection delivers the certificate of that height.
+
+use std::collections::BTreeMap;
+use std::sync::Weak;
+
+use jonquil_api::ConfirmationBatch;
+use jonquil_types::Height;
+use jsonrpsee::core::client::Subscription;
+use tokio::time::Instant;
+
+use crate::client::Context;
+use crate::connection::Connection;
+use crate::endpoint::Endpoint;
+use crate::routing::{EndpointIndex, Event};
+use crate::verification::UnprovenReceipts;
+use crate::{ClientError, Confirmation, Delivery, VerificationError};
+
+/// Of one endpoint. More end its connection, which resends its transactions.
+const MAX_UNPROVEN_BYTES: usize = 64 << 20;
+/// Receipts this many heights below a certificate are dropped. Their node has skipped their commit.
+const MAX_UNPROVEN_DEPTH: u64 = 256;
+
+#[derive(Default)]
+pub(crate) struct UnprovenStore {
+    receipts: BTreeMap<Height, Vec<(EndpointIndex, UnprovenReceipts)>>,
+    byte_counts: BTreeMap<EndpointIndex, usize>,
+}
+
+impl UnprovenStore {
+    /// If `endpoint` exceeds its limit, drops all of its receipts and fails.
+    fn insert_receipts(
+        &mut self,
+        endpoint: EndpointIndex,
+        height: Height,
+        receipts: UnprovenReceipts,
+    ) -> Result<(), VerificationError> {
+        let byte_count = self.byte_counts.entry(endpoint).or_default();
+        *byte_count += receipts.estimate_size();
+        if *byte_count <= MAX_UNPROVEN_BYTES {
+            self.receipts.entry(height).or_default().push((endpoint, receipts));
+            return Ok(());
+        }
+        *byte_count = 0;
+        self.receipts.values_mut().for_each(|list| list.retain(|(source, _)| *source != endpoint));
+        self.receipts.retain(|_, list| !list.is_empty());
+        Err(VerificationError::WrongSubject("too many unproven receipts"))
+    }
+
+    fn take_receipts(&mut self, height: Height) -> Vec<(EndpointIndex, UnprovenReceipts)> {
+        let retained = self.receipts.split_off(&(height - MAX_UNPROVEN_DEPTH));
+        let dropped = std::mem::replace(&mut self.receipts, retained);
+        let taken = self.receipts.remove(&height).unwrap_or_default();
+        for (endpoint, receipts) in dropped.values().flatten().chain(&taken) {
+            *self.byte_counts.entry(*endpoint).or_default() -= receipts.estimate_size();
+        }
+        taken
+    }
+}
+
+impl Endpoint {
+    async fn handle_notification(&self, batch: &ConfirmationBatch) -> Result<(), ClientError> {
+        let (height, delivery) =
+            (batch.height, Delivery { endpoint: self.index, received_at: Instant::now().into() });
+        if let Some(commitment) = batch.unproven {
+            UnprovenReceipts::from_batch(batch, commitment)
+                .and_then(|receipts| {
+                    self.context.unproven.lock().insert_receipts(self.index, height, receipts)
+                })
+                .map_err(|error| self.reject_answer(error))?;
+            self.prove_receipts(height, delivery);
+            return Ok(());
+        }
+        if batch.transactions.is_empty() {
+            self.verify_answer(|verifier| verifier.resolve_header(height, &batch.certified_header)).await?;
+        } else {
+            let confirmations = self.verify_answer(|verifier| verifier.verify_confirmations(batch)).await?;
+            self.report_confirmations(confirmations, delivery);
+        }
+        self.prove_receipts(height, delivery);
+        self.report_height(height);
+        Ok(())
+    }
+
+    /// Reports the receipts that any endpoint has sent for `height`, if its certificate is verified.
+    fn prove_receipts(&self, height: Height, delivery: Delivery) {
+        let Some(header) = self.context.chain.verifier.get_cached_header(height) else { return };
+        let taken = self.context.unproven.lock().take_receipts(height);
+        for (source, receipts) in taken {
+            // An honest node also executes blocks that lose their round.
+            if let Ok(confirmations) = receipts.prove_with(&header) {
+                self.context.get_endpoint(source).report_confirmations(confirmations, delivery);
+            }
+        }
+    }
+
+    fn report_confirmations(&self, confirmations: Vec<Confirmation>, delivery: Delivery) {
+        self.context.raise_highest_height(confirmations.first().map_or(Height(0), Confirmation::get_height));
+        let confirmations = confirmations.into_iter().map(|item| (item.transaction_id, item)).collect();
+        self.context
+            .handle_delivery(Event::Confirmed { endpoint: self.index, confirmations }, Some(delivery));
+    }
+}
+
+/// Verifies each notification and wakes its submissions, until the connection ends or the node lies.
+/// Holds weak references, so that dropping the last client closes the connection.
+pub(crate) async fn receive_confirmations(
+    context: Weak<Context>,
+    index: EndpointIndex,
+    connection: Weak<Connection>,
+    mut subscription: Subscription<ConfirmationBatch>,
+) {
+    let get_endpoint = || Some(context.upgrade()?.get_endpoint(index));
+    while let Some(Ok(batch)) = subscription.next().await {
+        let Some(endpoint) = get_endpoint() else { return };
+        if let Err(error) = endpoint.handle_notification(&batch).await {
+            tracing::warn!(endpoint = endpoint.get_name(), %error, "a confirmation failed verification");
+            break;
+        }
+    }
+    if let Some(endpoint) = get_endpoint() {
+        endpoint.close_connection(&connection);
+    }
+}
