@@ -7,6 +7,7 @@ state: the test genesis sets no fee, and the own books stay small.
 import struct
 from collections import Counter
 from collections.abc import Iterable
+from copy import copy
 from dataclasses import dataclass, field, replace
 
 from formats import Json, decode_address
@@ -30,7 +31,9 @@ REASONS = {
     "unauthorized_key": UNAUTHORIZED_KEY,
     "duplicate_key": 12,
     "key_not_found": 13,
+    "deadline_passed": 16,
 }
+CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
 
@@ -108,6 +111,10 @@ class State:
     grants: dict[tuple[str, str], int] = field(default_factory=dict)
     """The grant ID, by account and trade key."""
     grant_counts: Counter[str] = field(default_factory=Counter)
+    deadlines: dict[str, int] = field(default_factory=dict)
+    pending_deadlines: set[str] = field(default_factory=set)
+    """The accounts whose deadline the start of no block has applied."""
+    time: int = 0
     trades: list[Trade] = field(default_factory=list)
     """Of the current block."""
     transaction_index: int = 0
@@ -117,8 +124,34 @@ class State:
     """The items that the current signer signed after the current transaction, and that executed before it."""
 
     def copy_state(self) -> "State":
-        containers = self.totals.copy(), self.orders.copy(), self.grants.copy(), self.grant_counts.copy()
-        return State(*containers, self.trades.copy(), self.transaction_index, self.origin, self.later_items)
+        return State(**{name: copy(value) for name, value in vars(self).items()})
+
+    def list_expiring_accounts(self, time: int) -> set[str]:
+        return {account for account in self.pending_deadlines if self.deadlines[account] <= time}
+
+    def begin_block(self, time: int) -> None:
+        accounts = self.list_expiring_accounts(time)
+        self.time, self.trades = time, []
+        self.orders = {key: order for key, order in self.orders.items() if order.owner not in accounts}
+        self.pending_deadlines -= accounts
+
+    def schedule_cancel(self, account: str, deadline: int | None) -> None:
+        if any(item["op"] == "schedule_cancel" for item in self.later_items):
+            return
+        if account in self.list_expiring_accounts(self.time):
+            require_condition(all(owner != account for owner, _ in self.orders), "deadline_passed")
+        self.deadlines.pop(account, None)
+        self.pending_deadlines.discard(account)
+        if deadline is not None:
+            self.deadlines[account] = deadline
+            self.pending_deadlines.add(account)
+
+    def reduce_order(self, owner: str, operation: Json) -> bytes:
+        order = self.find_order(owner, operation)
+        require_condition(operation["quantity"] > 0, "zero_amount")
+        quantity = min(order.quantity, operation["quantity"])
+        self.orders[owner, order.order_id] = replace(order, quantity=quantity)
+        return SUCCESS_RECEIPT[:-8] + struct.pack("<Q", quantity)
 
     def get_balance(self, address: str, asset: int) -> tuple[int, int]:
         """Returns the free and the held amount."""
@@ -142,11 +175,14 @@ class State:
     def is_voided(self, order: Order) -> bool:
         return any(matches_order(item, order.market, order.order_id) for item in self.later_items)
 
-    def remove_order(self, owner: str, operation: Json) -> Order:
+    def find_order(self, owner: str, operation: Json) -> Order:
         key = owner, int(operation["orderId"])
         is_open = key in self.orders and self.orders[key].market == operation["market"]
         require_condition(is_open, "order_not_found")
-        return self.orders.pop(key)
+        return self.orders[key]
+
+    def remove_order(self, owner: str, operation: Json) -> Order:
+        return self.orders.pop((owner, self.find_order(owner, operation).order_id))
 
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
@@ -166,6 +202,10 @@ class State:
 
     def place_order(self, order: Order, is_post_only: bool) -> bytes:
         require_condition(not self.is_voided(order), "order_not_found")
+        expiring_accounts = self.list_expiring_accounts(self.time)
+        signed_at = self.origin.valid_from + CLOCK_SKEW_ALLOWANCE_MICROSECONDS
+        is_late = signed_at < self.deadlines.get(order.owner, 0) <= self.time
+        require_condition(not is_late and order.owner not in expiring_accounts, "deadline_passed")
         require_condition(order.price > 0 and order.quantity > 0, "zero_amount")
         require_condition((order.owner, order.order_id) not in self.orders, "duplicate_order_id")
         asset, hold = order.get_hold()
@@ -184,6 +224,8 @@ class State:
             if maker.owner == order.owner:
                 del self.orders[maker.owner, maker.order_id]
                 self_trade_ids.append(struct.pack("<Q", maker.order_id))
+            elif maker.owner in expiring_accounts:
+                del self.orders[maker.owner, maker.order_id]
             else:
                 quantity = min(remaining, maker.quantity)
                 fills.append(self.fill_order(order, maker, quantity))
@@ -234,6 +276,10 @@ class State:
                 self.remove_order(account, operation)
             case {"op": "cancel_all", "market": market, "fromOrderId": from_order_id}:
                 return self.cancel_orders(account, market, from_order_id)
+            case {"op": "schedule_cancel", "deadline": deadline}:
+                self.schedule_cancel(account, deadline)
+            case {"op": "reduce"}:
+                return self.reduce_order(account, operation)
             case {"op": "batch", "mode": mode, "items": items}:
                 return self.execute_batch(account, mode, items)
             case {"op": "grant_key", "key": key}:

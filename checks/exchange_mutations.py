@@ -67,6 +67,22 @@ def generate_execution_mutations(history: History) -> Iterator[Mutation]:
     )
 
 
+def clear_deadlines(operation: Json) -> Json:
+    if "items" in operation:
+        return operation | {"items": [clear_deadlines(item) for item in operation["items"]]}
+    return operation | {"deadline": None} if "deadline" in operation else operation
+
+
+def generate_deadline_mutations(history: History) -> Iterator[Mutation]:
+    transactions = [
+        replace(item, payload=item.payload | {"operation": clear_deadlines(item.payload["operation"])})
+        for item in history.record.transactions
+    ]
+    record = replace(history.record, transactions=transactions)
+    yield "a deadline that was cleared", checks.check_deadlines, record
+    yield "orders cancelled without a deadline", verdicts.check_balances, record
+
+
 def generate_stream_mutations(history: History) -> Iterator[Mutation]:
     record, streams = history.record, checks.group_streams(history)
     for stream, calls in streams.items():
@@ -98,6 +114,7 @@ def generate_stream_mutations(history: History) -> Iterator[Mutation]:
 
 def generate_exchange_mutations(history: History) -> Iterator[Mutation]:
     yield from generate_execution_mutations(history)
+    yield from generate_deadline_mutations(history)
     yield from generate_stream_mutations(history)
     without_streams = [call for call in history.record.calls if not call.stream]
     yield "no streams", checks.check_exchange_coverage, replace(history.record, calls=without_streams)

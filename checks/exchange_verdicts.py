@@ -66,6 +66,14 @@ def check_trade_keys(history: History) -> Iterator[str]:
             yield f"{describe_call(call)}: trade keys {actual}, expected {expected}"
 
 
+def check_deadlines(history: History) -> Iterator[str]:
+    """Each deadline is that of the model. `check_balances` and `check_batches` compare its effects."""
+    for call, state in list_answers(history, "getCancelDeadline"):
+        actual, expected = call.result["value"]["deadline"], state.deadlines.get(call.parameters["address"])
+        if actual != expected:
+            yield f"{describe_call(call)}: deadline {actual}, expected {expected}"
+
+
 def list_positions(batch: Json) -> list[Position]:
     confirmation = batch["confirmations"]
     return [(confirmation["height"], item["index"]) for item in confirmation["transactions"]]
@@ -171,6 +179,7 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
         is_order = history.transactions[transaction_id].payload["operation"]["op"] == "place"
         cases["voided orders"] += is_order and receipt == model.encode_failure("order_not_found")
     cases["forbidden delegations"] = sum(map(is_forbidden_delegation, history.record.transactions))
+    cases["orders cancelled at a deadline"] = history.replay.expired_order_count
     cases["trades"] = sum(len(state.trades) for state in history.replay.states)
     streams = group_streams(history)
     cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
@@ -183,5 +192,5 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
     yield from (f"only {count} {name}" for name, count in cases.items() if count < MIN_CASE_COUNT)
 
 
-EXCHANGE_CHECKS = [check_batches, check_trade_keys, check_exchange_coverage]
+EXCHANGE_CHECKS = [check_batches, check_trade_keys, check_deadlines, check_exchange_coverage]
 """For the records that have traders."""

@@ -49,7 +49,8 @@ class History:
 
     @cached_property
     def replay(self) -> Replay:
-        return Replay(self.own_positions, self.transactions)
+        times = {height: commit.time for height, (commit, _) in sorted(self.blocks.items())}
+        return Replay(self.own_positions, self.transactions, times)
 
     def apply_mutation(self, record: Record) -> "History":
         """Returns the history of `record`. The facts of omitted calls remain, unless it omits all."""
@@ -171,7 +172,7 @@ class History:
                 self.verify_block(call, block)
             case "getAccount", _:
                 self.verify_account(call)
-            case ("getOpenOrders" | "getTradeKeys", answer) | (_, {"snapshot": answer}):
+            case ("getOpenOrders" | "getTradeKeys" | "getCancelDeadline", answer) | (_, {"snapshot": answer}):
                 self.verify_commit(call, answer)
             case "getAccountHistory", {"batches": batches}:
                 if "cursor" not in call.parameters:

@@ -24,8 +24,10 @@ def find_head(positions: list[Position], height: int) -> Position:
 
 
 class Replay:
-    def __init__(self, positions: dict[str, Position], transactions: dict[str, Transaction]) -> None:
-        """`positions` is in execution order."""
+    def __init__(
+        self, positions: dict[str, Position], transactions: dict[str, Transaction], times: dict[int, int]
+    ) -> None:
+        """`positions` is in execution order. `times` has the block time of each height, ascending."""
         self.receipts: dict[str, bytes] = {}
         """The results, without their links."""
         self.parties: dict[str, tuple[str, str | None]] = {}
@@ -37,10 +39,17 @@ class Replay:
         self.past_items: dict[str, list[tuple[Origin, Json]]] = defaultdict(list)
         """The order operations of the authorized, well-formed transactions, by signer."""
         self.heights, self.states = [0], [State()]
-        for height, items in groupby(positions.items(), key=lambda item: item[1][0]):
+        self.expired_order_count = 0
+        blocks = {
+            height: list(items) for height, items in groupby(positions.items(), lambda item: item[1][0])
+        }
+        for height, time in times.items():
+            if height not in blocks and not self.states[-1].list_expiring_accounts(time):
+                continue
             state = self.states[-1].copy_state()
-            state.trades.clear()
-            for transaction_id, position in items:
+            state.begin_block(time)
+            self.expired_order_count += len(self.states[-1].orders) - len(state.orders)
+            for transaction_id, position in blocks.get(height, []):
                 self.execute_transaction(state, transactions[transaction_id], position)
             for market, address in sorted(
                 {(item.market, key) for item in state.trades for key in item.parties}

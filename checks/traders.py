@@ -19,6 +19,7 @@ KEYS_PER_TRADER = 2
 QUOTE_BALANCE, BASE_BALANCE = 3000, 100
 """Small enough that some orders fail for lack of funds."""
 MAX_ORDER_ID = 12
+MAX_CANCEL_TIMEOUT_MICROSECONDS = 2_000_000
 WITHHELD_COUNT = 2
 """Signed transactions that each trader thread withholds, so that later cancels overtake them."""
 
@@ -27,7 +28,9 @@ def draw_order_operation(generator: random.Random) -> Json:
     market, order_id = generator.choice(OWN_MARKETS), generator.randint(1, MAX_ORDER_ID)
     order = {"market": market, "orderId": order_id}
     terms = {"price": generator.randint(17, 23), "quantity": generator.randint(1, 25)}
-    match generator.choices(["place", "replace", "cancel", "cancel_all"], [14, 3, 2, 1])[0]:
+    match generator.choices(
+        ["place", "replace", "cancel", "cancel_all", "reduce", "schedule_cancel"], [14, 3, 2, 1, 2, 0.3]
+    )[0]:
         case "place":
             options = {name: generator.choice(ENUMERATIONS[name]) for name in ("side", "timeInForce")}
             return {"op": "place"} | order | terms | options
@@ -36,6 +39,11 @@ def draw_order_operation(generator: random.Random) -> Json:
             return {"op": "replace", "newOrderId": new_order_id, "postOnly": is_post_only} | order | terms
         case "cancel":
             return {"op": "cancel"} | order
+        case "reduce":
+            return {"op": "reduce", "quantity": generator.randint(0, 12)} | order
+        case "schedule_cancel":
+            deadline = time.time_ns() // 1000 + generator.randint(0, MAX_CANCEL_TIMEOUT_MICROSECONDS)
+            return {"op": "schedule_cancel", "deadline": deadline if generator.random() < 0.8 else None}
     return {"op": "cancel_all", "market": generator.choice([None, market]), "fromOrderId": order_id}
 
 
@@ -125,7 +133,7 @@ class Traders(Subscribers):
                 transaction = unsent.pop()
                 self.call_node(connection, "sendTransaction", transaction=transaction.encoded)
             self.read_grants(connection, trader)
-            method = generator.choice(["getAccount", "getOpenOrders"])
+            method = generator.choice(["getAccount", "getOpenOrders", "getCancelDeadline"])
             self.call_node(connection, method, address=trader, minHeight=self.shown_height)
 
     def run_snapshot_subscriber(self) -> None:

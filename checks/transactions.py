@@ -39,8 +39,10 @@ OPERATIONS = {
     "batch": {"mode": "enum", "items": "operations"},
     "grant_key": {"key": "key"},
     "revoke_key": {"key": "key"},
+    "schedule_cancel": {"deadline": "optional u64"},
+    "reduce": {"market": "u16", "orderId": "u64", "quantity": "u64"},
 }
-ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all"}
+ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all", "schedule_cancel", "reduce"}
 
 
 def encode_field(name: str, kind: str, value: Json) -> bytes:
@@ -49,8 +51,8 @@ def encode_field(name: str, kind: str, value: Json) -> bytes:
             return decode_address(value)
         case "enum":
             return bytes([ENUMERATIONS[name].index(value)])
-        case "optional u16":
-            return b"\0" if value is None else struct.pack("<BH", 1, value)
+        case "optional u16" | "optional u64":
+            return b"\0" if value is None else b"\1" + encode_field(name, kind.split()[1], value)
         case "operations":
             return struct.pack("<I", len(value)) + b"".join(map(encode_operation, value))
     return struct.pack(INTEGER_LAYOUTS[kind], int(value))
@@ -98,10 +100,10 @@ def check_operation(reader: Reader, allowed_names: set[str]) -> None:
                 require_valid(not is_weak or operation_name == "revoke_key", f"{name} has a small order")
             case "enum":
                 require_valid(reader.read_integer("B") < len(ENUMERATIONS[name]), f"{name} is unknown")
-            case "optional u16":
+            case "optional u16" | "optional u64":
                 tag = reader.read_integer("B")
                 require_valid(tag < 2, f"{name} has the option tag {tag}")
-                reader.read_fields(f"<{tag}H")
+                reader.read_fields(f"<{tag}{INTEGER_LAYOUTS[kind.split()[1]][1]}")
             case "operations":
                 item_count = reader.read_integer()
                 require_valid(1 <= item_count <= MAX_BATCH_ITEMS, f"a batch has {item_count} items")

@@ -15,7 +15,14 @@ REFUSAL_DELAY = 3.0
 """Seconds from the loss of the quorum until every node must refuse submissions (docs/scenarios.md)."""
 SIGNAL_DELAY = 0.5
 MIN_SAMPLE_COUNT = 100
-STATE_READS = ("getAccount", "getTransaction", "getOpenOrders", "getTradeKeys", "getAccountHistory")
+STATE_READS = (
+    "getAccount",
+    "getTransaction",
+    "getOpenOrders",
+    "getTradeKeys",
+    "getCancelDeadline",
+    "getAccountHistory",
+)
 
 
 def check_proofs(history: History) -> Iterator[str]:

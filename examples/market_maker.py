@@ -2,7 +2,8 @@
 
 The process holds only a trade key, which cannot move funds. Each reprice is one batch that cancels the
 account's orders in the market and places new ones, so it does not depend on the outcome of the batch before
-it, and several can be in flight. Ctrl-C or SIGTERM cancels the orders.
+it, and several can be in flight. Ctrl-C or SIGTERM cancels the orders. Each batch also renews a deadline, at
+which the chain cancels all orders of the account if the process is killed or cut off.
 
     python examples/market_maker.py --key trade.key --account jq1... --price 1000
 """
@@ -20,6 +21,7 @@ import jonquil
 MAX_PENDING_BATCHES = 8
 # A batch that is delayed for longer can no longer replace newer quotes with stale ones.
 BATCH_LIFETIME_SECONDS = 2
+CANCEL_TIMEOUT_SECONDS = 5
 # Order IDs are unique per account, so each market has its own range.
 ORDER_IDS_PER_MARKET = 100
 
@@ -87,7 +89,10 @@ class MarketMaker:
                 if len(self.pending_batches) >= MAX_PENDING_BATCHES:
                     print(f"skipped height {book.height}: {MAX_PENDING_BATCHES} batches are unconfirmed")
                     continue
-                batch = jonquil.Batch([jonquil.CancelAll(market=book.market), *self.build_quotes(book)])
+                renewal = jonquil.ScheduleCancel.from_timeout(CANCEL_TIMEOUT_SECONDS)
+                batch = jonquil.Batch(
+                    [renewal, jonquil.CancelAll(market=book.market), *self.build_quotes(book)]
+                )
                 transaction = self.signer.sign_operation(batch, lifetime=BATCH_LIFETIME_SECONDS)
                 task = tasks.create_task(self.submit_batch(transaction, book.height))
                 self.pending_batches.add(task)

@@ -1,5 +1,6 @@
 """What a transaction can do. docs/exchange.md has the rules. Amounts are integers below 2**64."""
 
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -52,7 +53,29 @@ class CancelAll:
     from_order_id: int = 0
 
 
-BatchItem = Place | Replace | Cancel | CancelAll
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Reduce:
+    """Lowers the unfilled quantity of an order to at most `quantity`. The order keeps its queue position."""
+
+    market: int
+    order_id: int
+    quantity: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ScheduleCancel:
+    """Cancels all orders of the account at a block time. It replaces the previous deadline."""
+
+    deadline_us: int | None
+    """Microseconds since the Unix epoch. `None` clears the deadline."""
+
+    @classmethod
+    def from_timeout(cls, seconds: float) -> "ScheduleCancel":
+        """Set the deadline `seconds` from now, by the local clock."""
+        return cls(deadline_us=time.time_ns() // 1000 + round(seconds * 10**6))
+
+
+BatchItem = Place | Replace | Cancel | CancelAll | Reduce | ScheduleCancel
 
 
 @dataclass(frozen=True, slots=True)

@@ -37,7 +37,7 @@ class Fill:
 
 @dataclass(frozen=True, slots=True)
 class Success:
-    """All fields are empty or zero unless the operation placed an order."""
+    """All fields are empty or zero unless the operation placed or reduced an order."""
 
     fills: tuple[Fill, ...]
     self_trade_order_ids: tuple[int, ...]
@@ -168,6 +168,13 @@ class TradeKeys(Verified):
     def find_delegation(self, key: str) -> Delegation | None:
         """Return what a `Signer` of `key` needs, if it is one of the keys."""
         return next((Delegation(self.address, item.grant_id) for item in self.keys if item.key == key), None)
+
+
+@dataclass(frozen=True, slots=True)
+class CancelDeadline(Verified):
+    address: str
+    deadline_us: int | None
+    """It has passed if it is at most `time_us`. `None` if there was none, or it was cleared."""
 
 
 @dataclass(frozen=True, slots=True)

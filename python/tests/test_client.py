@@ -90,6 +90,19 @@ def test_trade_key_sends_batches_until_it_is_revoked(client: Client, signer: Sig
     assert client.submit_transaction(trader.sign_operation(order)).failure_reason == "unauthorized_key"
 
 
+def test_reduced_order_is_cancelled_at_the_deadline(client: Client, signer: Signer) -> None:
+    schedule = jonquil.ScheduleCancel.from_timeout(3600)
+    order = Place(market=1, order_id=1, side="buy", price=5, quantity=9)
+    batch = Batch([schedule, order, jonquil.Reduce(market=1, order_id=1, quantity=4)])
+    client.submit_transaction(signer.sign_operation(batch))
+    assert client.get_cancel_deadline(signer.address).deadline_us == schedule.deadline_us
+    assert client.get_account(signer.address).get_balance().held == 20
+    client.submit_transaction(signer.sign_operation(jonquil.ScheduleCancel.from_timeout(0.5)))
+    wait_until(lambda: client.get_account(signer.address).get_balance().held == 0)
+    client.submit_transaction(signer.sign_operation(jonquil.ScheduleCancel(deadline_us=None)))
+    assert client.get_cancel_deadline(signer.address).deadline_us is None
+
+
 def test_bulk_submission_has_a_result_per_item(client: Client, signer: Signer, recipient: str) -> None:
     transfer = Transfer(to=recipient, amount=1)
     transactions = [signer.sign_operation(transfer) for _ in range(50)]

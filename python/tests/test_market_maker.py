@@ -44,3 +44,21 @@ def test_market_maker_reprices(
     # A loaded machine may skip heights, but each is handled once, up to the batches in flight at the exit.
     heights = [int(height) for height in re.findall(r"height (\d+)(?:,|:)", output)]
     assert len(set(heights)) == len(heights) >= max(max(heights) - min(heights) + 1 - 8, 5)
+
+
+def test_orders_of_a_killed_market_maker_are_cancelled(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    owner, trade_key = Signer(localnet.allocate_trader(client), client.chain_id), SigningKey.generate_random()
+    trade_key.write_file(tmp_path / "trade.key")
+    client.submit_transaction(owner.sign_operation(jonquil.GrantKey(trade_key.address)))
+    with localnet.create_client(0) as node:
+        wait_until(lambda: node.get_trade_keys(owner.address).keys)
+    with start_process(
+        *(sys.executable, REPOSITORY / "examples/market_maker.py", "--genesis", localnet.genesis),
+        *("--endpoints", localnet.endpoints[0], "--key", tmp_path / "trade.key"),
+        *("--account", owner.address, "--price", 1000),
+    ) as process:
+        wait_until(lambda: client.get_open_orders(owner.address).orders)
+        process.kill()
+    wait_until(lambda: not client.get_open_orders(owner.address).orders)

@@ -40,6 +40,8 @@ def generate_operation(generator: random.Random) -> jonquil.Operation:
         Place(market=index, order_id=a, side="sell", price=b, quantity=c, time_in_force="post_only"),
         Replace(market=index, order_id=a, new_order_id=b, price=c, quantity=d, post_only=a > b),
         Cancel(market=index, order_id=a),
+        jonquil.Reduce(market=index, order_id=a, quantity=b),
+        jonquil.ScheduleCancel(deadline_us=generator.choice([None, a])),
     ]
     batch = Batch(tuple(generator.choices(items, k=generator.randint(1, 100))), "all_or_nothing")
     transfer = Transfer(to=address, asset=index, amount=a)

@@ -33,6 +33,7 @@ pub mod methods {
     pub const GET_ORDER_BOOK: &str = "getOrderBook";
     pub const GET_OPEN_ORDERS: &str = "getOpenOrders";
     pub const GET_TRADE_KEYS: &str = "getTradeKeys";
+    pub const GET_CANCEL_DEADLINE: &str = "getCancelDeadline";
     pub const GET_PARAMETERS: &str = "getParameters";
     pub const GET_BLOCK: &str = "getBlock";
     pub const GET_STATUS: &str = "getStatus";

@@ -77,6 +77,14 @@ pub enum QueryCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
+    /// Show when `tx schedule-cancel` cancels the orders of an account
+    #[command(after_help = "Example:\n  jonquil query cancel-deadline 0")]
+    CancelDeadline {
+        /// Address, or index of a test account
+        account: AccountName,
+        #[command(flatten)]
+        session: SessionOptions,
+    },
     /// Show the status and the receipt of a transaction
     #[command(after_help = "Example:\n  jonquil query transaction \"$TRANSACTION_ID\" --json")]
     Transaction {
@@ -109,6 +117,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     | Book { session, .. }
     | Orders { session, .. }
     | Keys { session, .. }
+    | CancelDeadline { session, .. }
     | Transaction { session, .. }
     | Block { session, .. }) = &command;
     let session = &Session::new(session)?;
@@ -120,6 +129,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
             show_orders(session, account, after, limit.unwrap_or(u32::MAX)).await
         }
         Keys { account, .. } => show_keys(session, account).await,
+        CancelDeadline { account, .. } => show_cancel_deadline(session, account).await,
         Transaction { id, .. } => show_transaction(session, id).await,
         Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,
     };
@@ -207,6 +217,20 @@ async fn show_keys(session: &Session, name: AccountName) -> Result<()> {
     let answer = session.client.get_trade_keys(session.resolve_address(name)?).await?;
     let rows = answer.value.keys.iter().map(|trade_key| build_row![trade_key.key, trade_key.grant_id]);
     print_verified(session, &answer, format_table(["trade key", "grant ID"], rows))
+}
+
+async fn show_cancel_deadline(session: &Session, name: AccountName) -> Result<()> {
+    let answer = session.client.get_cancel_deadline(session.resolve_address(name)?).await?;
+    let block_time = answer.header.header.time;
+    let text = answer.value.deadline.map_or("no deadline".to_owned(), |deadline| {
+        let distance = humantime::format_duration(deadline.get_distance(block_time));
+        if deadline > block_time {
+            format!("deadline in {distance}")
+        } else {
+            format!("deadline passed {distance} ago")
+        }
+    });
+    print_verified(session, &answer, text)
 }
 
 /// Retries while the nodes answer `NodeBehind`, for at most `LOOKUP_RETRY_TIMEOUT`.

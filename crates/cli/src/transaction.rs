@@ -3,6 +3,7 @@
 mod receipt;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -12,7 +13,7 @@ use jonquil_exchange::{
     AssetId, BatchMode, Delegation, GrantId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce,
 };
 use jonquil_node::read_key_file;
-use jonquil_types::{Address, Transaction, strip_byte_order_mark};
+use jonquil_types::{Address, Timestamp, Transaction, strip_byte_order_mark};
 use serde_json::json;
 
 use self::receipt::format_receipt;
@@ -77,6 +78,17 @@ pub enum TransactionCommand {
         #[command(flatten)]
         options: SigningOptions,
     },
+    /// Lower the quantity of an open order, which keeps its queue position
+    #[command(after_help = "Example:\n  jonquil tx reduce --account 0 --market 3 --order-id 2 --quantity 4")]
+    Reduce {
+        #[command(flatten)]
+        order: OrderName,
+        /// The most that remains unfilled
+        #[arg(long)]
+        quantity: u64,
+        #[command(flatten)]
+        options: SigningOptions,
+    },
     /// Cancel an open order
     #[command(after_help = "Example:\n  jonquil tx cancel --account 0 --market 3 --order-id 2")]
     Cancel {
@@ -97,10 +109,22 @@ pub enum TransactionCommand {
         #[command(flatten)]
         options: SigningOptions,
     },
+    /// Cancel all orders of the account at a block time, unless this is renewed or cleared before
+    #[command(after_help = "Example:\n  jonquil tx schedule-cancel --account 0 --after 5s")]
+    ScheduleCancel {
+        /// Time from now, by the local clock, to the deadline
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, required_unless_present = "clear")]
+        after: Option<Duration>,
+        /// Remove the deadline
+        #[arg(long, conflicts_with = "after")]
+        clear: bool,
+        #[command(flatten)]
+        options: SigningOptions,
+    },
     /// Place, replace and cancel up to 100 orders in one transaction, with a result for each
     #[command(after_help = BATCH_EXAMPLE)]
     Batch {
-        /// JSON list of place, replace, cancel and cancel_all operations; - is standard input
+        /// JSON list of place, replace, reduce, cancel, cancel_all and schedule_cancel operations; - is standard input
         #[arg(value_name = "FILE")]
         items: PathBuf,
         /// per_item, where the other items stand if one fails, or all_or_nothing
@@ -210,6 +234,16 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
         }
         TransactionCommand::CancelAll { market, from_order_id, options } => {
             run_operation(options, |_| Ok(Operation::CancelAll { market, from_order_id })).await
+        }
+        TransactionCommand::Reduce { order: OrderName { market, order_id }, quantity, options } => {
+            run_operation(options, |_| Ok(Operation::Reduce { market, order_id, quantity })).await
+        }
+        TransactionCommand::ScheduleCancel { after, options, .. } => {
+            let compute_deadline = |after| Timestamp::read_system_clock() + after;
+            run_operation(options, |_| {
+                Ok(Operation::ScheduleCancel { deadline: after.map(compute_deadline) })
+            })
+            .await
         }
         TransactionCommand::Batch { items, mode, options } => {
             let items = read_items(&items)

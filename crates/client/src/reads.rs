@@ -6,8 +6,9 @@ use jonquil_api::{
     NodeStatus, StateResult, TransactionResult, methods,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, AllOpenOrdersQuery, MAX_QUERY_LIMIT, MarketId, OpenOrders, OpenOrdersQuery,
-    OrderBook, OrderBookQuery, OrderId, Query, TradeKeys, TradeKeysQuery,
+    Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, MAX_QUERY_LIMIT,
+    MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, OrderId, Query, TradeKeys,
+    TradeKeysQuery,
 };
 use jonquil_types::{Address, BlockTimeline, Evidence, Height, Timestamp, TransactionId};
 use parking_lot::Mutex;
@@ -63,6 +64,14 @@ impl Client {
     /// Returns every key that can trade for `address`.
     pub async fn get_trade_keys(&self, address: Address) -> Result<Verified<TradeKeys>, ClientError> {
         self.read_account_state(methods::GET_TRADE_KEYS, address, TradeKeysQuery { address }).await
+    }
+
+    /// Returns the deadline of the last [`ScheduleCancel`](jonquil_exchange::Operation::ScheduleCancel) of `address`.
+    pub async fn get_cancel_deadline(
+        &self,
+        address: Address,
+    ) -> Result<Verified<CancelDeadline>, ClientError> {
+        self.read_account_state(methods::GET_CANCEL_DEADLINE, address, CancelDeadlineQuery { address }).await
     }
 
     /// Returns the best `depth` price levels of each side.

@@ -3,12 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use jonquil_exchange::{Delegation, Operation, Payload, PayloadError, check_payload};
+use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, PayloadError, check_payload};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
-/// The window starts this long ago, because the block time may be behind the local clock.
-const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(5);
 const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 
 /// Shared by all signers of the process, so that two signers of one key agree on the order.

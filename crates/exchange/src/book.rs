@@ -110,9 +110,26 @@ impl Ledger<'_, '_> {
     }
 
     pub fn cancel_order(&mut self, owner: Address, order_id: OrderId, order: Order) {
-        self.release_hold(owner, order);
-        self.update_level(order.level, |level| level.subtract_quantity(order, order.quantity));
-        self.reduce_order(QueueEntry { owner, order_id }, order, order.quantity);
+        self.cancel_quantity(QueueEntry { owner, order_id }, order, order.quantity);
+    }
+
+    /// Cancels what `order` has above the positive `max_quantity`. The order keeps its queue position.
+    pub fn limit_order_quantity(
+        &mut self,
+        owner: Address,
+        order_id: OrderId,
+        order: Order,
+        max_quantity: u64,
+    ) -> Receipt {
+        let resting_quantity = order.quantity.min(max_quantity);
+        self.cancel_quantity(QueueEntry { owner, order_id }, order, order.quantity - resting_quantity);
+        Receipt::Success { fills: Vec::new(), self_trade_order_ids: Vec::new(), resting_quantity }
+    }
+
+    fn cancel_quantity(&mut self, entry: QueueEntry, order: Order, quantity: u64) {
+        self.release_hold(entry.owner, Order { quantity, ..order });
+        self.update_level(order.level, |level| level.subtract_quantity(order, quantity));
+        self.reduce_order(entry, order, quantity);
     }
 
     /// Whether the signer of the current transaction placed `order` with a greater `valid_from`.
@@ -144,6 +161,9 @@ impl Ledger<'_, '_> {
         let removed_quantity = if entry.owner == taker.owner {
             self.release_hold(entry.owner, order);
             taker.self_trade_order_ids.push(entry.order_id);
+            order.quantity
+        } else if self.is_expiring(entry.owner) {
+            self.release_hold(entry.owner, order);
             order.quantity
         } else {
             let quantity = order.quantity.min(taker.remaining_quantity);

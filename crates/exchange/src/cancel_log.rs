@@ -27,6 +27,8 @@ const EXPIRY_COUNT_BOUNDS: (u32, u32) = (256, 8192);
 const TARGET_BYTES: usize = 11;
 /// The `market` of a cancel-all of all markets. No market has this number.
 const ALL_MARKETS: MarketId = MarketId::MAX;
+/// A schedule-cancel counts as the replacement of this order by itself, so that it voids the earlier ones.
+const DEADLINE_ORDER: (MarketId, OrderId) = (ALL_MARKETS, 0);
 
 /// The bounds of the queue of full pages, and the progress of expiry.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,6 +91,11 @@ impl VoidedOrders {
         }
         self.is_incomplete.then_some(FailureReason::WorkLimit)
     }
+
+    /// As [`Self::find_reason`], for a schedule-cancel.
+    pub fn find_deadline_reason(&self) -> Option<FailureReason> {
+        self.find_reason(DEADLINE_ORDER.0, DEADLINE_ORDER.1)
+    }
 }
 
 impl Operation {
@@ -97,6 +104,7 @@ impl Operation {
             Self::Place { market, order_id, .. } | Self::Replace { market, new_order_id: order_id, .. } => {
                 Some((market, order_id))
             }
+            Self::ScheduleCancel { .. } => Some(DEADLINE_ORDER),
             _ => None,
         }
     }
@@ -108,6 +116,7 @@ impl Operation {
                 (market, order_id, false)
             }
             Self::CancelAll { market, from_order_id } => (market.unwrap_or(ALL_MARKETS), from_order_id, true),
+            Self::ScheduleCancel { .. } => (DEADLINE_ORDER.0, DEADLINE_ORDER.1, false),
             _ => return None,
         };
         Some(Target { market, order_id, includes_greater_ids })
@@ -116,6 +125,10 @@ impl Operation {
 
 impl Target {
     fn matches_order(self, (market, order_id): (MarketId, OrderId)) -> bool {
+        if (self.market == ALL_MARKETS && !self.includes_greater_ids) != (market == ALL_MARKETS) {
+            // Only a schedule-cancel matches `DEADLINE_ORDER`, and it matches no other order.
+            return false;
+        }
         (order_id == self.order_id || (self.includes_greater_ids && order_id > self.order_id))
             && (self.market == market || self.market == ALL_MARKETS)
     }
@@ -177,7 +190,7 @@ impl Ledger<'_, '_> {
         VoidedOrders { is_incomplete: true, ..voided }
     }
 
-    /// Appends the cancels, cancel-alls and replacements among `items` to the log of the current signer.
+    /// Appends the cancels, cancel-alls, replacements and schedule-cancels among `items` to the log of the current signer.
     pub(crate) fn record_cancels(&mut self, items: &[Operation]) {
         let mut targets = items.iter().filter_map(Operation::get_target).peekable();
         if targets.peek().is_none() || !self.can_have_account(self.account) {

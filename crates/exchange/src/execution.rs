@@ -10,6 +10,7 @@ use crate::budget::WorkBudget;
 use crate::cancel_log::VoidedOrders;
 use crate::history::ReceiptList;
 use crate::ledger::Ledger;
+use crate::payload::has_version_2_operation;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key};
 use crate::{
@@ -53,7 +54,11 @@ impl Application for Exchange {
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
             batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
-            let requests: Vec<Request> = batch.iter().map(Request::new).collect();
+            let requests: Vec<Request> = if ledger.is_version_1 {
+                batch.iter().map(Request::from_version_1).collect()
+            } else {
+                batch.iter().map(Request::new).collect()
+            };
             ledger.prefetch_requests(&requests);
             for request in &requests {
                 let receipt = execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from);
@@ -79,8 +84,10 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
     ledger.is_version_1 = false;
     ledger.budget = WorkBudget::new(Some(block_cost));
     ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
-    ledger.open_cancel_log(block.get_header().time);
+    ledger.block_time = block.get_header().time;
+    ledger.open_cancel_log(ledger.block_time);
     ledger.initialize_order_counts();
+    ledger.cancel_expired_orders();
 }
 
 /// A transaction with its payload decoded.
@@ -97,6 +104,15 @@ impl<'a> Request<'a> {
             valid_from: transaction.get_window().valid_from,
             payload: decode_payload(transaction.get_payload()).map_err(Into::into),
         }
+    }
+
+    /// Rules version 1 cannot decode the operations that were added later.
+    fn from_version_1(transaction: &'a Transaction) -> Self {
+        let mut request = Self::new(transaction);
+        if has_version_2_operation(transaction.get_payload()) {
+            request.payload = Err(FailureReason::MalformedPayload);
+        }
+        request
     }
 }
 
@@ -121,8 +137,7 @@ fn execute_request(
         voided_orders = ledger.find_voided_orders(operation.get_items());
     }
     let result = TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation);
-    let order_count_change = std::mem::take(&mut ledger.order_count_change);
-    ledger.write_order_count_change(owner, order_count_change);
+    ledger.flush_order_count();
     if !is_fee_paid {
         require_condition(
             result.as_ref().is_ok_and(Receipt::has_removed_entry),
@@ -191,6 +206,17 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Batch { mode, ref items } => Ok(self.execute_batch(mode, items)),
             Operation::GrantKey { key } => self.ledger.grant_key(owner, key),
             Operation::RevokeKey { key } => self.ledger.revoke_key(owner, key),
+            Operation::ScheduleCancel { deadline } => match self.voided_orders.find_deadline_reason() {
+                None => self.ledger.schedule_cancel(deadline),
+                // A later one has executed, which would have replaced this deadline anyway.
+                Some(FailureReason::OrderNotFound) => Ok(Receipt::EMPTY_SUCCESS),
+                Some(reason) => Err(reason),
+            },
+            Operation::Reduce { market, order_id, quantity } => {
+                let order = self.get_open_order(market, order_id)?;
+                require_condition(quantity > 0, FailureReason::ZeroAmount)?;
+                Ok(self.ledger.limit_order_quantity(owner, order_id, order, quantity))
+            }
         }
     }
 
@@ -237,6 +263,7 @@ impl TransactionContext<'_, '_, '_> {
         force_post_only: bool,
     ) -> Result<(), FailureReason> {
         let NewOrder { owner, order_id, level, quantity, time_in_force, .. } = order;
+        self.ledger.check_deadline()?;
         require_condition(level.price > 0 && quantity > 0, FailureReason::ZeroAmount)?;
         level.price.checked_mul(quantity).ok_or(FailureReason::Overflow)?;
         let is_id_available = replaced.is_some_and(|(replaced_id, _)| replaced_id == order_id)

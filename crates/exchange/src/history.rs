@@ -28,7 +28,15 @@ impl Request<'_> {
     /// Returns the account that the transaction acts for, and the other account that it pays.
     fn get_accounts(&self, failure: Option<FailureReason>) -> (Address, Option<Address>) {
         let Ok(payload) = &self.payload else { return (self.signer, None) };
-        let delegation = payload.delegation.filter(|_| failure != Some(FailureReason::UnauthorizedKey));
+        let is_rejected = match failure {
+            Some(FailureReason::UnauthorizedKey) => true,
+            // Rules version 1 gives either receipt to an operation that it cannot decode, and a reader does not know the version.
+            Some(FailureReason::MalformedPayload | FailureReason::InsufficientFee) => {
+                payload.operation.needs_version_2()
+            }
+            _ => false,
+        };
+        let delegation = payload.delegation.filter(|_| !is_rejected);
         let sender = delegation.map_or(self.signer, |delegation| delegation.account);
         match payload.operation {
             Operation::Transfer { to, .. } if failure.is_none() && to != sender => (sender, Some(to)),

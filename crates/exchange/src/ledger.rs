@@ -3,10 +3,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::OverlayBuilder;
-use jonquil_types::{Address, PublicKey};
+use jonquil_types::{Address, PublicKey, Timestamp};
 
 use crate::budget::WorkBudget;
 use crate::cancel_log::CancelLog;
+use crate::deadlines::DeadlineSummary;
 use crate::schema::{Balance, OrderOrigin, build_balance_key, decode_value, encode_inline};
 use crate::{AssetId, FailureReason, MarketId, Side, StateLimits, Trade};
 
@@ -25,6 +26,8 @@ pub struct Ledger<'a, 'state> {
     pub is_version_1: bool,
     pub limits: StateLimits,
     pub cancel_log: CancelLog,
+    pub block_time: Timestamp,
+    pub deadlines: DeadlineSummary,
     /// The account that the current transaction acts for.
     pub account: Address,
     /// The origin of the orders of the current transaction.
@@ -46,6 +49,8 @@ impl<'a, 'state> Ledger<'a, 'state> {
             is_version_1: true,
             limits: StateLimits::UNLIMITED,
             cancel_log: CancelLog::EMPTY,
+            block_time: Timestamp(0),
+            deadlines: DeadlineSummary::default(),
             account: PublicKey([0; 32]),
             order_origin: OrderOrigin::default(),
             order_count_change: 0,

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Address, Priority, PublicKey};
+use jonquil_types::{Address, Priority, PublicKey, Timestamp};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -106,7 +106,7 @@ pub enum Operation {
         #[serde(default)]
         from_order_id: OrderId,
     },
-    /// Executes `items` in order. Each is a place, a replace, a cancel or a cancel-all.
+    /// Executes `items` in order. Each is a place, a replace, a reduce, a cancel, a cancel-all or a schedule-cancel.
     Batch {
         mode: BatchMode,
         #[borsh(deserialize_with = "read_batch_list::<_, _, BATCH_OPERATION_TAG>")]
@@ -116,6 +116,21 @@ pub enum Operation {
     GrantKey { key: PublicKey },
     /// The orders that `key` has placed stay open.
     RevokeKey { key: PublicKey },
+    /// Cancels all orders of the account at the block time `deadline`. It replaces the previous deadline, and `None`
+    /// clears that.
+    ScheduleCancel {
+        /// Required in JSON, so that an omission cannot clear the deadline.
+        #[serde(deserialize_with = "Deserialize::deserialize")]
+        deadline: Option<Timestamp>,
+    },
+    /// Lowers the unfilled quantity of an order to at most `quantity`. The order keeps its queue position.
+    Reduce {
+        market: MarketId,
+        #[serde_as(as = "DisplayFromStr")]
+        order_id: OrderId,
+        #[serde_as(as = "DisplayFromStr")]
+        quantity: u64,
+    },
 }
 
 /// States that the signer is a trade key of `account`, and acts for it.
@@ -155,9 +170,11 @@ pub enum PayloadError {
     MemoTooLong(usize),
     #[error("the recipient or the trade key is a small-order key, for which anyone can sign")]
     SmallOrderRecipient,
-    #[error("item {0} of the batch is not a place, a replace, a cancel or a cancel-all")]
+    #[error(
+        "item {0} of the batch is not a place, a replace, a reduce, a cancel, a cancel-all or a schedule-cancel"
+    )]
     InvalidBatchItem(usize),
-    #[error("a trade key can only place, replace and cancel orders")]
+    #[error("a trade key can only place, replace, reduce and cancel orders")]
     ForbiddenForTradeKey,
 }
 
@@ -174,13 +191,16 @@ impl Operation {
     /// Returns the market that the operation names. A batch names none; its items do.
     pub fn get_market(&self) -> Option<MarketId> {
         match *self {
-            Self::Place { market, .. } | Self::Replace { market, .. } | Self::Cancel { market, .. } => {
-                Some(market)
-            }
+            Self::Place { market, .. }
+            | Self::Replace { market, .. }
+            | Self::Reduce { market, .. }
+            | Self::Cancel { market, .. } => Some(market),
             Self::CancelAll { market, .. } => market,
-            Self::Transfer { .. } | Self::Batch { .. } | Self::GrantKey { .. } | Self::RevokeKey { .. } => {
-                None
-            }
+            Self::Transfer { .. }
+            | Self::Batch { .. }
+            | Self::GrantKey { .. }
+            | Self::ScheduleCancel { .. }
+            | Self::RevokeKey { .. } => None,
         }
     }
 
@@ -196,8 +216,17 @@ impl Operation {
     pub(crate) fn is_order_operation(&self) -> bool {
         matches!(
             self,
-            Self::Place { .. } | Self::Replace { .. } | Self::Cancel { .. } | Self::CancelAll { .. }
+            Self::Place { .. }
+                | Self::Replace { .. }
+                | Self::Reduce { .. }
+                | Self::Cancel { .. }
+                | Self::CancelAll { .. }
+                | Self::ScheduleCancel { .. }
         )
+    }
+
+    pub(crate) fn needs_version_2(&self) -> bool {
+        self.get_items().iter().any(|item| matches!(item, Self::Reduce { .. } | Self::ScheduleCancel { .. }))
     }
 
     fn has_high_priority(&self) -> bool {
@@ -205,6 +234,8 @@ impl Operation {
             self,
             Self::Cancel { .. }
                 | Self::CancelAll { .. }
+                | Self::ScheduleCancel { .. }
+                | Self::Reduce { .. }
                 | Self::RevokeKey { .. }
                 | Self::Place { time_in_force: TimeInForce::PostOnly, .. }
                 | Self::Replace { post_only: true, .. }
@@ -255,6 +286,11 @@ fn read_payload(mut bytes: &[u8]) -> io::Result<PayloadView<'_>> {
         )));
     }
     Ok(PayloadView { delegation, operation, memo: bytes })
+}
+
+/// Whether the untrusted `bytes` have an operation that rules version 1 lacks.
+pub(crate) fn has_version_2_operation(bytes: &[u8]) -> bool {
+    read_payload(bytes).is_ok_and(|payload| payload.operation.needs_version_2())
 }
 
 /// Decodes and checks a payload without copying its memo.

@@ -12,14 +12,14 @@ use crate::{DecodeError, GrantId, LinkedReceipt, OrderId, PayloadError, Side};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "result", rename_all = "snake_case", rename_all_fields = "camelCase")]
 pub enum Receipt {
-    /// All fields are empty or zero for a transfer, a cancel, a revocation and a voided replacement.
+    /// All fields are empty or zero unless the operation has placed or reduced an order.
     Success {
         /// In matching order.
         fills: Vec<Fill>,
         /// The signer's resting orders that were cancelled to prevent a self-trade.
         #[serde_as(as = "Vec<DisplayFromStr>")]
         self_trade_order_ids: Vec<OrderId>,
-        /// The quantity of the new order that rests in the book.
+        /// The quantity of the new or reduced order that rests in the book.
         #[serde_as(as = "DisplayFromStr")]
         resting_quantity: u64,
     },
@@ -115,6 +115,10 @@ pub enum FailureReason {
     TooManyKeys,
     #[error("the item reaches more open orders, or was overtaken by more cancels, than the limits allow")]
     WorkLimit,
+    #[error(
+        "the account's cancel deadline has passed: the order was signed before it, or its orders are still being removed"
+    )]
+    DeadlinePassed,
 }
 
 impl Receipt {

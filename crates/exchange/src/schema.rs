@@ -14,6 +14,9 @@
 //! | `9` | [`CancelLog`](crate::cancel_log::CancelLog) |
 //! | `10 ‖ address ‖ grant ID` | The head page of a signer's cancel log; the account's own key has grant ID 0 |
 //! | `11 ‖ page number` | A full page of the cancel log |
+//! | `12 ‖ address` | The deadline of the account's orders |
+//! | `13 ‖ deadline ‖ address` | Nothing. It is deleted once the deadline has passed and the orders are removed |
+//! | `14` | The greatest deadline whose orders were removed |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
 //! from `7` on.
@@ -38,6 +41,9 @@ pub const ORDER_COUNT_TAG: u8 = 8;
 pub const CANCEL_LOG_KEY: &[u8] = &[9];
 pub const HEAD_PAGE_TAG: u8 = 10;
 pub const FULL_PAGE_TAG: u8 = 11;
+const DEADLINE_TAG: u8 = 12;
+pub const DEADLINE_QUEUE_TAG: u8 = 13;
+pub const LAST_PASSED_DEADLINE_KEY: &[u8] = &[14];
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -170,6 +176,14 @@ pub fn build_order_count_key(owner: Address) -> InlineBytes {
 
 pub fn build_head_page_key(account: Address, grant_id: GrantId) -> InlineBytes {
     concatenate_parts(&[&[HEAD_PAGE_TAG], &account.0, &grant_id.to_be_bytes()])
+}
+
+pub fn build_deadline_key(owner: Address) -> InlineBytes {
+    concatenate_parts(&[&[DEADLINE_TAG], &owner.0])
+}
+
+pub fn build_deadline_queue_key(deadline: Timestamp, owner: Address) -> InlineBytes {
+    concatenate_parts(&[&[DEADLINE_QUEUE_TAG], &deadline.0.to_be_bytes(), &owner.0])
 }
 
 pub fn build_level_prefix(market: MarketId, side: Side) -> InlineBytes {

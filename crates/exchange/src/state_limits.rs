@@ -81,11 +81,15 @@ impl Ledger<'_, '_> {
             || self.overlay.get_value(&build_balance_key(address, asset)).is_some()
     }
 
+    /// Returns the number of open orders of the current transaction's account.
+    pub(crate) fn count_account_orders(&self) -> u32 {
+        let stored_count: u32 = self.get_entry(&build_order_count_key(self.account)).unwrap_or(0);
+        stored_count.saturating_add_signed(self.order_count_change)
+    }
+
     /// Whether the account of the current transaction can have one more open order.
     pub(crate) fn can_add_order(&self) -> bool {
-        let stored_count: u32 = self.get_entry(&build_order_count_key(self.account)).unwrap_or(0);
-        let order_count = stored_count.saturating_add_signed(self.order_count_change);
-        order_count < self.limits.max_account_orders && !self.is_state_full()
+        self.count_account_orders() < self.limits.max_account_orders && !self.is_state_full()
     }
 
     /// The changes of the current account are summed until its transaction ends, so a requote writes no count.
@@ -97,7 +101,12 @@ impl Ledger<'_, '_> {
         }
     }
 
-    pub(crate) fn write_order_count_change(&mut self, owner: Address, change: i32) {
+    pub(crate) fn flush_order_count(&mut self) {
+        let change = std::mem::take(&mut self.order_count_change);
+        self.write_order_count_change(self.account, change);
+    }
+
+    fn write_order_count_change(&mut self, owner: Address, change: i32) {
         if change == 0 || self.is_version_1 {
             return;
         }

@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
-use jonquil_types::{Address, Block, Height, RulesVersion};
+use jonquil_types::{Address, Block, Height, RulesVersion, Timestamp};
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
 use support::{Chain, get_address};
 
 const ACCOUNT_COUNT: u64 = 5;
+/// The microseconds by which each transaction advances the block time.
+const TIME_STEP: u64 = 200_000;
 
 /// The delegation and the `valid_from` of a transaction.
 type Origin = (Option<Delegation>, u64);
@@ -38,6 +40,9 @@ struct Model {
     order_origins: BTreeMap<(Address, OrderId), Origin>,
     /// Every item of every paid transaction of version 2, with its account.
     past_items: Vec<(Address, Origin, Operation)>,
+    time: Timestamp,
+    /// By account: the deadline, and whether the start of a block has applied it.
+    deadlines: BTreeMap<Address, (Timestamp, bool)>,
 }
 
 fn get_hold(order: &OpenOrder) -> (AssetId, i128) {
@@ -70,8 +75,12 @@ impl Model {
 
     fn execute_transaction(&mut self, signer: Address, fee: u64, payload: Payload) -> Receipt {
         use Operation::{GrantKey, RevokeKey, Transfer};
-        let is_forbidden = payload.delegation.is_some()
-            && matches!(payload.operation, Transfer { .. } | GrantKey { .. } | RevokeKey { .. });
+        let is_new =
+            |item: &Operation| matches!(item, Operation::ScheduleCancel { .. } | Operation::Reduce { .. });
+        let is_malformed = !self.is_version_2 && payload.operation.get_items().iter().any(is_new);
+        let is_forbidden = is_malformed
+            || payload.delegation.is_some()
+                && matches!(payload.operation, Transfer { .. } | GrantKey { .. } | RevokeKey { .. });
         let owner = payload.delegation.map_or(Some(signer), |Delegation { account, grant_id }| {
             self.list_keys(account).contains(&TradeKey { key: signer, grant_id }).then_some(account)
         });
@@ -87,6 +96,7 @@ impl Model {
                 self.execute_unpaid(payer, fee, &payload.operation)
             }
             _ if !can_pay => InsufficientFee.into(),
+            _ if is_malformed => MalformedPayload.into(),
             _ if is_forbidden => UnauthorizedKey.into(),
             _ => self.execute_atomically(payer, payload.operation.clone()),
         };
@@ -97,6 +107,9 @@ impl Model {
             self.past_items.extend(items.map(|item| (payer, self.origin, item.clone())));
         }
         let is_success = receipt.get_failure_reason().is_none();
+        let is_unpaid_new =
+            receipt == InsufficientFee.into() && payload.operation.get_items().iter().any(is_new);
+        let payer = if is_unpaid_new { signer } else { payer };
         let has_account =
             self.totals.contains_key(&(payer, 0)) || self.entries.iter().any(|entry| entry.1 == payer);
         let sender = (fee == 0 || has_account).then_some(payer);
@@ -144,6 +157,45 @@ impl Model {
             }
             _ => false,
         })
+    }
+
+    fn apply_deadlines(&mut self) {
+        for (account, (deadline, is_applied)) in &mut self.deadlines {
+            if *deadline <= self.time && !std::mem::replace(is_applied, true) {
+                self.orders.retain(|(owner, _)| owner != account);
+            }
+        }
+    }
+
+    fn is_expiring(&self, account: Address) -> bool {
+        self.deadlines
+            .get(&account)
+            .is_some_and(|&(deadline, is_applied)| deadline <= self.time && !is_applied)
+    }
+
+    fn schedule_cancel(
+        &mut self,
+        owner: Address,
+        deadline: Option<Timestamp>,
+    ) -> Result<Receipt, FailureReason> {
+        let mut items = self.past_items.iter().filter(|item| item.0 == owner && self.is_later(item.1));
+        if !items.any(|item| matches!(item.2, Operation::ScheduleCancel { .. })) {
+            if self.is_expiring(owner) && self.orders.iter().any(|order| order.0 == owner) {
+                return Err(DeadlinePassed);
+            }
+            self.deadlines.remove(&owner);
+            self.deadlines.extend(deadline.map(|deadline| (owner, (deadline, false))));
+        }
+        Ok(Receipt::EMPTY_SUCCESS)
+    }
+
+    fn reduce_order(&mut self, index: usize, quantity: u64) -> Result<Receipt, FailureReason> {
+        if quantity == 0 {
+            return Err(ZeroAmount);
+        }
+        let order = &mut self.orders[index].1;
+        order.quantity = order.quantity.min(quantity);
+        Ok(Receipt::Success { fills: vec![], self_trade_order_ids: vec![], resting_quantity: order.quantity })
     }
 
     fn add_fill_entries(&mut self) {
@@ -281,6 +333,10 @@ impl Model {
             Operation::Batch { mode, items } => Ok(self.execute_batch(signer, mode, items)),
             Operation::GrantKey { key } => self.change_grant(signer, key, true),
             Operation::RevokeKey { key } => self.change_grant(signer, key, false),
+            Operation::ScheduleCancel { deadline } => self.schedule_cancel(signer, deadline),
+            Operation::Reduce { market, order_id, quantity } => {
+                self.reduce_order(self.find_order(signer, market, order_id)?, quantity)
+            }
         }
     }
 
@@ -307,10 +363,14 @@ impl Model {
         market: MarketId,
         id: u64,
     ) -> Result<OpenOrder, FailureReason> {
+        Ok(self.orders.remove(self.find_order(signer, market, id)?).1)
+    }
+
+    fn find_order(&self, signer: Address, market: MarketId, id: u64) -> Result<usize, FailureReason> {
         let mut orders = self.orders.iter();
-        let index =
-            orders.position(|(owner, order)| (*owner, order.market, order.order_id) == (signer, market, id));
-        Ok(self.orders.remove(index.ok_or(OrderNotFound)?).1)
+        orders
+            .position(|(owner, order)| (*owner, order.market, order.order_id) == (signer, market, id))
+            .ok_or(OrderNotFound)
     }
 
     fn find_best_match(&self, taker: &OpenOrder) -> Option<usize> {
@@ -323,7 +383,12 @@ impl Model {
     }
 
     fn check_order(&self, signer: Address, order: &OpenOrder) -> Result<(), FailureReason> {
-        if order.price == 0 || order.quantity == 0 {
+        let is_signed_before = |deadline: Timestamp| self.origin.1 + 5_000_000 < deadline.0;
+        let deadline =
+            self.deadlines.get(&signer).map(|entry| entry.0).filter(|deadline| *deadline <= self.time);
+        if self.is_expiring(signer) || deadline.is_some_and(is_signed_before) {
+            Err(DeadlinePassed)
+        } else if order.price == 0 || order.quantity == 0 {
             Err(ZeroAmount)
         } else if u128::from(order.price) * u128::from(order.quantity) > u64::MAX.into() {
             Err(Overflow)
@@ -352,6 +417,10 @@ impl Model {
             let (maker, resting) = self.orders[index];
             if maker == signer {
                 self_trade_order_ids.push(self.orders.remove(index).1.order_id);
+                continue;
+            }
+            if self.is_expiring(maker) {
+                self.orders.remove(index);
                 continue;
             }
             let (price, quantity) = (resting.price, resting.quantity.min(order.quantity));
@@ -481,6 +550,9 @@ fn generate_order_operation() -> impl Strategy<Value = Operation> {
         10 => (order.clone(), order_id, any::<bool>()).prop_map(|((market, order_id, price, quantity), new_order_id, post_only)| {
             Operation::Replace { market, order_id, new_order_id, price, quantity, post_only }
         }),
+        4 => order.clone().prop_map(|(market, order_id, _, quantity)| Operation::Reduce { market, order_id, quantity }),
+        1 => prop::option::weighted(0.8, 0..400u64)
+            .prop_map(|step| Operation::ScheduleCancel { deadline: step.map(|step| Timestamp(step * TIME_STEP)) }),
         3 => order.prop_map(|(market, order_id, ..)| Operation::Cancel { market, order_id }),
     ]
 }
@@ -528,13 +600,13 @@ fn receipts_and_state_match_the_reference_model() {
         prop::sample::select(vec![20, 500, 5000, u64::MAX]),
         3 * ACCOUNT_COUNT as usize,
     );
-    // A transaction's `valid_from` is its position in the chain plus this offset, so that it overtakes some others.
+    // A transaction's `valid_from` is its position in the chain plus this offset less 60, so that it overtakes some others.
     let transaction = (0..=ACCOUNT_COUNT, 0..100u64, generate_payload());
     let blocks = prop::collection::vec(prop::collection::vec(transaction, 0..50), 1..12);
     let rules =
         (prop::sample::select(vec![0, 0, 0, 2, 4, u64::MAX]), prop::sample::select(vec![3, 100, 100]));
     let config =
-        Config { cases: 600, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
+        Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
     let result =
         TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |(fee, amounts, blocks, rules)| {
@@ -552,14 +624,16 @@ fn receipts_and_state_match_the_reference_model() {
             let asset_totals = compute_asset_totals(&chain.state).unwrap();
             let mut positions = 0..;
             for mut operations in blocks {
-                operations
-                    .iter_mut()
-                    .zip(&mut positions)
-                    .for_each(|(operation, position)| operation.1 += position);
+                operations.iter_mut().zip(&mut positions).for_each(|(operation, position)| {
+                    operation.1 = (operation.1 + position).saturating_sub(60) * TIME_STEP
+                });
+                chain.time = Timestamp(positions.start * TIME_STEP);
+                model.time = chain.time;
                 model.is_version_2 = model.height.0 >= upgrade_height;
                 chain.rules_version = if model.is_version_2 { RulesVersion::V2 } else { RulesVersion::V1 };
                 (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
                 let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
+                model.apply_deadlines();
                 for (receipt, (account, valid_from, payload)) in
                     chain.commit_block(&block).iter().zip(operations)
                 {
@@ -581,5 +655,5 @@ fn receipts_and_state_match_the_reference_model() {
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
     // rollback; the four other kinds of receipt; a trade key; and the two voided operations.
-    assert_eq!(covered_cases.borrow().len(), 13 + 4 + 2 + 4 + 1 + 2, "{covered_cases:?}");
+    assert_eq!(covered_cases.borrow().len(), 15 + 4 + 2 + 4 + 1 + 2, "{covered_cases:?}");
 }

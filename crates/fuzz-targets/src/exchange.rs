@@ -44,7 +44,7 @@ pub fn run_payloads(mut input: &[u8]) -> bool {
     let (mut state, mut parent_id, mut has_success) = (GENESIS_STATE.clone(), BlockId::default(), false);
     for transactions in transactions.chunks(BLOCK_TRANSACTION_COUNT) {
         let height = state.get_height() + 1;
-        let position = BlockPosition { height, parent_id, ..Default::default() };
+        let position = BlockPosition { height, parent_id, time: Timestamp(height.0), ..Default::default() };
         let block = Block::new(position, Default::default(), transactions.to_vec());
         let (overlay, output) = execute_block::<Exchange>(&state, &block).unwrap();
         let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(overlay.get_decision())) };
@@ -77,6 +77,8 @@ pub fn build_payload_seeds() -> Vec<Vec<u8>> {
         (1, Operation::GrantKey { key: ADDRESSES[7] }.into()),
         (7, build_batch(BatchMode::AllOrNothing)),
         (7, build_batch(BatchMode::PerItem)),
+        (2, Operation::Reduce { market: 0, order_id: 2, quantity: 1 }.into()),
+        (3, Operation::ScheduleCancel { deadline: Some(Timestamp(2)) }.into()),
         (1, Operation::RevokeKey { key: ADDRESSES[7] }.into()),
     ];
     let suffix = delegated_records.map(|(account, payload)| encode_record(account, payload)).concat();

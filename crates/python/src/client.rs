@@ -175,6 +175,12 @@ impl NativeClient {
         self.start_call(py, async move |client| client.get_trade_keys(address).await)
     }
 
+    /// Return the verified deadline of the account's last `ScheduleCancel`.
+    fn get_cancel_deadline(&self, py: Python<'_>, address: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let address = convert_argument("address", address)?;
+        self.start_call(py, async move |client| client.get_cancel_deadline(address).await)
+    }
+
     /// Return the verified block at `height`, or else the latest block.
     #[pyo3(signature = (height=None, *, include_transaction_ids=false))]
     fn get_block(

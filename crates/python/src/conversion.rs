@@ -133,6 +133,12 @@ impl ToPython for () {
     }
 }
 
+impl FromPython for Timestamp {
+    fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
+        u64::from_python(object).map(Self)
+    }
+}
+
 impl FromPython for bool {
     fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
         object.extract()

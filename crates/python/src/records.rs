@@ -5,8 +5,8 @@ use jonquil_client::{
     Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
-    Account, AssetBalance, Delegation, Fill, LevelChange, OpenOrder, OpenOrders, Operation, OrderBook,
-    PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
+    Account, AssetBalance, CancelDeadline, Delegation, Fill, LevelChange, OpenOrder, OpenOrders, Operation,
+    OrderBook, PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -25,14 +25,23 @@ macro_rules! get_class {
     }};
 }
 
+macro_rules! get_field_name {
+    ($field:ident) => {
+        stringify!($field)
+    };
+    ($field:ident $alias:ident) => {
+        stringify!($alias)
+    };
+}
+
 /// Builds the dataclass `$class`. A field without `: $value` takes the variable of the same name.
 macro_rules! build_record {
     (@value $field:ident) => { $field };
     (@value $field:ident $value:expr) => { $value };
     ($py:ident, $variant:ident as $class:ident $fields:tt) => { build_record!($py, $class $fields) };
-    ($py:ident, $class:ident { $($field:ident $(: $value:expr)?),* $(,)? }) => {{
+    ($py:ident, $class:ident { $($field:ident $(as $alias:ident)? $(: $value:expr)?),* $(,)? }) => {{
         static RECORD_CLASS: PyOnceLock<RecordClass> = PyOnceLock::new();
-        let load_class = || RecordClass::new(get_class!($py, $class), &[$(stringify!($field)),*]);
+        let load_class = || RecordClass::new(get_class!($py, $class), &[$(get_field_name!($field $($alias)?)),*]);
         let values = [$(build_record!(@value $field $($value)?).to_python($py)?),*];
         RECORD_CLASS.get_or_try_init($py, load_class)?.build_instance($py, &values)
     }};
@@ -57,13 +66,13 @@ macro_rules! convert_structs {
     };
 }
 
-/// Implements `ToPython` for an enum that has a dataclass for each variant.
+/// Implements `ToPython` for an enum that has a dataclass for each variant. `field: name` renames a field.
 macro_rules! convert_variants {
-    ($name:ident: $($variant:ident $(as $class:ident)? { $($field:ident),* })*) => {
+    ($name:ident: $($variant:ident $(as $class:ident)? { $($field:ident $(: $alias:ident)?),* })*) => {
         impl ToPython for $name {
             fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
                 match self {
-                    $(Self::$variant { $($field),* } => build_record!(py, $variant $(as $class)? { $($field),* }),)*
+                    $(Self::$variant { $($field),* } => build_record!(py, $variant $(as $class)? { $($field $(as $alias)?),* }),)*
                 }
             }
         }
@@ -71,15 +80,18 @@ macro_rules! convert_variants {
 }
 
 macro_rules! convert_operations {
-    ($($variant:ident { $($field:ident),* })*) => {
-        convert_variants!(Operation: $($variant { $($field),* })*);
+    ($($variant:ident { $($field:ident $(: $alias:ident)?),* })*) => {
+        convert_variants!(Operation: $($variant { $($field $(: $alias)?),* })*);
 
         impl FromPython for Operation {
             fn from_python(object: &Bound<'_, PyAny>) -> PyResult<Self> {
                 let py = object.py();
                 $(if object.is_instance(get_class!(py, $variant))? {
                     return Ok(Self::$variant {$(
-                        $field: convert_argument(stringify!($field), &object.getattr(intern!(py, stringify!($field)))?)?,
+                        $field: {
+                            const NAME: &str = get_field_name!($field $($alias)?);
+                            convert_argument(NAME, &object.getattr(intern!(py, NAME))?)?
+                        },
                     )*});
                 })*
                 Err(PyTypeError::new_err(format!("expected an operation, found {}", object.get_type())))
@@ -97,6 +109,8 @@ convert_operations! {
     Batch { mode, items }
     GrantKey { key }
     RevokeKey { key }
+    ScheduleCancel { deadline: deadline_us }
+    Reduce { market, order_id, quantity }
 }
 
 /// The items of a batch. A nested batch is refused before its conversion, which bounds the recursion.
@@ -174,6 +188,12 @@ convert_records! {
         time_us: header.header.time,
         address: value.address,
         keys: value.keys,
+    }
+    Verified<CancelDeadline>: Verified { header, value } => CancelDeadline {
+        height: header.header.height,
+        time_us: header.header.time,
+        address: value.address,
+        deadline_us: value.deadline,
     }
     VerifiedBlock: VerifiedBlock { header, transaction_ids, .. } => Block {
         height: header.header.height,

@@ -173,6 +173,9 @@ fn build_table() -> RouteTable {
     table.add_method(GET_ORDER_BOOK, async |service, query, _| service.state.get_order_book(query).await);
     table.add_method(GET_OPEN_ORDERS, async |service, query, _| service.state.get_open_orders(query).await);
     table.add_method(GET_TRADE_KEYS, async |service, query, _| service.state.get_trade_keys(query).await);
+    table.add_method(GET_CANCEL_DEADLINE, async |service, query, _| {
+        service.state.get_cancel_deadline(query).await
+    });
     table.add_method(GET_PARAMETERS, async |service, query, _| service.state.get_parameters(query).await);
     table.add_method(GET_BLOCK, history::get_block);
     table.add_method(GET_BLOCK_TIMELINES, async |service, parameters, _| {

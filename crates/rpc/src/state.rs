@@ -8,9 +8,9 @@ use jonquil_api::{
     GetParametersParameters, RpcError, StateResult,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, AllOpenOrdersQuery, ListHeads, ListHeadsQuery, MarketId, OpenOrders,
-    OpenOrdersQuery, OrderBook, OrderBookQuery, Parameters, ParametersQuery, Query, TradeKeys,
-    TradeKeysQuery,
+    Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, ListHeads,
+    ListHeadsQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Parameters,
+    ParametersQuery, Query, TradeKeys, TradeKeysQuery,
 };
 use jonquil_types::{Address, Height};
 
@@ -106,6 +106,14 @@ impl StateReader {
     ) -> Result<StateResult<TradeKeys>, RpcError> {
         let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
         self.answer_query(TradeKeysQuery { address }, min_height, &known_heights, proof_only).await
+    }
+
+    pub async fn get_cancel_deadline(
+        &self,
+        parameters: GetAccountParameters,
+    ) -> Result<StateResult<CancelDeadline>, RpcError> {
+        let GetAccountParameters { address, proof_only, min_height, known_heights } = parameters;
+        self.answer_query(CancelDeadlineQuery { address }, min_height, &known_heights, proof_only).await
     }
 
     pub async fn get_parameters(

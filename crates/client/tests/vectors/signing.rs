@@ -45,6 +45,15 @@ fn list_payloads() -> Vec<(&'static str, Value)> {
     let others = [
         ("transfer with a memo", json!({"operation": transfer, "memo": hex::encode("façture 17\0")})),
         ("batch of a trade key", json!({"delegation": delegation, "operation": batch, "memo": ""})),
+        (
+            "schedule cancel",
+            json!({"operation": {"op": "schedule_cancel", "deadline": START_TIME}, "memo": ""}),
+        ),
+        ("clear the deadline", json!({"operation": {"op": "schedule_cancel", "deadline": null}, "memo": ""})),
+        (
+            "reduce",
+            json!({"operation": {"op": "reduce", "market": 1, "orderId": "8", "quantity": "2"}, "memo": ""}),
+        ),
     ];
     payloads.into_iter().chain(others).collect()
 }

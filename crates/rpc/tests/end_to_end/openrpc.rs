@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use jonquil_api::{Encoded, ErrorKind};
 use jonquil_exchange::{BatchMode, Operation, Side};
-use jonquil_types::{BlockTimeline, Height, SignedChange, Transaction};
+use jonquil_types::{BlockTimeline, Height, SignedChange, Timestamp, Transaction};
 use serde_json::{Map, Value, json};
 
 use crate::mock_chain::*;
@@ -52,6 +52,9 @@ fn list_operations() -> Vec<Operation> {
         build_batch(BatchMode::AllOrNothing),
         Operation::CancelAll { market: None, from_order_id: 0 },
         build_order(4, Side::Buy, 80),
+        Operation::Reduce { market: 0, order_id: 4, quantity: 1 },
+        Operation::ScheduleCancel { deadline: None },
+        Operation::ScheduleCancel { deadline: Some(Timestamp(1 << 52)) },
         Operation::RevokeKey { key },
         Operation::GrantKey { key },
         build_transfer(1),
