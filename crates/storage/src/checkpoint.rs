@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{CertifiedHeader, Height};
 use parking_lot::RwLock;
 
@@ -57,6 +58,12 @@ impl CheckpointMetadata {
 
     pub fn get_height(&self) -> Height {
         self.certified.as_ref().map_or(Height(0), |certified| certified.header.height)
+    }
+
+    /// Returns the first height that a start from this checkpoint needs: also a window of blocks for the election.
+    /// Version 0.1.0 stored a `history_start` above that after a long halt.
+    pub fn get_required_height(&self) -> Height {
+        self.history_start.min(self.get_height() - MAX_HEIGHT_WINDOW + 1)
     }
 }
 
@@ -149,7 +156,7 @@ impl CheckpointStore {
         let mut heights = Vec::new();
         for height in self.list_heights() {
             let checkpoint = crate::discard_damage(self.open_checkpoint(height))?;
-            heights.extend(checkpoint.map(|checkpoint| checkpoint.get_metadata().history_start));
+            heights.extend(checkpoint.map(|checkpoint| checkpoint.get_metadata().get_required_height()));
         }
         Ok(heights.into_iter().min())
     }

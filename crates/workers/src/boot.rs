@@ -285,7 +285,9 @@ fn load_checkpoint<A: Application>(
     let Some(certified) = &metadata.certified else { return Ok(None) };
     let verdict = history.verify_header(certified);
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
-    let mut cursor = ChainCursor::new::<A>(parameters, metadata.history_start, None);
+    // Version 0.1.0 may have deleted the required blocks below `history_start`.
+    let stored_height = blocks.get_earliest_height().unwrap_or_default().min(metadata.history_start);
+    let mut cursor = ChainCursor::new::<A>(parameters, metadata.get_required_height().max(stored_height), None);
     let (state, history_result) = run_concurrently(
         || load_state(checkpoint, certified.result.state_root),
         || cursor.read_history(blocks, &certified.header),

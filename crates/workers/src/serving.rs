@@ -101,7 +101,7 @@ impl ServingWorker {
         }
         let checkpoint = self.open_checkpoint(height)?;
         let (metadata, chunk_count) = (checkpoint.get_metadata().clone(), checkpoint.get_chunk_count());
-        let first_commit = log_error(self.blocks.read_commit(metadata.history_start))??;
+        let first_commit = log_error(self.blocks.read_commit(metadata.get_required_height()))??;
         Some(SnapshotManifest {
             checkpoint: metadata.certified?,
             chunk_count: chunk_count.try_into().ok()?,

@@ -2,8 +2,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
-use jonquil_storage::SimulatedDisk;
+use jonquil_engine::{Event, ExecutionJob, Message, SnapshotManifest, SyncResponse, Verifier};
+use jonquil_storage::{Checkpoint, CheckpointMetadata, CheckpointWriter, SimulatedDisk};
 use jonquil_types::*;
 use jonquil_workers::{ExecutionOutcome, WorkerError};
 
@@ -70,6 +70,25 @@ fn history_spans_one_validity_window_and_one_window_of_heights() {
         assert_eq!(manifest.history_header.height, Height(expected_start));
         assert_eq!(manifest.history_certificate, chain.get_block(expected_start).certificate);
     }
+}
+
+/// Version 0.1.0 started the history at the newest block that is a validity window older, here the parent.
+#[test]
+fn short_history_of_an_old_checkpoint_is_extended_to_a_window_of_heights() {
+    let chain = Chain::with_spacing(20, 3, limits::MAX_VALIDITY_WINDOW);
+    let disk = chain.build_disk(20);
+    let path = format_checkpoint_path(20);
+    let checkpoint = Checkpoint::open_file(&*disk.to_shared(), &path).unwrap();
+    let mut writer = CheckpointWriter::create_file(disk.to_shared(), &path).unwrap();
+    writer.append_chunk(&checkpoint.read_chunk(0).unwrap().unwrap()).unwrap();
+    let metadata = CheckpointMetadata { history_start: Height(19), ..checkpoint.get_metadata().clone() };
+    writer.finish_file(&metadata).unwrap();
+
+    let manifest = chain.boot_node(&disk).request_manifest().unwrap();
+    assert_eq!((manifest.history_header.height, manifest.checkpoint.header.height), (Height(9), Height(20)));
+    let message = Message::SyncResponse(SyncResponse::Manifest(Some(manifest)));
+    let events = Verifier::new(chain.genesis.to_committee()).verify_messages(vec![(ValidatorIndex(0), message)]);
+    assert!(matches!(events[..], [Event::Message { .. }]), "{events:?}");
 }
 
 #[test]
