@@ -91,7 +91,12 @@ ones, a commit above 128 MiB ended the backfill, and damage needed an operator.
 
 The fixed limit follows from the first rules version. A 16 MiB body buys at most one free step per 8.8 bytes, so under 2 million
 steps with the block's own. A step yields at most 240 bytes: a fill, a trade, a level change and a trader. With the body that is
-about 490 MiB, and the limit is 640.
+about 490 MiB, and the limit was 640.
+
+Where no honest peer had a height, any Byzantine peer could make the node buffer all of that, in every pass. Spooling to the disk
+would only move the cost, and no certified hash covers the size of the receipts. The header does certify the size of the body, and
+through the metadata the rules version. A page above 32 MiB now needs both, and is limited by the same derivation: 32 MiB for the
+block's own steps, plus the body, times 32 under version 1. That is at most 48 MiB for a block of version 2.
 
 ### Rate
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_gossip::GossipMessage;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
-    Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header, Height, Round,
+    BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header, Height, Round,
     SignedChange, SignedProposal, SignedVote,
 };
 
@@ -104,7 +104,7 @@ pub enum SyncResponse {
     },
 }
 
-/// Unverified until the backfill worker has the whole page.
+/// `bytes` is unverified until the backfill worker has the whole page.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct PagePart {
     pub height: Height,
@@ -114,6 +114,16 @@ pub struct PagePart {
     /// The commits in the whole page. It only selects the page to prefetch.
     pub block_count: u32,
     pub bytes: Vec<u8>,
+    /// Required in the first part of a page above `MAX_UNPROVEN_PAGE_BYTES`, which holds one commit.
+    pub size_proof: Option<Box<PageSizeProof>>,
+}
+
+/// Certifies the body size and the rules version of a block, which bound the size of its receipts.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PageSizeProof {
+    pub header: Header,
+    pub metadata: BlockMetadata,
+    pub certificate: Certificate,
 }
 
 /// Describes a checkpoint, and the blocks that a node needs with it to rebuild the replay set.

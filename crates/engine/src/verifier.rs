@@ -14,7 +14,7 @@ use jonquil_types::{
 };
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Event, Message, SnapshotManifest, SyncResponse};
+use crate::{Event, Message, PagePart, SnapshotManifest, SyncResponse};
 
 /// Statements per validator in one cache generation. A block's certificate repeats votes of one window
 /// earlier, and a height has two votes, so a generation must span more than that.
@@ -293,6 +293,11 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             check_commit(&manifest.checkpoint.header, &manifest.checkpoint.certificate, history)?;
             check_commit(&manifest.history_header, &manifest.history_certificate, history)?;
             certificates.extend([&manifest.checkpoint.certificate, &manifest.history_certificate]);
+        }
+        Message::SyncResponse(SyncResponse::Page(PagePart { size_proof: Some(proof), .. })) => {
+            (proof.metadata.compute_hash() == proof.header.metadata_hash).then_some(())?;
+            check_commit(&proof.header, &proof.certificate, history)?;
+            certificates.push(&proof.certificate);
         }
         Message::Propagation(message) => {
             statements.extend(message.get_proposal().copied().map(Signed::Proposal));

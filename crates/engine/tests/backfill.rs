@@ -37,6 +37,7 @@ struct Harness {
     backfill: Backfill,
     peers: [Peer; 3],
     page_bytes: usize,
+    size_proof: Option<Box<PageSizeProof>>,
     missing_heights: BTreeSet<Height>,
     target_height: Height,
     is_caught_up: bool,
@@ -45,12 +46,23 @@ struct Harness {
     requests: Vec<(Peer, u32)>,
 }
 
+fn build_size_proof(height: u64, rules_version: RulesVersion, body_bytes: u32) -> Option<Box<PageSizeProof>> {
+    let committee = testing::build_genesis(0, 1, Duration::ZERO, Hash::default()).to_committee();
+    let certified = testing::certify_empty_block(0, &committee, Height(height), None);
+    Some(Box::new(PageSizeProof {
+        header: Header { body_bytes, ..certified.block.get_header().clone() },
+        metadata: BlockMetadata { rules_version, ..BlockMetadata::default() },
+        certificate: certified.certificate,
+    }))
+}
+
 impl Harness {
     fn new(peers: [Peer; 3], page_bytes: usize, missing_height: u64) -> Self {
         Self {
             backfill: Backfill::new(&SyncConfig::default()),
             peers,
             page_bytes,
+            size_proof: build_size_proof(1, RulesVersion::V1, limits::MAX_BLOCK_BYTES as u32),
             missing_heights: (1..=missing_height).map(Height).collect(),
             target_height: Height(0),
             is_caught_up: true,
@@ -80,6 +92,7 @@ impl Harness {
             page_bytes: page_bytes as u32,
             block_count: 1,
             bytes,
+            size_proof: self.size_proof.clone().filter(|_| offset == 0),
         }))
     }
 
@@ -210,7 +223,7 @@ fn large_pages_arrive_in_parts_at_the_configured_rate() {
 #[test]
 fn huge_commit_arrives_and_a_faulty_peer_supplies_no_second_part() {
     for page_bytes in [20 << 20, 134 << 20] {
-        for faulty in [Peer::Oversized(600 << 20), Peer::Slow] {
+        for faulty in [Peer::Oversized(500 << 20), Peer::Oversized(600 << 20), Peer::Slow] {
             for peers in list_arrangements(faulty) {
                 let mut harness = Harness::new(peers, page_bytes, 1);
                 harness.run_for(25);
@@ -219,6 +232,38 @@ fn huge_commit_arrives_and_a_faulty_peer_supplies_no_second_part() {
             }
         }
     }
+}
+
+#[test]
+fn only_holder_cannot_send_more_than_the_certified_block_can_yield() {
+    let (old_rules, new_rules) = (RulesVersion::V1, RulesVersion::V2);
+    for (size_proof, max_mib) in [
+        (None, 32),
+        (build_size_proof(2, old_rules, 16 << 20), 32),
+        (build_size_proof(1, new_rules, 16 << 20), 48),
+        (build_size_proof(1, old_rules, 1 << 20), 64),
+    ] {
+        for page_mib in [max_mib, max_mib + 1, 640] {
+            let mut harness = Harness::new([EMPTY_PEER, Peer::Oversized(page_mib << 20), EMPTY_PEER], 1000, 1);
+            harness.size_proof = size_proof.clone();
+            harness.run_for(1);
+            let has_second_part = harness.requests.iter().any(|(_, offset)| *offset > 0);
+            assert_eq!(has_second_part, page_mib == max_mib, "{page_mib} MiB with {size_proof:?}");
+        }
+    }
+}
+
+#[test]
+fn size_proof_with_a_false_body_size_or_rules_version_is_invalid() {
+    let verifier = Verifier::new(testing::build_genesis(0, 1, Duration::ZERO, Hash::default()).to_committee());
+    let verdicts = [(RulesVersion::LATEST, 0), (RulesVersion::LATEST, 1), (RulesVersion::V1, 0)].map(
+        |(rules_version, body_bytes)| {
+            let part = PagePart { size_proof: build_size_proof(1, rules_version, body_bytes), ..Default::default() };
+            let message = Message::SyncResponse(SyncResponse::Page(part));
+            matches!(verifier.verify_messages(vec![(ValidatorIndex(0), message)])[..], [Event::Message { .. }])
+        },
+    );
+    assert_eq!(verdicts, [true, false, false]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use jonquil_engine::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, PAGE_PART_BYTES, PagePart, SyncResponse};
+use jonquil_engine::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PagePart, PageSizeProof, SyncResponse};
 use jonquil_storage::{BlockReader, CommitExtents, StorageError, StorageResult};
 use jonquil_types::Height;
 
@@ -47,14 +47,24 @@ impl PageServer {
             self.open_pages.truncate(MAX_OPEN_PAGES - 1);
             self.open_pages.push_front((height, extents));
         }
-        Ok(SyncResponse::Page(PagePart { height, offset, page_bytes: page_bytes as u32, block_count, bytes }))
+        let needs_proof = offset == 0 && page_bytes > MAX_UNPROVEN_PAGE_BYTES;
+        let size_proof = if needs_proof { self.read_size_proof(height)? } else { None };
+        let page_bytes = page_bytes as u32;
+        Ok(SyncResponse::Page(PagePart { height, offset, page_bytes, block_count, bytes, size_proof }))
     }
 
-    /// The page ends before a commit that is missing, damaged or without receipts.
+    fn read_size_proof(&mut self, height: Height) -> StorageResult<Option<Box<PageSizeProof>>> {
+        let Some((metadata, commit)) = self.blocks.read_metadata(height)? else { return Ok(None) };
+        self.verified_bytes += commit.header.body_bytes as usize;
+        Ok(Some(Box::new(PageSizeProof { header: commit.header, metadata, certificate: commit.certificate })))
+    }
+
+    /// The page ends before a commit that is missing, damaged or without receipts, or that needs a page of its own.
     fn locate_page(&mut self, height: Height) -> StorageResult<CommitExtents> {
         let mut page = CommitExtents::default();
         while !is_full_page(page.get_commit_count(), page.get_size())
             && let Some(commit) = self.locate_commit(height - page.get_commit_count())?
+            && (page.get_size() == 0 || page.get_size() + commit.get_size() <= MAX_UNPROVEN_PAGE_BYTES)
         {
             page.append_commits(commit);
         }

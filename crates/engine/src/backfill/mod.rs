@@ -11,11 +11,11 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_types::metrics::BackfillMetrics;
-use jonquil_types::{Backoff, Counters, Epoch, Height, MonotonicTime, TokenBucket, ValidatorIndex};
+use jonquil_types::{Backoff, Counters, Epoch, Height, MonotonicTime, RulesVersion, TokenBucket, ValidatorIndex};
 
 use self::sources::Sources;
 use crate::{
-    Action, BackfillJob, BackfillReport, Message, PagePart, PageVerdict, SyncConfig, SyncRequest,
+    Action, BackfillJob, BackfillReport, Message, PagePart, PageSizeProof, PageVerdict, SyncConfig, SyncRequest,
     SyncResponse,
 };
 
@@ -24,9 +24,11 @@ pub const FULL_PAGE_BYTES: usize = 4 << 20;
 pub const FULL_PAGE_BLOCKS: u64 = 256;
 /// One message holds this much of a page, because a block with its receipts can exceed the message limit.
 pub const PAGE_PART_BYTES: usize = 6 << 20;
-/// Above the largest commit of any rules version; `journal/backfill.md` derives it. A peer that announces
-/// more has failed.
-const MAX_PAGE_BYTES: usize = 640 << 20;
+/// A larger page needs a [`PageSizeProof`], and is accepted only once no other peer can offer a smaller one. It is
+/// above the receipts and events of any block from rules version 2 on.
+pub const MAX_UNPROVEN_PAGE_BYTES: usize = 32 << 20;
+/// Under rules version 1, the receipts and events also grow with the body; `journal/backfill.md` derives the factor.
+const V1_PAGE_BYTES_PER_BODY_BYTE: usize = 32;
 
 /// Keeps the requests for small pages below `SERVING_LIMIT`.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
@@ -128,6 +130,15 @@ impl From<BackfillAction> for Action {
             BackfillAction::RunJob(job) => Self::Backfill(job),
         }
     }
+}
+
+fn compute_max_page_bytes(part: &PagePart) -> usize {
+    let proof = part.size_proof.as_deref().filter(|proof| proof.header.height == part.height);
+    let compute_proven_bytes = |PageSizeProof { header, metadata, .. }: &PageSizeProof| {
+        let factor = if metadata.rules_version == RulesVersion::V1 { V1_PAGE_BYTES_PER_BODY_BYTE } else { 1 };
+        header.body_bytes as usize * factor
+    };
+    MAX_UNPROVEN_PAGE_BYTES + proof.map_or(0, compute_proven_bytes)
 }
 
 impl Page {
@@ -281,7 +292,8 @@ impl Backfill {
     fn insert_part(&mut self, part: PagePart) {
         let Some(page) = &mut self.page else { return };
         let (offset, page_bytes) = (part.offset as usize, part.page_bytes as usize);
-        if !(offset + 1..=MAX_PAGE_BYTES).contains(&page_bytes)
+        let max_bytes = page.byte_count.unwrap_or_else(|| compute_max_page_bytes(&part));
+        if !(offset + 1..=max_bytes).contains(&page_bytes)
             || part.bytes.len() != PAGE_PART_BYTES.min(page_bytes - offset)
             || *page.byte_count.get_or_insert(page_bytes) != page_bytes
             || self.sources.has_announced_other_size(page.source, page_bytes)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
 
-use super::{BackfillContext, REQUEST_TIMEOUT};
+use super::{BackfillContext, MAX_UNPROVEN_PAGE_BYTES, REQUEST_TIMEOUT};
 
 /// Assumed for a peer that has not been asked, so that it is tried only if the known peers are slow.
 const INITIAL_LATENCY: Duration = Duration::from_millis(100);
@@ -13,9 +13,6 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(100);
 const LATENCY_FACTOR: u32 = 2;
 /// The received parts of a page are discarded only for a peer that is also faster by this much.
 const SWITCH_MARGIN: Duration = Duration::from_secs(1);
-/// A larger page is accepted only once no other peer can offer a smaller one. A Byzantine peer therefore
-/// cannot make a node buffer more than this, or than the true page, while an honest peer has the height.
-const MAX_UNCONFIRMED_PAGE_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Sources(BTreeMap<ValidatorIndex, Source>);
@@ -25,7 +22,7 @@ struct Source {
     /// The smoothed time from a request to its response.
     latency: Option<Duration>,
     requested_at: MonotonicTime,
-    /// The size that it announced for the current page, if that is above `MAX_UNCONFIRMED_PAGE_BYTES`.
+    /// The size that it announced for the current page, if that is above `MAX_UNPROVEN_PAGE_BYTES`.
     announced_bytes: usize,
     claim: Claim,
 }
@@ -120,7 +117,7 @@ impl Sources {
 
     /// Returns whether a page of `page_bytes` may be received from `peer` before the other peers are asked.
     pub(super) fn record_announcement(&mut self, peer: ValidatorIndex, page_bytes: usize) -> bool {
-        page_bytes <= MAX_UNCONFIRMED_PAGE_BYTES
+        page_bytes <= MAX_UNPROVEN_PAGE_BYTES
             || page_bytes <= std::mem::replace(&mut self.get_source_mut(peer).announced_bytes, page_bytes)
     }
 

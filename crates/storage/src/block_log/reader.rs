@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use jonquil_types::{
-    BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, Timestamp,
+    BlockMetadata, Header, BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, Timestamp,
 };
 use parking_lot::RwLock;
 use rangemap::RangeSet;
@@ -116,6 +116,16 @@ impl BlockReader {
         self.read_newest_copy(height, |log, commit| {
             let block = read_record(log, commit.body_offset)?;
             Ok(Some(CertifiedBlock { block, certificate: commit.certificate }))
+        })
+    }
+
+    /// Like `read_block`, but decodes no transaction.
+    pub fn read_metadata(&self, height: Height) -> StorageResult<Option<(BlockMetadata, StoredCommit)>> {
+        self.read_newest_copy(height, |log, commit| {
+            let (_, _, metadata) = log.decode_payload(commit.body_offset, |mut payload| {
+                <(RecordKind, Header, BlockMetadata)>::deserialize(&mut payload)
+            })?;
+            Ok(Some((metadata, commit)))
         })
     }
 

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use jonquil_engine::{
-    BackfillJob, FULL_PAGE_BLOCKS, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse,
+    BackfillJob, FULL_PAGE_BLOCKS, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse,
 };
 use jonquil_storage::SimulatedDisk;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
@@ -19,6 +19,8 @@ fn request_page(peer: &mut Node, height: u64) -> Vec<Vec<u8>> {
             peer.workers.serving.handle_request(SyncRequest::Page { height: Height(height), offset });
         assert!(encode_value(&response).len() < MAX_MESSAGE_BYTES);
         let SyncResponse::Page(part) = response else { return parts };
+        let needs_proof = offset == 0 && part.page_bytes as usize > MAX_UNPROVEN_PAGE_BYTES;
+        assert_eq!(part.size_proof.map(|proof| proof.header.height.0), needs_proof.then_some(height));
         let is_last = offset as usize + part.bytes.len() == part.page_bytes as usize;
         parts.push(part.bytes);
         if is_last {
