@@ -27,6 +27,4 @@ pool, so it became a crate of its own.
 The change added 3,471 lines and removed 2,654 in 70 files. It was meant to keep the behaviour, and its speed was not measured by itself.
 Admission then moved into `Ingress`, where the fault simulator runs it ([transaction-path.md](transaction-path.md)).
 
-## Not done
-
-Followers still have their own sync loop, outside the simulator, and use neither `BlockPipeline` nor `Sync`.
+Followers reuse `BlockPipeline` and `Sync` ([followers.md](followers.md#sync)).

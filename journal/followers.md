@@ -47,11 +47,22 @@ because its catch-up grows with the chain.
 
 ## Sync
 
-The engine's sync is driven by the round machine and by `f + 1` equal answers of known validators, and a follower has
-neither. So the follower has its own short control loop, over the same requests, verifier, serving worker, restorer, block
-log and checkpoints. All chunks of a snapshot come from the sender of its manifest, because the chunk count is not
-certified and a false one would make honest chunks invalid. A restore of 134 chunks and 512 blocks took 10.8 s, nearly all
-of it the history at the feed's 48 MB/s.
+The first follower had its own asynchronous loop for blocks, snapshots and the backfill, which only tests on real processes reached. A restore
+of 134 chunks and 512 blocks took 10.8 s, nearly all of it the history at the feed's 48 MB/s.
+
+| Option, once the engine was split | Verdict |
+|---|---|
+| `Engine` with a key outside the set | Its peers are indexed by the validator set, and it would keep a replay set of 2.4 million nonces that a follower never reads |
+| `Sync` generic over a trait for its peers | Not built. Four rules differ, which is less than the trait |
+| **A second composition, `Follower`, of the same `Context`, `BlockPipeline` and `Sync`, with a role** | Chosen |
+
+The sessions still verify signatures and fetch change proofs, as a validator's network thread does. All else runs in a seeded test with the
+real workers, six kinds of faulty upstream and power losses. What the merge and that test found:
+
+- A pushed body with an unknown rules version stopped the follower, although nothing had certified it.
+- Dropping the hedged requests looked harmless, since a validator has none. But a follower asks only upstreams that have proven a height, so one
+  that sends certificates first and no blocks got a third of the requests, and kept it 1.5 s behind for ever. The hedge is back.
+- Chunks now come from every upstream. The chunk count is not certified, so an invalid chunk convicts only a sender that offered the manifest.
 
 ## Forwarding
 

@@ -4,16 +4,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Certificate, Committee, Genesis, Height, Now, Topology, ValidatorHistory, ValidatorIndex,
+    Certificate, ChangeProof, Committee, Genesis, Height, Now, Topology, ValidatorHistory, ValidatorIndex,
 };
 
 use crate::metrics::EngineMetrics;
 use crate::peer_table::needs_removed_peers;
 use crate::peers::Peers;
 use crate::quarantine::Quarantine;
-use crate::{Action, EngineConfig, HaltReason, Message, Misbehavior, PeerTable};
+use crate::{Action, BootState, EngineConfig, HaltReason, Message, Misbehavior, PeerTable};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Its peers are the validators, whether or not its own key is in the set.
+    Validator,
+    /// Its peers are its upstreams, of which only one need be honest.
+    Follower,
+    /// A follower that never restores a snapshot.
+    Archive,
+}
 
 pub(crate) struct Context {
+    pub(crate) role: Role,
     pub(crate) now: Now,
     pub(crate) config: EngineConfig,
     pub(crate) block_interval: Duration,
@@ -48,6 +59,7 @@ impl Context {
         now: Now,
     ) -> Self {
         Self {
+            role: Role::Validator,
             now,
             block_interval: genesis.block_interval,
             height_window: genesis.get_height_window(),
@@ -96,7 +108,15 @@ impl Context {
     }
 
     pub(crate) fn is_validator(&self) -> bool {
-        self.peer_table.is_validator(self.get_own_index())
+        self.role == Role::Validator && self.peer_table.is_validator(self.get_own_index())
+    }
+
+    /// Returns the number of peers that may be faulty.
+    pub(crate) fn get_fault_tolerance(&self) -> usize {
+        match self.role {
+            Role::Validator => self.get_committee().validators.get_fault_tolerance(),
+            Role::Follower | Role::Archive => self.peers.get_member_count() - 1,
+        }
     }
 
     /// Whether the signer indexes at `height` refer to the current set.
@@ -127,6 +147,17 @@ impl Context {
             self.highest_certificate = Some(certificate.clone());
         }
         is_new
+    }
+
+    pub(crate) fn record_stored_certificates(&mut self, boot: &BootState) {
+        let certificates = (boot.history.get_proofs().iter().map(|proof| &proof.certificate))
+            .chain(boot.recent_blocks.iter().map(|certified| &certified.certificate));
+        certificates.for_each(|certificate| _ = self.record_commit_certificate(certificate));
+    }
+
+    /// Forgets a higher certificate, which only the retired keys can have signed.
+    pub(crate) fn record_epoch_end(&mut self, proof: &ChangeProof) {
+        self.highest_certificate = Some(proof.certificate.clone());
     }
 
     pub(crate) fn push_action(&mut self, action: Action) {
@@ -162,11 +193,14 @@ impl Context {
         let own_key = self.peer_table.get_own_peer().public_key;
         let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
         table.quarantined_peers = self.peer_table.quarantined_peers.clone();
-        let connected_peers =
-            std::mem::replace(&mut self.peers, build_peers(&table, self.height_window)).list_all_connected();
-        for peer in connected_peers.into_iter().filter_map(|peer| table.convert_index(&self.peer_table, peer))
-        {
-            self.peers.set_connected(peer, true, self.now.monotonic);
+        if self.role == Role::Validator {
+            let connected_peers = std::mem::replace(&mut self.peers, build_peers(&table, self.height_window))
+                .list_all_connected();
+            for peer in
+                connected_peers.into_iter().filter_map(|peer| table.convert_index(&self.peer_table, peer))
+            {
+                self.peers.set_connected(peer, true, self.now.monotonic);
+            }
         }
         self.topology = Arc::new(Topology::new(&table.get_committee().validators));
         let old_table = std::mem::replace(&mut self.peer_table, Arc::new(table));

@@ -1,7 +1,8 @@
 //! One validator's protocol, free of I/O: consensus, gossip, propagation, speculation, sync and recovery.
 //!
 //! A driver passes [`Event`]s and the time to the [`Engine`], and performs the [`Action`]s that it
-//! returns. The node and the simulator are such drivers.
+//! returns. The node and the simulator are such drivers. A [`Follower`] composes the same pipeline and sync
+//! without voting.
 
 mod backfill;
 mod block_budget;
@@ -13,6 +14,7 @@ mod consensus;
 mod context;
 mod decaying_sum;
 mod engine;
+mod follower;
 mod future_messages;
 mod ingress;
 mod interface;
@@ -33,6 +35,7 @@ pub use backfill::{
 };
 pub use config::*;
 pub use engine::{Engine, compute_max_active_lag, compute_stall_timeout};
+pub use follower::{Follower, FollowerEvent};
 pub use ingress::GossipFilter;
 pub use interface::*;
 pub use message::*;

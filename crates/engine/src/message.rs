@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_gossip::GossipMessage;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
-    BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header, Height, Round,
-    SignedChange, SignedProposal, SignedVote,
+    BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header,
+    Height, Round, SignedChange, SignedProposal, SignedVote,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

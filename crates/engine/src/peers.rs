@@ -114,6 +114,19 @@ impl Peers {
         Self { own_index, validator_count, height_window, peers, reachable, reachable_count, order, cursor }
     }
 
+    pub(crate) fn get_own_index(&self) -> ValidatorIndex {
+        self.own_index
+    }
+
+    /// Returns the number of current validators, or of a follower's upstreams.
+    pub(crate) fn get_member_count(&self) -> usize {
+        self.validator_count
+    }
+
+    pub(crate) fn get_peer(&self, index: ValidatorIndex) -> &Peer {
+        &self.peers[index.to_usize()]
+    }
+
     pub(crate) fn get_peer_mut(&mut self, index: ValidatorIndex) -> &mut Peer {
         &mut self.peers[index.to_usize()]
     }

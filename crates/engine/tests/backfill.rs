@@ -244,7 +244,8 @@ fn only_holder_cannot_send_more_than_the_certified_block_can_yield() {
         (build_size_proof(1, old_rules, 1 << 20), 64),
     ] {
         for page_mib in [max_mib, max_mib + 1, 640] {
-            let mut harness = Harness::new([EMPTY_PEER, Peer::Oversized(page_mib << 20), EMPTY_PEER], 1000, 1);
+            let mut harness =
+                Harness::new([EMPTY_PEER, Peer::Oversized(page_mib << 20), EMPTY_PEER], 1000, 1);
             harness.size_proof = size_proof.clone();
             harness.run_for(1);
             let has_second_part = harness.requests.iter().any(|(_, offset)| *offset > 0);
@@ -255,12 +256,17 @@ fn only_holder_cannot_send_more_than_the_certified_block_can_yield() {
 
 #[test]
 fn size_proof_with_a_false_body_size_or_rules_version_is_invalid() {
-    let verifier = Verifier::new(testing::build_genesis(0, 1, Duration::ZERO, Hash::default()).to_committee());
+    let verifier =
+        Verifier::new(testing::build_genesis(0, 1, Duration::ZERO, Hash::default()).to_committee());
     let verdicts = [(RulesVersion::LATEST, 0), (RulesVersion::LATEST, 1), (RulesVersion::V1, 0)].map(
         |(rules_version, body_bytes)| {
-            let part = PagePart { size_proof: build_size_proof(1, rules_version, body_bytes), ..Default::default() };
+            let part =
+                PagePart { size_proof: build_size_proof(1, rules_version, body_bytes), ..Default::default() };
             let message = Message::SyncResponse(SyncResponse::Page(part));
-            matches!(verifier.verify_messages(vec![(ValidatorIndex(0), message)])[..], [Event::Message { .. }])
+            matches!(
+                verifier.verify_messages(vec![(ValidatorIndex(0), message)])[..],
+                [Event::Message { .. }]
+            )
         },
     );
     assert_eq!(verdicts, [true, false, false]);

@@ -63,7 +63,7 @@ impl Clock {
         MonotonicTime(0) + self.origin.elapsed()
     }
 
-    fn to_instant(&self, time: MonotonicTime) -> Instant {
+    pub(crate) fn to_instant(&self, time: MonotonicTime) -> Instant {
         self.origin + (time - MonotonicTime(0))
     }
 }

@@ -15,6 +15,7 @@ mod cpu_quota;
 mod engine_thread;
 mod feed;
 mod follower;
+mod follower_thread;
 mod heap;
 mod home;
 mod inbound;

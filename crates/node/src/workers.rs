@@ -20,8 +20,8 @@ use jonquil_types::{
     BlockId, BlockRecord, CachingVerifier, Certificate, Evidence, SigningState, Transaction, ValidatorIndex,
 };
 use jonquil_workers::{
-    BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker, FeeWorker,
-    ServingWorker, VoteLogWorker, Workers,
+    BackfillWorker, BlockLogWorker, CheckpointJob, CheckpointWorker, ExecutionOutcome, ExecutionWorker,
+    FeeWorker, ServingWorker, VoteLogWorker, Workers,
 };
 
 use crate::ResponseFilter;
@@ -110,6 +110,34 @@ pub(crate) fn spawn_storage(
     Ok((record_sender, job_sender))
 }
 
+pub(crate) fn spawn_execution(
+    threads: &mut ThreadSet,
+    mut stage: ExecutionStage,
+    handle_event: impl Fn(Event) + Send + 'static,
+) -> Result<Sender<ExecutionJob>> {
+    let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
+    threads.spawn_thread("execution", Normal, move || {
+        start_execution_helpers()?;
+        jobs.iter().try_for_each(|job| stage.perform_job(job, &handle_event))
+    })?;
+    Ok(queue)
+}
+
+pub(crate) fn spawn_backfill(
+    threads: &mut ThreadSet,
+    mut worker: BackfillWorker,
+    handle_event: impl Fn(Event) + Send + 'static,
+) -> Result<Sender<BackfillJob>> {
+    let (queue, jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
+    threads.spawn_thread("backfill", Idle, move || {
+        for job in jobs {
+            handle_event(Event::BackfillJobFinished(worker.handle_job(job)?));
+        }
+        Ok(())
+    })?;
+    Ok(queue)
+}
+
 pub(crate) fn spawn_workers(
     threads: &mut ThreadSet,
     workers: Workers<Exchange>,
@@ -134,21 +162,12 @@ pub(crate) fn spawn_workers(
     let (block_log, checkpoints) =
         spawn_storage(threads, workers.block_log, workers.checkpoint, move |event| inbox.push_event(event))?;
 
-    let ((execution, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
-    let mut stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
-    threads.spawn_thread("execution", Normal, move || {
-        start_execution_helpers()?;
-        jobs.iter().try_for_each(|job| stage.perform_job(job, |event| inbox.push_event(event)))
-    })?;
+    let inbox = shared_inbox.clone();
+    let stage = ExecutionStage { worker: workers.execution, checkpoints, feed, monitor, publisher };
+    let execution = spawn_execution(threads, stage, move |event| inbox.push_event(event))?;
 
-    let ((backfill, jobs), inbox) = (bounded(MAX_QUEUED_SMALL_JOBS), shared_inbox.clone());
-    let mut worker = workers.backfill;
-    threads.spawn_thread("backfill", Idle, move || {
-        for job in jobs {
-            inbox.push_event(Event::BackfillJobFinished(worker.handle_job(job)?));
-        }
-        Ok(())
-    })?;
+    let inbox = shared_inbox.clone();
+    let backfill = spawn_backfill(threads, workers.backfill, move |event| inbox.push_event(event))?;
 
     let ((fees, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
     threads.spawn_thread("fees", Normal, move || run_fee_checks(&workers.fees, &jobs, &inbox))?;
@@ -260,7 +279,7 @@ fn run_block_log(
 }
 
 /// Lets the calling thread share the roots and the writes of large blocks among the host's cores.
-pub(crate) fn start_execution_helpers() -> Result<()> {
+fn start_execution_helpers() -> Result<()> {
     Ok(jonquil_state::start_helper_threads((count_cores() - 1).min(MAX_EXECUTION_HELPERS))?)
 }
 

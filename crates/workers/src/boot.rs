@@ -287,7 +287,8 @@ fn load_checkpoint<A: Application>(
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
     // Version 0.1.0 may have deleted the required blocks below `history_start`.
     let stored_height = blocks.get_earliest_height().unwrap_or_default().min(metadata.history_start);
-    let mut cursor = ChainCursor::new::<A>(parameters, metadata.get_required_height().max(stored_height), None);
+    let mut cursor =
+        ChainCursor::new::<A>(parameters, metadata.get_required_height().max(stored_height), None);
     let (state, history_result) = run_concurrently(
         || load_state(checkpoint, certified.result.state_root),
         || cursor.read_history(blocks, &certified.header),

@@ -4,7 +4,10 @@
 
 use std::collections::VecDeque;
 
-use jonquil_engine::{FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PagePart, PageSizeProof, SyncResponse};
+use jonquil_engine::{
+    FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PagePart, PageSizeProof,
+    SyncResponse,
+};
 use jonquil_storage::{BlockReader, CommitExtents, StorageError, StorageResult};
 use jonquil_types::Height;
 

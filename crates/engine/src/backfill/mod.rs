@@ -11,12 +11,14 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_types::metrics::BackfillMetrics;
-use jonquil_types::{Backoff, Counters, Epoch, Height, MonotonicTime, RulesVersion, TokenBucket, ValidatorIndex};
+use jonquil_types::{
+    Backoff, Counters, Epoch, Height, MonotonicTime, RulesVersion, TokenBucket, ValidatorIndex,
+};
 
 use self::sources::Sources;
 use crate::{
-    Action, BackfillJob, BackfillReport, Message, PagePart, PageSizeProof, PageVerdict, SyncConfig, SyncRequest,
-    SyncResponse,
+    Action, BackfillJob, BackfillReport, Message, PagePart, PageSizeProof, PageVerdict, SyncConfig,
+    SyncRequest, SyncResponse,
 };
 
 /// A page ends with the commit that reaches either limit.

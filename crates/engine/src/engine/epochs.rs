@@ -11,7 +11,7 @@ use jonquil_types::{ChangeProof, Epoch, SignedChange, ValidatorHistory, Validato
 use super::Engine;
 use crate::consensus::Consensus;
 use crate::peers::RateLimit;
-use crate::{HaltReason, Message, SyncResponse};
+use crate::{Message, SyncResponse};
 
 const PROOF_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(200), burst: 2 };
 
@@ -61,19 +61,7 @@ impl Engine {
 
     /// Takes verified proofs, and returns whether a new epoch began. The next height is then idle.
     pub(super) fn add_change_proofs(&mut self, proofs: Vec<ChangeProof>) -> bool {
-        let Self { context, pipeline, .. } = self;
-        let (mut history, old_epoch) = (None, context.get_committee().epoch);
-        for proof in proofs.into_iter().skip_while(|proof| proof.change.epoch != old_epoch) {
-            let (history, height) =
-                (history.get_or_insert_with(|| context.get_history().clone()), proof.header.height);
-            if height < pipeline.get_next_height() || history.add_verified_proof(&proof).is_err() {
-                context.halt_node(HaltReason::ConflictingChain { height });
-                return false;
-            }
-            context.record_commit_certificate(&proof.certificate);
-            pipeline.store_change_proof(proof, context);
-            context.metrics.validator_changes += 1;
-        }
+        let history = self.pipeline.store_change_proofs(proofs, &mut self.context);
         history.map(|history| self.enter_epoch(history)).is_some()
     }
 

@@ -58,10 +58,8 @@ impl Engine {
     ) -> Self {
         let peer_table = boot.build_peer_table(key.get_public_key());
         let mut context = Context::new(config, genesis, peer_table, seed, now);
-        let BootState { history, signing_state, recent_blocks, undecided_blocks, mempool } = boot;
-        let certificates = (history.get_proofs().iter().map(|proof| &proof.certificate))
-            .chain(recent_blocks.iter().map(|certified| &certified.certificate));
-        certificates.for_each(|certificate| _ = context.record_commit_certificate(certificate));
+        context.record_stored_certificates(&boot);
+        let BootState { signing_state, recent_blocks, undecided_blocks, mempool, .. } = boot;
         // After a restart of all validators, only the stored votes can reveal a peer's rollback in its handshake.
         let locks = signing_state.iter().flat_map(|state| &state.locks).map(|lock| &lock.certificate);
         // The vote log may be from another epoch, in which the signers had other indexes.
@@ -251,13 +249,13 @@ impl Engine {
         if self.call_consensus(Consensus::advance_voting) {
             return true;
         }
-        let Self { context, ingress, pipeline, sync, .. } = self;
+        let Self { context, pipeline, sync, .. } = self;
         if let Some((from, message)) = self.due_messages.pop_front() {
             self.route_message(from, message);
         } else if let Some(commit) = pipeline.commit_next_block(context) {
             self.finish_height(commit);
         } else if let Some(certified) = sync.take_next_block(pipeline, context) {
-            pipeline.insert_decided_block(&certified, ingress.get_mempool_mut(), context);
+            pipeline.insert_decided_block(&certified, context);
             self.call_consensus(|it, parts| it.handle_certificate(certified.certificate, parts));
         } else if let Some(certified) = sync.take_history_block(pipeline, context) {
             self.call_consensus(Consensus::abandon_height);

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use jonquil_mempool::Mempool;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now};
 
@@ -28,14 +27,9 @@ impl BlockPipeline {
     }
 
     /// Takes a block from sync. It is executed without validation.
-    pub(crate) fn insert_decided_block(
-        &mut self,
-        certified: &CertifiedBlock,
-        mempool: &mut Mempool,
-        context: &mut Context,
-    ) {
+    pub(crate) fn insert_decided_block(&mut self, certified: &CertifiedBlock, context: &mut Context) {
         self.record_decision(BlockKey::from_block(&certified.block), &certified.certificate, context.now);
-        self.insert_block(certified.block.clone(), mempool, context);
+        self.insert_unvalidated_block(certified.block.clone(), context);
     }
 
     /// Returns when the first of the heights above the tip was decided.

@@ -4,6 +4,7 @@
 mod block_log;
 mod commit;
 mod reconstruction;
+mod unvalidated;
 mod validation;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,11 +15,12 @@ use jonquil_mempool::CheckedBlock;
 use jonquil_propagation::{BlockKey, Propagator};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Counters,
-    ExecutionOutput, Hash, Height, MonotonicTime, Now, Round, SignedVote, Vote,
+    ExecutionOutput, Hash, Height, MonotonicTime, Now, Round, SignedVote, ValidatorHistory, Vote,
 };
 
 use self::block_log::BlockLogProgress;
 pub(crate) use self::commit::Commit;
+use crate::HaltReason;
 use crate::block_budget::BlockBudget;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -76,6 +78,14 @@ pub(crate) struct BlockPipeline {
     block_log: BlockLogProgress,
     budget: BlockBudget,
     propagator: Propagator,
+}
+
+impl Candidate {
+    fn set_block(&mut self, block: Arc<Block>, now: Now) {
+        self.timeline.reconstructed_at.get_or_insert(now.wall);
+        self.completed_at.get_or_insert(now);
+        self.block.get_or_insert(block);
+    }
 }
 
 fn build_propagator(context: &Context) -> Propagator {
@@ -214,8 +224,24 @@ impl BlockPipeline {
         Some(*candidate.body_sequence.get_or_insert_with(|| self.block_log.write_record(record, context)))
     }
 
-    pub(crate) fn store_change_proof(&mut self, proof: ChangeProof, context: &mut Context) {
-        self.block_log.write_record(BlockRecord::ChangeProof(Arc::new(proof)), context);
+    /// Takes verified proofs. If any is new, returns the history with which the caller enters the latest epoch.
+    pub(crate) fn store_change_proofs(
+        &mut self,
+        proofs: impl IntoIterator<Item = ChangeProof>,
+        context: &mut Context,
+    ) -> Option<ValidatorHistory> {
+        let (mut history, old_epoch) = (None, context.get_committee().epoch);
+        for proof in proofs.into_iter().skip_while(|proof| proof.change.epoch != old_epoch) {
+            let (history, height) =
+                (history.get_or_insert_with(|| context.get_history().clone()), proof.header.height);
+            if height < self.get_next_height() || history.add_verified_proof(&proof).is_err() {
+                context.halt_node(HaltReason::ConflictingChain { height });
+                return None;
+            }
+            context.record_epoch_end(&proof);
+            self.block_log.write_record(BlockRecord::ChangeProof(Arc::new(proof)), context);
+        }
+        history
     }
 
     pub(crate) fn handle_block_log_sync(&mut self, sequence: u64, now: Now) {

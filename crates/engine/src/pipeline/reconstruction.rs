@@ -177,9 +177,7 @@ impl BlockPipeline {
     fn attach_block(&mut self, block: Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
         let key = BlockKey::from_block(&block);
         let Some(candidate) = self.candidates.get_mut(&key) else { return };
-        candidate.timeline.reconstructed_at.get_or_insert(context.now.wall);
-        candidate.completed_at.get_or_insert(context.now);
-        candidate.block.get_or_insert(block);
+        candidate.set_block(block, context.now);
         self.advance_candidate(key, mempool, context);
     }
 

@@ -12,7 +12,7 @@ use crate::{Action, ExecutionJob, HaltReason};
 
 impl BlockPipeline {
     /// Whether the parent of `block` is the tip, or a valid block that may have children in this epoch.
-    fn is_attached(&self, block: &Block) -> bool {
+    pub(super) fn is_attached(&self, block: &Block) -> bool {
         let parent_key = BlockKey::from_parent_of(block);
         if block.get_height() == self.get_next_height() {
             return parent_key.block_id == self.chain.get_tip_id();
@@ -29,20 +29,27 @@ impl BlockPipeline {
 
     pub(super) fn advance_candidate(&mut self, key: BlockKey, mempool: &mut Mempool, context: &mut Context) {
         self.changed_keys.push_back(key);
+        if self.decisions.contains_key(&key.height) {
+            return self.execute_decided_block(context);
+        }
         let Some(block) = self.get_block(key).cloned().filter(|_| !self.is_state_stale()) else { return };
-        let (is_next, is_attached) = (key.height == self.get_next_height(), self.is_attached(&block));
-        match self.decisions.get(&key.height).map(|decided| decided.key == key) {
-            Some(false) => {}
-            // A decided block needs no verdict: honest validators have checked it.
-            Some(true) if is_next && is_attached => self.start_execution(key, context),
-            Some(true) if is_next => context.halt_node(HaltReason::ConflictingChain { height: key.height }),
-            _ if is_attached && self.is_participating(context) => {
-                self.start_validation(&block, mempool, context)
-            }
-            _ if is_next && !is_attached => {
-                self.candidates.entry(key).or_default().verdict = Verdict::Orphaned
-            }
-            _ => {}
+        let is_attached = self.is_attached(&block);
+        if is_attached && self.is_participating(context) {
+            self.start_validation(&block, mempool, context)
+        } else if !is_attached && key.height == self.get_next_height() {
+            self.candidates.entry(key).or_default().verdict = Verdict::Orphaned
+        }
+    }
+
+    /// Executes the next block if it is decided and here. It needs no verdict: honest validators have checked it.
+    pub(crate) fn execute_decided_block(&mut self, context: &mut Context) {
+        let Some(key) = self.decisions.get(&self.get_next_height()).map(|decided| decided.key) else {
+            return;
+        };
+        match self.get_block(key).filter(|_| !self.is_state_stale()) {
+            Some(block) if self.is_attached(block) => self.start_execution(key, context),
+            Some(_) => context.halt_node(HaltReason::ConflictingChain { height: key.height }),
+            None => {}
         }
     }
 
@@ -141,7 +148,7 @@ impl BlockPipeline {
         }
     }
 
-    fn start_execution(&mut self, key: BlockKey, context: &mut Context) {
+    pub(super) fn start_execution(&mut self, key: BlockKey, context: &mut Context) {
         if let Some(candidate) = self.candidates.get_mut(&key).filter(|candidate| !candidate.has_overlay)
             && let Some(block) = candidate.block.clone()
         {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use jonquil_types::{CertifiedBlock, Height, MonotonicTime, ValidatorIndex, scale_block_count};
 
-use super::download::Downloader;
+use super::download::{Downloader, REQUEST_TIMEOUT};
+use super::get_target_height;
 use crate::SyncRequest;
-use crate::context::Context;
+use crate::context::{Context, Role};
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::pipeline::BlockPipeline;
 
@@ -24,6 +25,12 @@ pub(super) struct BlockSync {
     /// The height for which `pruned_peers` was collected.
     pruned_height: Height,
     pruned_peers: BTreeSet<ValidatorIndex>,
+    /// When the first of `pruned_peers` answered.
+    pruned_at: MonotonicTime,
+}
+
+pub(crate) fn get_block_window(context: &Context) -> u64 {
+    scale_block_count(BLOCK_WINDOW, context.block_interval)
 }
 
 /// Whether the node still keeps up through its mempool, so that downloads would only add to its load.
@@ -44,6 +51,10 @@ impl BlockSync {
         self.pruned_peers.clear();
     }
 
+    pub(super) fn discard_above(&mut self, last_height: Height) {
+        self.blocks.retain(|height, _| *height <= last_height);
+    }
+
     pub(super) fn insert_block(
         &mut self,
         certified: CertifiedBlock,
@@ -51,9 +62,7 @@ impl BlockSync {
         context: &Context,
     ) {
         let height = certified.block.get_height();
-        if (window_start..window_start + scale_block_count(BLOCK_WINDOW, context.block_interval))
-            .contains(&height)
-        {
+        if (window_start..window_start + get_block_window(context)).contains(&height) {
             self.blocks.insert(height, certified);
         }
     }
@@ -63,20 +72,29 @@ impl BlockSync {
         self.blocks.remove(&height)
     }
 
-    pub(super) fn record_pruned_block(&mut self, peer: ValidatorIndex, height: Height) {
+    pub(super) fn record_pruned_block(&mut self, peer: ValidatorIndex, height: Height, now: MonotonicTime) {
         if std::mem::replace(&mut self.pruned_height, height) != height {
+            self.pruned_at = now;
             self.pruned_peers.clear();
         }
         self.pruned_peers.insert(peer);
     }
 
-    /// Whether blocks are too many to execute, or an honest peer has deleted the next one.
+    /// Whether an honest peer has deleted the next block. A follower would need the answers of all upstreams for
+    /// that, so it believes one once the others have had time to send the block.
+    pub(super) fn is_next_block_pruned(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
+        let has_timed_out =
+            context.role != Role::Validator && context.now.monotonic - self.pruned_at > REQUEST_TIMEOUT;
+        self.pruned_height == pipeline.get_next_height()
+            && self.pruned_peers.len() > if has_timed_out { 0 } else { context.get_fault_tolerance() }
+    }
+
+    /// Whether blocks are too many to execute, or the next one is deleted.
     pub(super) fn needs_snapshot(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
-        let is_pruned = self.pruned_height == pipeline.get_next_height()
-            && self.pruned_peers.len() > context.get_committee().validators.get_fault_tolerance();
         let max_height = pipeline.get_chain().get_committed_height()
             + context.config.sync.get_snapshot_threshold(context.block_interval);
-        is_pruned || context.get_proven_height() > max_height
+        let has_too_many = context.get_proven_height().min(get_target_height(context)) > max_height;
+        context.role != Role::Archive && (has_too_many || self.is_next_block_pruned(pipeline, context))
     }
 
     /// Requests the blocks of `heights` that are not yet here, up to the size of the window.
@@ -87,8 +105,7 @@ impl BlockSync {
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
-        let end = (*heights.start() + scale_block_count(BLOCK_WINDOW, context.block_interval))
-            .min(*heights.end() + 1);
+        let end = (*heights.start() + get_block_window(context)).min(*heights.end() + 1);
         for height in (heights.start().0..end.0).map(Height) {
             if !self.blocks.contains_key(&height) && !pipeline.has_decided_block(height) {
                 downloader.send_request(SyncRequest::Block(height), context);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 
-use crate::context::Context;
+use crate::context::{Context, Role};
 use crate::peers::{RateLimit, RateLimiter};
 use crate::{Message, SyncRequest};
 
@@ -18,7 +18,9 @@ const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(
 /// Requests that await one peer's answer at once. A server queues twice as many.
 pub const MAX_PENDING_SYNC_REQUESTS: usize = 16;
 /// A request then goes to another peer. A late answer is still accepted.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A follower also asks another upstream after this time plus twice the wait that it expects there.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// A peer that lacks an item is usually about to have it.
 const UNAVAILABLE_BACKOFF: Duration = Duration::from_millis(100);
 const INITIAL_GROUP_LATENCY: Duration = Duration::from_millis(10);
@@ -72,28 +74,41 @@ impl Downloader {
         Self { own_index, sources, pending: Vec::new() }
     }
 
-    /// Does nothing if `request` is pending or no peer is available.
+    /// Does nothing if no peer is available, or if `request` is pending and needs no hedge.
     pub(crate) fn send_request(&mut self, request: SyncRequest, context: &mut Context) {
-        let peer = self.assign_request(request, context.peers.get_all_reachable(), context.now.monotonic);
-        context.send_message(Vec::from_iter(peer), Message::SyncRequest(request));
+        let (is_validator, now) = (context.role == Role::Validator, context.now.monotonic);
+        let attempts = Vec::from_iter(self.pending.iter().filter(|pending| pending.request == request));
+        if is_validator && !attempts.is_empty() {
+            return;
+        }
+        // The first upstream to prove a height gets its request, and could delay every block by a timeout.
+        let max_wait = attempts.iter().map(|it| (now - it.sent_at).saturating_sub(MIN_HEDGE_DELAY) / 2).min();
+        let is_source = |peer: ValidatorIndex| {
+            // An upstream sends each of its certificates, whereas the progress of a validator is only a lower bound.
+            let next_height = context.peers.get_peer(peer).progress.height;
+            context.peers.get_all_reachable()[peer.to_usize()]
+                && (is_validator || !matches!(request, SyncRequest::Block(height) if next_height <= height))
+                && attempts.iter().all(|attempt| attempt.peer != peer)
+        };
+        if let Some(peer) = self.select_peer(is_source, max_wait, now) {
+            self.record_request(request, peer, now);
+            context.send_message(vec![peer], Message::SyncRequest(request));
+        }
     }
 
-    /// Returns the peer to send `request` to, or `None` if it is pending or no peer is available.
-    fn assign_request(
-        &mut self,
-        request: SyncRequest,
-        reachable: &[bool],
+    /// Returns the available source with the shortest estimated wait, unless that exceeds `max_wait`.
+    fn select_peer(
+        &self,
+        is_source: impl Fn(ValidatorIndex) -> bool,
+        max_wait: Option<Duration>,
         now: MonotonicTime,
     ) -> Option<ValidatorIndex> {
-        if self.pending.iter().any(|pending| pending.request == request) {
-            return None;
-        }
         let source_count = self.sources.len();
         // Ties start after the own index, so that nodes that sync together load different peers.
         let indexes = (1..source_count).map(|offset| (self.own_index.to_usize() + offset) % source_count);
         let is_available = |index: &usize| {
             let source = &self.sources[*index];
-            reachable[*index]
+            is_source(ValidatorIndex(*index as u16))
                 && source.blocked_until <= now
                 && source.limiter.has_capacity(REQUESTING_LIMIT, now)
         };
@@ -105,13 +120,14 @@ impl Downloader {
             (source.get_latency(now) * (count_pending(*index) as u32 + 1), source.penalized_at)
         };
         let index = indexes.filter(is_available).min_by_key(estimate_wait)?;
-        if count_pending(index) == MAX_PENDING_SYNC_REQUESTS {
-            return None;
-        }
-        self.sources[index].limiter.try_acquire(REQUESTING_LIMIT, now);
-        let peer = ValidatorIndex(index as u16);
+        let is_prompt = max_wait.is_none_or(|max_wait| estimate_wait(&index).0 <= max_wait);
+        (is_prompt && count_pending(index) < MAX_PENDING_SYNC_REQUESTS)
+            .then_some(ValidatorIndex(index as u16))
+    }
+
+    fn record_request(&mut self, request: SyncRequest, peer: ValidatorIndex, now: MonotonicTime) {
+        self.sources[peer.to_usize()].limiter.try_acquire(REQUESTING_LIMIT, now);
         self.pending.push(PendingRequest { request, peer, sent_at: now });
-        Some(peer)
     }
 
     fn take_request(&mut self, request: SyncRequest, peer: ValidatorIndex) -> Option<PendingRequest> {
@@ -177,7 +193,10 @@ mod tests {
     fn fastest_peer_gets_no_more_requests_than_it_queues() {
         let mut downloader = Downloader::new(4, &[ValidatorIndex(1)], ValidatorIndex(0));
         let assign_block = |height| {
-            downloader.assign_request(SyncRequest::Block(Height(height)), &[true; 4], MonotonicTime(0))
+            let (request, now) = (SyncRequest::Block(Height(height)), MonotonicTime(0));
+            downloader
+                .select_peer(|_| true, None, now)
+                .inspect(|peer| downloader.record_request(request, *peer, now))
         };
         let peers = Vec::from_iter((1..=54).filter_map(assign_block));
         assert_eq!(peers, [ValidatorIndex(1); MAX_PENDING_SYNC_REQUESTS]);
@@ -194,7 +213,7 @@ mod tests {
         let is_asked = (0..=33).any(|_| {
             now = now + REQUEST_TIMEOUT;
             downloader.expire_requests(&reachable, now);
-            let peer = downloader.assign_request(SyncRequest::Block(Height(1)), &reachable, now);
+            let peer = downloader.select_peer(|_| true, None, now);
             honest_peers.contains(&peer.expect("expected an available peer").0)
         });
         assert!(is_asked, "34 attempts went to the 33 stalling peers");

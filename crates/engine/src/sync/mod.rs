@@ -7,9 +7,10 @@ mod download;
 mod handshake;
 mod snapshot;
 
-use jonquil_types::{CertifiedBlock, Hash, Height, NodePhase, ValidatorIndex};
+use jonquil_types::{CertifiedBlock, Epoch, Hash, Height, NodePhase, ValidatorIndex};
 
 use self::blocks::BlockSync;
+pub(crate) use self::blocks::get_block_window;
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::is_far_behind;
 pub use self::download::MAX_PENDING_SYNC_REQUESTS;
@@ -17,7 +18,7 @@ use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use self::handshake::Handshake;
 use self::snapshot::SnapshotSync;
 use crate::backfill::{Backfill, BackfillContext};
-use crate::context::Context;
+use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
 use crate::{Action, PeerTable, SyncRequest, SyncResponse};
 
@@ -41,8 +42,16 @@ pub(crate) struct Sync {
 }
 
 fn build_downloader(context: &Context) -> Downloader {
-    let own_group = context.get_topology().get_group(context.get_topology_index());
-    Downloader::new(context.get_peer_table().get_peer_count(), own_group, context.get_own_index())
+    let near_peers = match context.role {
+        Role::Validator => context.get_topology().get_group(context.get_topology_index()),
+        Role::Follower | Role::Archive => &[],
+    };
+    Downloader::new(context.peers.get_all_reachable().len(), near_peers, context.peers.get_own_index())
+}
+
+/// Returns the highest certified height that this node may commit.
+pub(crate) fn get_target_height(context: &Context) -> Height {
+    context.config.halt_height.into_iter().fold(context.get_certified_height(), Height::min)
 }
 
 pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context: &mut Context) {
@@ -76,11 +85,19 @@ impl Sync {
         self.snapshot.convert_peers(convert_index, context.get_own_index());
         self.blocks.forget_peers();
         let old_epoch = old_table.get_committee().epoch;
+        self.discard_after_epoch(old_epoch, context);
         if !self.handshake.covers_next_epoch(old_epoch, context) || is_rolled_back || !context.is_validator()
         {
             self.handshake = Handshake::new(context);
             self.handshake.send_challenge(context.peers.list_connected(), context);
         }
+    }
+
+    /// Drops what was verified as part of `epoch` and lies above its last height. Retired keys have signed it.
+    pub(crate) fn discard_after_epoch(&mut self, epoch: Epoch, context: &mut Context) {
+        let last_height = context.get_history().get_proofs_from(epoch)[0].header.height;
+        self.blocks.discard_above(last_height);
+        self.snapshot.discard_above(last_height, context);
     }
 
     pub(crate) fn get_mode(&self, pipeline: &BlockPipeline, context: &Context) -> Mode {
@@ -115,14 +132,13 @@ impl Sync {
     ) {
         let is_caught_up =
             phase.is_caught_up() && !pipeline.is_state_stale() && !self.snapshot.is_restore_unsynced();
-        let committee = context.get_committee();
         let backfill_context = BackfillContext {
             now: context.now.monotonic,
             is_caught_up,
-            epoch: committee.epoch,
-            member_count: committee.validators.get_count(),
-            fault_tolerance: committee.validators.get_fault_tolerance(),
-            own_index: Some(context.get_own_index()),
+            epoch: context.get_committee().epoch,
+            member_count: context.peers.get_member_count(),
+            fault_tolerance: context.get_fault_tolerance(),
+            own_index: Some(context.peers.get_own_index()),
             connected_peers: context.peers.list_all_connected(),
         };
         while let Some(action) = self.backfill.poll_action(&backfill_context) {
@@ -183,10 +199,10 @@ impl Sync {
             SyncResponse::BlockUnavailable { height, earliest_height } => {
                 self.downloader.record_unavailable(SyncRequest::Block(height), from, now);
                 if height == pipeline.get_next_height() && earliest_height > height {
-                    self.blocks.record_pruned_block(from, height);
+                    self.blocks.record_pruned_block(from, height, now);
                 }
             }
-            SyncResponse::Manifest(Some(manifest)) => self.snapshot.handle_manifest(from, manifest, context),
+            SyncResponse::Manifest(manifest) => self.snapshot.handle_manifest(from, manifest, context),
             SyncResponse::Chunk { height, index, bytes: None } => {
                 self.downloader.record_unavailable(SyncRequest::Chunk { height, index }, from, now);
             }
@@ -196,26 +212,26 @@ impl Sync {
                     self.snapshot.handle_chunk(from, height, index, bytes, context);
                 }
             }
-            SyncResponse::Page(_)
-            | SyncResponse::PageUnavailable { .. }
-            | SyncResponse::Manifest(None)
-            | SyncResponse::ChangeProofs(_) => {}
+            SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::ChangeProofs(_) => {}
         }
     }
 
+    /// Returns the sender if it is provably faulty. An honest chunk is invalid under another peer's false manifest.
     pub(crate) fn handle_restored_chunk(
         &mut self,
         height: Height,
         index: u32,
         is_valid: bool,
-        context: &Context,
-    ) {
+        context: &mut Context,
+    ) -> Option<ValidatorIndex> {
         let now = context.now.monotonic;
-        match self.snapshot.record_chunk_verdict(height, index, is_valid, now) {
-            Some(_) if is_valid => self.catch_up.record_advance(now),
-            Some(sender) => self.downloader.record_invalid_answer(sender, now),
-            None => {}
+        let sender = self.snapshot.record_chunk_verdict(height, index, is_valid, now)?;
+        if is_valid {
+            self.catch_up.record_advance(now);
+            return None;
         }
+        self.downloader.record_invalid_answer(sender, now);
+        self.snapshot.remove_source(sender, context).then_some(sender)
     }
 
     /// Requests the manifests, chunks or blocks that the node needs next.
@@ -226,10 +242,17 @@ impl Sync {
         let heights = match self.snapshot.get_missing_history() {
             Some(history) => window_start..=*history.end(),
             None if self.is_restoring(pipeline) => return,
+            // A follower chooses within a round trip, and a restore would void the blocks.
+            None if context.role == Role::Follower && self.snapshot.is_collecting() => return,
             None if blocks::can_reconstruct(pipeline, context) => return,
-            None => window_start..=context.get_certified_height(),
+            None => window_start..=get_target_height(context),
         };
         self.blocks.request_blocks(heights, &mut self.downloader, pipeline, context);
+    }
+
+    /// Whether the peers have deleted the next block.
+    pub(crate) fn is_next_block_pruned(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
+        self.blocks.is_next_block_pruned(pipeline, context)
     }
 
     fn is_restoring(&self, pipeline: &BlockPipeline) -> bool {
@@ -243,7 +266,7 @@ impl Sync {
         context: &mut Context,
     ) -> Option<CertifiedBlock> {
         let height = pipeline.get_next_height();
-        if context.get_certified_height() < height || self.is_restoring(pipeline) {
+        if get_target_height(context) < height || self.is_restoring(pipeline) {
             return None;
         }
         self.blocks.take_block(height).inspect(|_| context.metrics.synced_blocks += 1)

@@ -9,14 +9,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
 
 use super::download::Downloader;
-use crate::context::Context;
+use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
 use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
 
 const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
+/// A follower stops waiting once every upstream has answered.
+const UPSTREAM_MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A restore that gains nothing for this long is abandoned, and its manifest's sources are avoided.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for block sync between two attempts.
@@ -32,6 +35,8 @@ pub(super) struct SnapshotSync {
     stage: Stage,
     /// When the stage ends: the next attempt, the choice of a manifest, or the end of a stuck restore.
     deadline: MonotonicTime,
+    /// The offers since the last choice. One that misses its collection counts in the next.
+    manifests: BTreeMap<ValidatorIndex, Arc<SnapshotManifest>>,
     distrusted_peers: BTreeSet<ValidatorIndex>,
     inconclusive_count: u32,
     /// The height of a restored state whose checkpoint is not durable yet.
@@ -42,7 +47,9 @@ pub(super) struct SnapshotSync {
 enum Stage {
     #[default]
     Idle,
-    CollectingManifests(BTreeMap<ValidatorIndex, Arc<SnapshotManifest>>),
+    CollectingManifests {
+        awaited_peers: Vec<ValidatorIndex>,
+    },
     Restoring(Restore),
 }
 
@@ -52,6 +59,10 @@ struct Restore {
     /// The chunks in the window, each with its sender while it is being verified.
     open_chunks: BTreeMap<u32, Option<ValidatorIndex>>,
     next_chunk_index: u32,
+}
+
+fn has_padded_history(manifest: &SnapshotManifest) -> bool {
+    manifest.checkpoint.header.time - manifest.history_header.time > 2 * MAX_VALIDITY_WINDOW
 }
 
 impl Restore {
@@ -86,16 +97,40 @@ impl SnapshotSync {
         own_index: ValidatorIndex,
     ) {
         self.distrusted_peers = self.distrusted_peers.iter().copied().filter_map(&convert_index).collect();
-        match &mut self.stage {
-            Stage::Idle => {}
-            Stage::CollectingManifests(manifests) => manifests.clear(),
-            Stage::Restoring(restore) => {
-                restore.sources = restore.sources.iter().copied().filter_map(&convert_index).collect();
-                for sender in restore.open_chunks.values_mut().flatten() {
-                    *sender = convert_index(*sender).unwrap_or(own_index);
-                }
+        self.manifests.clear();
+        if let Stage::Restoring(restore) = &mut self.stage {
+            restore.sources = restore.sources.iter().copied().filter_map(&convert_index).collect();
+            for sender in restore.open_chunks.values_mut().flatten() {
+                *sender = convert_index(*sender).unwrap_or(own_index);
             }
         }
+    }
+
+    pub(super) fn discard_above(&mut self, last_height: Height, context: &mut Context) {
+        self.manifests.retain(|_, manifest| manifest.checkpoint.header.height <= last_height);
+        if matches!(&self.stage, Stage::Restoring(restore) if restore.get_height() > last_height) {
+            self.abort_restore(context);
+        }
+    }
+
+    /// Distrusts `peer` if it has offered the manifest that is being restored, and returns whether it has.
+    pub(super) fn remove_source(&mut self, peer: ValidatorIndex, context: &mut Context) -> bool {
+        let Stage::Restoring(Restore { sources, .. }) = &mut self.stage else { return false };
+        let Some(index) = sources.iter().position(|source| *source == peer) else { return false };
+        self.distrusted_peers.insert(sources.remove(index));
+        if sources.is_empty() {
+            self.abort_restore(context);
+        }
+        true
+    }
+
+    fn abort_restore(&mut self, context: &mut Context) {
+        context.push_action(Action::Execute(ExecutionJob::AbortRestore));
+        self.set_stage(Stage::Idle, RETRY_DELAY, context);
+    }
+
+    pub(super) fn is_collecting(&self) -> bool {
+        matches!(self.stage, Stage::CollectingManifests { .. })
     }
 
     /// Whether a crash would undo a restore. A vote implies a durable parent, so none is cast meanwhile.
@@ -123,11 +158,14 @@ impl SnapshotSync {
         let is_due = self.deadline <= context.now.monotonic;
         match &self.stage {
             Stage::Idle if is_due && needs_snapshot => self.request_manifests(context),
-            Stage::CollectingManifests(_) if is_due => self.choose_manifest(pipeline, context),
+            Stage::CollectingManifests { awaited_peers }
+                if is_due || context.role == Role::Follower && awaited_peers.is_empty() =>
+            {
+                self.choose_manifest(pipeline, context)
+            }
             Stage::Restoring(restore) if is_due || restore.get_height() <= pipeline.get_executed_height() => {
                 self.distrusted_peers.extend(restore.sources.clone());
-                context.push_action(Action::Execute(ExecutionJob::AbortRestore));
-                self.set_stage(Stage::Idle, RETRY_DELAY, context);
+                self.abort_restore(context);
             }
             _ => {}
         }
@@ -141,27 +179,35 @@ impl SnapshotSync {
     fn request_manifests(&mut self, context: &mut Context) {
         // Every honest offer may be needed to outnumber the false ones.
         let peers = context.peers.select_peers(usize::MAX, |_| true);
-        context.send_message(peers, Message::SyncRequest(SyncRequest::Manifest));
-        self.set_stage(Stage::CollectingManifests(BTreeMap::new()), MANIFEST_TIMEOUT, context);
+        if peers.is_empty() {
+            return;
+        }
+        context.send_message(peers.clone(), Message::SyncRequest(SyncRequest::Manifest));
+        let timeout =
+            if context.role == Role::Follower { UPSTREAM_MANIFEST_TIMEOUT } else { MANIFEST_TIMEOUT };
+        self.set_stage(Stage::CollectingManifests { awaited_peers: peers }, timeout, context);
     }
 
     pub(super) fn handle_manifest(
         &mut self,
         from: ValidatorIndex,
-        manifest: Arc<SnapshotManifest>,
+        manifest: Option<Arc<SnapshotManifest>>,
         context: &Context,
     ) {
-        if let Stage::CollectingManifests(manifests) = &mut self.stage
-            && !context.config.is_above_halt_height(manifest.checkpoint.header.height)
-        {
-            manifests.insert(from, manifest);
+        if let Stage::CollectingManifests { awaited_peers } = &mut self.stage {
+            awaited_peers.retain(|peer| *peer != from);
         }
+        match manifest.filter(|it| !context.config.is_above_halt_height(it.checkpoint.header.height)) {
+            Some(manifest) => self.manifests.insert(from, manifest),
+            None => self.manifests.remove(&from),
+        };
     }
 
     /// Takes a manifest that `f + 1` peers offer, and so an honest one. A Byzantine peer can misstate the
-    /// chunk count, pad the history, or name a checkpoint that no honest peer has.
+    /// chunk count, pad the history, or name a checkpoint that no honest peer has. A follower can count on
+    /// no majority, so it tries the offers in turn, the newest first.
     fn choose_manifest(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
-        let Stage::CollectingManifests(mut manifests) = std::mem::take(&mut self.stage) else { return };
+        let mut manifests = std::mem::take(&mut self.manifests);
         let min_height = pipeline.get_chain().get_committed_height().max(pipeline.get_executed_height() + 1);
         manifests.retain(|_, manifest| manifest.checkpoint.header.height >= min_height);
         if manifests.keys().all(|peer| self.distrusted_peers.contains(peer)) {
@@ -174,12 +220,21 @@ impl SnapshotSync {
         for (peer, manifest) in manifests.iter().filter(|(peer, _)| !self.distrusted_peers.contains(peer)) {
             offers.entry(get_offer(manifest)).or_default().push(*peer);
         }
-        let Some(sources) = offers.into_values().max_by_key(Vec::len) else {
+        let is_validator = context.role == Role::Validator;
+        let rank_offer = |sources: &Vec<ValidatorIndex>| {
+            if is_validator {
+                sources.len()
+            } else {
+                usize::from(!has_padded_history(&manifests[&sources[0]]))
+            }
+        };
+        let Some(sources) = offers.into_values().max_by_key(rank_offer) else {
             return self.set_stage(Stage::Idle, RETRY_DELAY, context);
         };
         let manifest = manifests[&sources[0]].clone();
         let offer_count = manifests.values().filter(|other| get_offer(other) == get_offer(&manifest)).count();
-        if offer_count <= context.get_committee().validators.get_fault_tolerance()
+        if is_validator
+            && offer_count <= context.get_fault_tolerance()
             && self.inconclusive_count < MAX_INCONCLUSIVE_COLLECTIONS
         {
             self.inconclusive_count += 1;

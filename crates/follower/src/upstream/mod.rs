@@ -1,6 +1,6 @@
 //! The connections of a follower to its upstreams, and the choice between them.
 
-mod fetching;
+mod requests;
 mod session;
 mod verification;
 
@@ -9,19 +9,18 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Error;
-use jonquil_engine::{SyncRequest, SyncResponse, Verifier, compute_max_active_lag};
+use jonquil_engine::{FollowerEvent, SyncRequest, SyncResponse, Verifier, compute_max_active_lag};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::metrics::UpstreamMetrics;
-use jonquil_types::{Block, Certificate, Committee, Counters, Epoch, Height, NodePhase, Transaction};
+use jonquil_types::{Committee, Counters, Epoch, Height, NodePhase, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-pub(crate) use self::fetching::FetchError;
 pub use self::verification::check_trusted_checkpoint;
 
-/// Pushes that wait for the synchronizer. The sessions then drop further ones.
+/// Capacity of the queue of events, and of the pushes of one session. A session drops further pushes.
 const MAX_QUEUED_PUSHES: usize = 3 * MAX_HEIGHT_WINDOW as usize;
 /// How long an upstream that failed is used only as the last resort.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
@@ -33,7 +32,7 @@ pub struct Upstreams {
     trusted: Committee,
     verifier: Arc<Verifier>,
     max_active_lag: u64,
-    pushes: mpsc::Sender<Push>,
+    events: mpsc::Sender<FollowerEvent>,
     invalid_message_count: AtomicU64,
     suspension_count: AtomicU64,
 }
@@ -55,18 +54,6 @@ struct UpstreamState {
     epoch: Option<Epoch>,
     pushes_bodies: bool,
     suspended_until: Option<Instant>,
-    /// The last response time of a block request.
-    latency: Duration,
-    open_request_count: u32,
-}
-
-/// What an upstream sends unasked.
-#[derive(Debug)]
-pub enum Push {
-    /// Not verified.
-    Body(Arc<Block>),
-    /// Verified.
-    Commit(Certificate),
 }
 
 enum Command {
@@ -89,31 +76,27 @@ impl UpstreamState {
 }
 
 impl Upstreams {
-    /// Keeps a connection to each of `addresses` until `runtime` ends. Also returns their pushes.
+    /// Keeps a connection to each of `addresses` until `runtime` ends. Also returns their events.
     pub fn start_sessions(
         addresses: &[String],
         trusted: Committee,
         verifier: Arc<Verifier>,
         block_interval: Duration,
         runtime: &tokio::runtime::Handle,
-    ) -> (Arc<Self>, mpsc::Receiver<Push>) {
-        let (pushes, receiver) = mpsc::channel(MAX_QUEUED_PUSHES);
+    ) -> (Arc<Self>, mpsc::Receiver<FollowerEvent>) {
+        let (events, receiver) = mpsc::channel(MAX_QUEUED_PUSHES);
         let build_member = |address: &String| Upstream { address: address.clone(), state: Mutex::default() };
         let upstreams = Arc::new(Self {
             members: addresses.iter().map(build_member).collect(),
             trusted,
             verifier,
             max_active_lag: compute_max_active_lag(block_interval),
-            pushes,
+            events,
             invalid_message_count: 0.into(),
             suspension_count: 0.into(),
         });
         (0..addresses.len()).for_each(|index| drop(runtime.spawn(upstreams.clone().maintain_session(index))));
         (upstreams, receiver)
-    }
-
-    pub(crate) fn get_max_active_lag(&self) -> u64 {
-        self.max_active_lag
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {
@@ -151,21 +134,12 @@ impl Upstreams {
 
     /// Returns the highest height that a connected upstream or a change proof shows. A certificate no longer
     /// counts once its signers are known to have retired before its height.
-    pub(crate) fn get_highest_height(&self) -> Height {
+    fn get_highest_height(&self) -> Height {
         let get_height = |member: &Upstream| {
             let UpstreamState { height, epoch, .. } = *member.state.lock();
             (epoch == self.get_epoch_at(height)).then_some(height)
         };
         self.members.iter().filter_map(get_height).fold(self.get_history().get_decided_height(), Ord::max)
-    }
-
-    /// Counts the upstreams that have proven a height, and claim that it is the newest one.
-    pub(crate) fn count_synchronized(&self) -> usize {
-        let is_synchronized = |member: &&Upstream| {
-            let state = member.state.lock();
-            state.height > Height(0) && state.phase.is_caught_up()
-        };
-        self.members.iter().filter(is_synchronized).count()
     }
 
     pub(crate) fn suspend_upstream(&self, index: usize, reason: &str) {
@@ -179,18 +153,13 @@ impl Upstreams {
     }
 
     /// Disconnects an upstream that sent something that no honest node sends.
-    pub(crate) fn reject_upstream(&self, index: usize, error: Error) {
+    pub fn reject_upstream(&self, index: usize, error: Error) {
         self.suspend_upstream(index, &format!("{error:#}"));
         self.members[index].state.lock().send_command(Command::Reject(error));
     }
 
-    /// Returns the upstream that pushes bodies.
-    pub(crate) fn get_body_source(&self) -> Option<usize> {
-        self.members.iter().position(|member| member.state.lock().pushes_bodies)
-    }
-
     /// Makes `source` the only upstream that pushes bodies.
-    pub(crate) fn set_body_source(&self, source: usize) {
+    pub fn set_body_source(&self, source: usize) {
         for (index, member) in self.members.iter().enumerate() {
             let (mut state, is_source) = (member.state.lock(), index == source);
             if state.pushes_bodies != is_source && state.send_command(Command::PushBodies(is_source)) {

@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use jonquil_dial::HostDialer;
-use jonquil_engine::{Message, SyncResponse};
+use jonquil_engine::{Event, FollowerEvent, Message, SyncRequest, SyncResponse};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_MESSAGE_BYTES};
+use jonquil_types::{Block, Certificate, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::{Command, MAX_QUEUED_PUSHES, Push, UpstreamState, Upstreams};
+use super::{Command, MAX_QUEUED_PUSHES, UpstreamState, Upstreams};
 use crate::wire::{FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, open_connection};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,10 +33,16 @@ const MAX_PUSHES_WITHOUT_PROGRESS: usize = 6 * MAX_HEIGHT_WINDOW as usize;
 #[derive(Debug)]
 struct Rejection;
 
+/// What an upstream sends unasked. It is not verified yet.
+enum Push {
+    Body(Arc<Block>),
+    Commit(Certificate),
+}
+
 /// Who waits for the replies, in the order of the requests.
 #[derive(Default)]
 struct OpenRequests {
-    sync: VecDeque<oneshot::Sender<SyncResponse>>,
+    sync: VecDeque<(SyncRequest, oneshot::Sender<SyncResponse>)>,
     /// With the number of transactions.
     submissions: VecDeque<(usize, oneshot::Sender<Admission>)>,
 }
@@ -55,11 +62,11 @@ impl Upstreams {
             let Err(error) = self.run_session(index, &dialer).await else { return };
             let was_connected = {
                 let mut state = member.state.lock();
-                let UpstreamState { suspended_until, open_request_count, .. } = *state;
                 let disconnected =
-                    UpstreamState { suspended_until, open_request_count, ..Default::default() };
+                    UpstreamState { suspended_until: state.suspended_until, ..Default::default() };
                 std::mem::replace(&mut *state, disconnected).commands.is_some()
             };
+            self.send_event(Event::PeerDisconnected(ValidatorIndex(index as u16))).await;
             let message = format!("{error:#}");
             if was_connected || message != last_message {
                 tracing::warn!(upstream = member.address, "no connection to an upstream: {message}");
@@ -74,7 +81,12 @@ impl Upstreams {
         }
     }
 
-    /// Returns `Ok` once the synchronizer has stopped.
+    pub(super) async fn send_event(&self, event: Event) {
+        // The queue is closed only once the node stops.
+        let _ = self.events.send(event.into()).await;
+    }
+
+    /// Returns `Ok` once the node has stopped.
     async fn run_session(&self, index: usize, dialer: &HostDialer) -> Result<()> {
         let member = &self.members[index];
         let handshake = |stream| open_connection(stream, self.trusted.chain_id, MAX_MESSAGE_BYTES);
@@ -83,6 +95,7 @@ impl Upstreams {
         let (push_sender, pushes) = mpsc::channel(MAX_QUEUED_PUSHES);
         member.state.lock().commands = Some(command_sender);
         tracing::info!(upstream = member.address, "connected to an upstream");
+        self.send_event(Event::PeerConnected(ValidatorIndex(index as u16))).await;
         let open_requests = Mutex::default();
         tokio::select! {
             result = write_requests(writer, commands, &open_requests) => result,
@@ -102,12 +115,15 @@ impl Upstreams {
         let build_error = |reason: &'static str| anyhow!(reason).context(Rejection);
         loop {
             match reader.read_message().await? {
-                Reply::Heartbeat(phase) => self.members[index].state.lock().phase = phase,
+                Reply::Heartbeat(phase) => {
+                    self.members[index].state.lock().phase = phase;
+                    _ = self.events.try_send(FollowerEvent::Heartbeat(ValidatorIndex(index as u16), phase));
+                }
                 Reply::Body(block) => _ = pushes.try_send(Push::Body(block)),
                 Reply::Commit(certificate) => _ = pushes.try_send(Push::Commit(certificate)),
                 Reply::Sync(response) => {
                     let waiter = open_requests.lock().sync.pop_front();
-                    let _ = waiter.ok_or_else(|| build_error("a response to no request"))?.send(response);
+                    let _ = waiter.ok_or_else(|| build_error("a response to no request"))?.1.send(response);
                 }
                 Reply::Admission(admission) => match open_requests.lock().submissions.pop_front() {
                     Some((count, waiter)) if count == admission.results.len() => _ = waiter.send(admission),
@@ -128,21 +144,23 @@ impl Upstreams {
                 idle_push_count <= MAX_PUSHES_WITHOUT_PROGRESS,
                 "{idle_push_count} pushes without a commit"
             );
-            match &push {
+            match push {
                 Push::Commit(certificate) if certificate.vote.height > state.lock().height => {
-                    let height = certificate.vote.height;
-                    let message = Message::Certificate(certificate.clone());
-                    if certificate.get_decision().is_none() || !self.verify_message(index, &message).await {
+                    let (height, is_commit) = (certificate.vote.height, certificate.get_decision().is_some());
+                    let event = self.verify_message(index, Message::Certificate(certificate)).await;
+                    let Some(event) = event.filter(|_| is_commit) else {
                         bail!("the certificate of height {height} is not a valid commit");
-                    }
-                    let (epoch, mut state) = (self.get_epoch_at(height), state.lock());
+                    };
+                    let epoch = self.get_epoch_at(height);
+                    self.send_event(event).await;
+                    let mut state = state.lock();
                     (state.height, state.epoch, idle_push_count) = (height, epoch, 0);
                 }
-                Push::Body(_) if state.lock().pushes_bodies => {}
-                _ => continue,
+                Push::Body(block) if state.lock().pushes_bodies => {
+                    _ = self.events.try_send(FollowerEvent::Body(block))
+                }
+                _ => {}
             }
-            // The synchronizer learns the heights of dropped pushes from the state.
-            let _ = self.pushes.try_send(push);
         }
         Ok(())
     }
@@ -164,15 +182,29 @@ async fn write_requests(
 }
 
 impl OpenRequests {
+    /// The follower repeats a request that has timed out. The connection loses none, so a second copy would only
+    /// add to the backlog of a slow upstream. Several tasks may wait for the same change proofs.
+    fn register_sync_request(
+        &mut self,
+        request: SyncRequest,
+        waiter: oneshot::Sender<SyncResponse>,
+    ) -> Request {
+        if !matches!(request, SyncRequest::ChangeProofs(_))
+            && let Some(open) = self.sync.iter_mut().find(|open| open.0 == request)
+        {
+            open.1 = waiter;
+            return Request::Heartbeat;
+        }
+        self.sync.push_back((request, waiter));
+        Request::Sync(request)
+    }
+
     fn register_command(&mut self, command: Command) -> Result<Request, Error> {
         let open_count = self.sync.len() + self.submissions.len();
         ensure!(open_count < MAX_OPEN_REQUESTS, "{open_count} requests are unanswered");
         Ok(match command {
             Command::PushBodies(is_enabled) => Request::PushBodies(is_enabled),
-            Command::Sync(request, waiter) => {
-                self.sync.push_back(waiter);
-                Request::Sync(request)
-            }
+            Command::Sync(request, waiter) => self.register_sync_request(request, waiter),
             Command::Submit(transactions, waiter) => {
                 self.submissions.push_back((transactions.len(), waiter));
                 Request::Submit(transactions)

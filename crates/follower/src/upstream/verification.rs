@@ -3,13 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use futures_util::future::join_all;
 use jonquil_engine::{Event, Message, SyncRequest, SyncResponse};
 use jonquil_types::{Committee, Epoch, Height, ValidatorHistory, ValidatorIndex};
-use tokio::time::timeout;
 
 use super::Upstreams;
-use super::fetching::SURVEY_TIMEOUT;
 
 /// Returns whether `history` has reached the `trusted` validator set, and fails if it has another one.
 pub fn check_trusted_checkpoint(history: &ValidatorHistory, trusted: &Committee) -> Result<bool> {
@@ -32,37 +29,27 @@ impl Upstreams {
         self.get_history().get_committee(height).map(|committee| committee.epoch)
     }
 
-    /// Whether every certificate in `message` is valid under the known validator sets, which must reach the
-    /// trusted checkpoint. A valid block that changes the set advances them.
-    pub(crate) fn is_valid_message(&self, message: &Message) -> bool {
-        self.get_history().get_epoch() >= self.trusted.epoch
-            && matches!(
-                self.verifier.verify_messages(vec![(ValidatorIndex(0), message.clone())])[..],
-                [Event::Message { .. }]
-            )
+    /// Returns the event for `message` of upstream `index`, if every certificate in it is valid under the known
+    /// validator sets, which must reach the trusted checkpoint. A valid block that changes the set advances them.
+    fn check_message(&self, index: usize, message: Message) -> Option<Event> {
+        (self.get_history().get_epoch() >= self.trusted.epoch).then_some(())?;
+        let event = self.verifier.verify_messages(vec![(ValidatorIndex(index as u16), message)]).pop();
+        event.filter(|event| matches!(event, Event::Message { .. }))
     }
 
-    /// Like `is_valid_message`, but lets upstream `index` prove the changes that the message depends on.
-    pub(super) async fn verify_message(&self, index: usize, message: &Message) -> bool {
-        if self.is_valid_message(message) {
-            return true;
+    /// Like `check_message`, but lets the upstream prove the changes that the message depends on.
+    pub(super) async fn verify_message(&self, index: usize, message: Message) -> Option<Event> {
+        if let Some(event) = self.check_message(index, message.clone()) {
+            return Some(event);
         }
         self.fetch_changes(index).await;
-        self.is_valid_message(message)
-    }
-
-    /// Retired validators could certify another chain, and one honest upstream suffices to reveal that
-    /// they are retired.
-    pub(crate) async fn fetch_changes_from_all(&self) {
-        let fetch_changes = |index| timeout(SURVEY_TIMEOUT, self.fetch_changes(index));
-        join_all(self.list_preferred().into_iter().map(fetch_changes)).await;
+        self.check_message(index, message)
     }
 
     async fn fetch_changes(&self, index: usize) {
         let mut history = self.get_history();
-        while let Some(response) =
-            self.send_request(index, SyncRequest::ChangeProofs(history.get_epoch())).await
-        {
+        let send_request = |epoch| self.queue_request(index, SyncRequest::ChangeProofs(epoch));
+        while let Some(response) = self.receive_response(index, send_request(history.get_epoch())).await {
             match self.add_changes(&mut history, response) {
                 Ok(true) => {}
                 Ok(false) => return,
@@ -112,7 +99,7 @@ mod tests {
             Upstreams::start_sessions(&[], old.clone(), verifier, Duration::ZERO, &runtime);
         let is_valid_block = |height, change| {
             let certified = certify_empty_block(0, &old, Height(height), change);
-            upstreams.is_valid_message(&Message::SyncResponse(SyncResponse::Block(certified)))
+            upstreams.check_message(0, Message::SyncResponse(SyncResponse::Block(certified))).is_some()
         };
         assert!(is_valid_block(50, Some(change)));
         let actual = (upstreams.get_highest_height(), is_valid_block(49, None), is_valid_block(50, None));

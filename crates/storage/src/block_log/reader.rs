@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use jonquil_types::{
-    BlockMetadata, Header, BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, Timestamp,
+    BlockMetadata, BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Header,
+    Height, Timestamp,
 };
 use parking_lot::RwLock;
 use rangemap::RangeSet;

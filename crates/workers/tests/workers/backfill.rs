@@ -1,7 +1,8 @@
 use std::sync::Arc;
 
 use jonquil_engine::{
-    BackfillJob, FULL_PAGE_BLOCKS, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict, SyncRequest, SyncResponse,
+    BackfillJob, FULL_PAGE_BLOCKS, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict, SyncRequest,
+    SyncResponse,
 };
 use jonquil_storage::SimulatedDisk;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;

@@ -2,5 +2,7 @@
 
 mod backfill;
 mod boot;
+mod follower;
+mod follower_simulation;
 mod harness;
 mod operation;

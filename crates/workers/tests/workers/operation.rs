@@ -87,7 +87,8 @@ fn short_history_of_an_old_checkpoint_is_extended_to_a_window_of_heights() {
     let manifest = chain.boot_node(&disk).request_manifest().unwrap();
     assert_eq!((manifest.history_header.height, manifest.checkpoint.header.height), (Height(9), Height(20)));
     let message = Message::SyncResponse(SyncResponse::Manifest(Some(manifest)));
-    let events = Verifier::new(chain.genesis.to_committee()).verify_messages(vec![(ValidatorIndex(0), message)]);
+    let events =
+        Verifier::new(chain.genesis.to_committee()).verify_messages(vec![(ValidatorIndex(0), message)]);
     assert!(matches!(events[..], [Event::Message { .. }]), "{events:?}");
 }
 

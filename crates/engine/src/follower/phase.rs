@@ -1,0 +1,62 @@
+//! Decides whether a follower is up to date. Upstreams can withhold blocks, and only the local clock shows it.
+
+use std::time::Duration;
+
+use jonquil_types::{MonotonicTime, NodePhase};
+
+use super::upstreams::Upstreams;
+use crate::context::Context;
+use crate::pipeline::BlockPipeline;
+use crate::sync::get_target_height;
+use crate::{compute_max_active_lag, compute_stall_timeout};
+
+/// Added to the stall timeout for the age of a block by its own time. It covers the clock tolerance of the
+/// validators and the error of the local clock.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(8);
+/// After a start on a stalled chain, how long the follower waits for upstreams that may have newer blocks.
+const START_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct PhaseTracker {
+    started_at: MonotonicTime,
+    phase: NodePhase,
+}
+
+impl PhaseTracker {
+    pub(super) fn new(started_at: MonotonicTime) -> Self {
+        Self { started_at, phase: NodePhase::Recovering }
+    }
+
+    pub(super) fn get_phase(&self) -> NodePhase {
+        self.phase
+    }
+
+    pub(super) fn update_phase(
+        &mut self,
+        upstreams: &Upstreams,
+        pipeline: &BlockPipeline,
+        context: &Context,
+    ) {
+        let (height, target_height, now) =
+            (pipeline.get_executed_height(), get_target_height(context), context.now);
+        let stall_timeout = compute_stall_timeout(context.block_interval);
+        let synchronized_count = upstreams.count_synchronized(context);
+        let is_fresh =
+            pipeline.get_last_commit_time().is_some_and(|time| now.monotonic - time < stall_timeout)
+                && now.wall - pipeline.get_chain().get_tip_time() < stall_timeout + CLOCK_TOLERANCE;
+        let has_heard_enough = is_fresh
+            || synchronized_count == context.peers.get_member_count()
+            || now.monotonic - self.started_at >= START_TIMEOUT;
+        let is_caught_up = synchronized_count > 0 && has_heard_enough && height >= target_height;
+        self.phase = if self.phase == NodePhase::Recovering && !is_caught_up {
+            NodePhase::Recovering
+        } else if target_height > height + compute_max_active_lag(context.block_interval) {
+            NodePhase::Syncing
+        } else if context.config.is_above_halt_height(height + 1) {
+            NodePhase::Halted
+        } else if is_fresh && synchronized_count > 0 {
+            NodePhase::Active
+        } else {
+            NodePhase::Stalled
+        };
+    }
+}

@@ -1,0 +1,80 @@
+//! What the upstreams of a follower claim, and the choice of the one that pushes bodies.
+
+use jonquil_types::{Height, NodePhase, ValidatorIndex};
+
+use crate::compute_max_active_lag;
+use crate::context::Context;
+
+/// A height whose body was not pushed in time, or not alone, adds this to the score; any other subtracts 1.
+const MISS_PENALTY: u32 = 4;
+/// At this score another upstream pushes the bodies.
+const MAX_MISS_SCORE: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Upstreams {
+    phases: Vec<NodePhase>,
+    body_source: Option<ValidatorIndex>,
+    /// The source may have published the bodies up to this height before it was selected.
+    handover_height: Height,
+    miss_score: u32,
+}
+
+/// Returns the height of the newest certificate that `upstream` has sent on its connection.
+fn get_proven_height(upstream: ValidatorIndex, context: &Context) -> Height {
+    context.peers.get_peer(upstream).progress.height - 1
+}
+
+fn is_outdated(height: Height, context: &Context) -> bool {
+    height + compute_max_active_lag(context.block_interval) < context.get_certified_height()
+}
+
+impl Upstreams {
+    pub(super) fn new(count: usize) -> Self {
+        Self { phases: vec![NodePhase::Recovering; count], ..Self::default() }
+    }
+
+    pub(super) fn set_phase(&mut self, upstream: ValidatorIndex, phase: NodePhase) {
+        self.phases[upstream.to_usize()] = phase;
+    }
+
+    /// Counts the upstreams that have proven a height, and claim that it is the newest one.
+    pub(super) fn count_synchronized(&self, context: &Context) -> usize {
+        let is_synchronized = |upstream: &ValidatorIndex| {
+            get_proven_height(*upstream, context) > Height(0)
+                && self.phases[upstream.to_usize()].is_caught_up()
+        };
+        context.peers.list_connected().into_iter().filter(is_synchronized).count()
+    }
+
+    pub(super) fn get_body_source(&self) -> Option<ValidatorIndex> {
+        self.body_source
+    }
+
+    /// `is_hit` says that the body of `height` was pushed in time, and that no other was executed.
+    pub(super) fn record_commit(&mut self, height: Height, is_hit: bool, context: &Context) {
+        self.miss_score = if is_hit || is_outdated(height - 1, context) || height <= self.handover_height {
+            self.miss_score.saturating_sub(1)
+        } else {
+            self.miss_score + MISS_PENALTY
+        };
+    }
+
+    /// Replaces a source that is disconnected or often misses with the next one. Those that are active and up to date
+    /// come first.
+    pub(super) fn select_body_source(&mut self, context: &Context) {
+        if self.body_source.is_some_and(|source| context.peers.is_connected(source))
+            && self.miss_score < MAX_MISS_SCORE
+        {
+            return;
+        }
+        let mut ranking = context.peers.list_connected();
+        ranking.sort_by_key(|upstream| {
+            self.phases[upstream.to_usize()] != NodePhase::Active
+                || is_outdated(get_proven_height(*upstream, context), context)
+        });
+        let position = ranking.iter().position(|upstream| Some(*upstream) == self.body_source);
+        self.body_source =
+            position.and_then(|position| ranking.get(position + 1)).or(ranking.first()).copied();
+        (self.miss_score, self.handover_height) = (0, context.get_certified_height() + context.height_window);
+    }
+}

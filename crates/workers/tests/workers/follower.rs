@@ -1,0 +1,135 @@
+use std::time::Duration;
+
+use jonquil_engine::{Message, SyncResponse};
+use jonquil_storage::SimulatedDisk;
+use jonquil_types::testing::{build_added_validator, certify_empty_block};
+use jonquil_types::*;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::follower_simulation::Behavior::{self, *};
+use crate::follower_simulation::{Options, Simulation};
+use crate::harness::Chain;
+
+const FAULTY_BEHAVIORS: [Behavior; 6] =
+    [Disconnected, Withholding, FalseBodies, FalsePruning, ForgedChunks, FalseChunkCount];
+const LAST_HEIGHT: u64 = 200;
+
+fn build_options(behaviors: &[Behavior], snapshot_threshold: u64) -> Options {
+    let mut options = Options { behaviors: behaviors.to_vec(), ..Options::default() };
+    options.config.sync.snapshot_threshold = Some(snapshot_threshold);
+    options
+}
+
+/// Returns the executions after the last of three starts. The first two end with a power loss.
+fn run_seed(chain: &Chain, seed: u64) -> Vec<(MonotonicTime, Height)> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut behaviors = Vec::from_iter(FAULTY_BEHAVIORS.sample(&mut random, 2).copied().chain([Honest]));
+    behaviors.shuffle(&mut random);
+    let options = Options { is_archive: random.random_bool(0.25), seed, ..build_options(&behaviors, 20) };
+    let (mut source, disk) = (chain.boot_node(&SimulatedDisk::new()), SimulatedDisk::new());
+    for _ in 0..2 {
+        let height = source.get_checked_height() + random.random_range(0..50);
+        source.advance_to(height).unwrap();
+        Simulation::new(chain, &disk, options.clone())
+            .follow_source(&mut source, height + random.random_range(1..10));
+        disk.lose_power(seed);
+    }
+    let mut simulation = Simulation::new(chain, &disk, options.clone());
+    simulation.follow_source(&mut source, LAST_HEIGHT);
+    simulation.run_for(&mut source, Duration::from_millis(1500));
+    let status = simulation.follower.get_status();
+    let description = format!("seed {seed} with {behaviors:?}: {status:?}");
+    assert_eq!(
+        (status.phase, simulation.node.get_checked_height()),
+        (NodePhase::Active, LAST_HEIGHT),
+        "{description}"
+    );
+    assert!(status.counters["pushed_blocks"] > 20, "{description}");
+    assert!(!options.is_archive || status.counters["restored_snapshots"] == 0, "{description}");
+    assert!(!simulation.rejected_behaviors.contains(&Honest), "{description}");
+    let same_heights = simulation.executions.chunk_by(|left, right| left.1 == right.1);
+    assert!(same_heights.map(<[_]>::len).max() <= Some(3), "{description}");
+    simulation.run_for(&mut source, Duration::from_secs(30));
+    assert_eq!(
+        simulation.node.workers.block_reader.find_missing_height(Height(LAST_HEIGHT)),
+        Height(0),
+        "{description}"
+    );
+    assert_eq!(simulation.follower.get_status().phase, NodePhase::Stalled, "{description}");
+    simulation.executions
+}
+
+#[test]
+fn one_honest_upstream_suffices_across_power_losses() {
+    let chain = Chain::new(LAST_HEIGHT, 100);
+    let traces = Vec::from_iter((0..100).map(|seed| run_seed(&chain, seed)));
+    assert_eq!(traces[0], run_seed(&chain, 0));
+}
+
+#[test]
+fn source_of_a_forged_snapshot_is_reported() {
+    let chain = Chain::new(50, 100);
+    for behavior in [ForgedChunks, FalseChunkCount] {
+        let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[behavior], 20));
+        simulation.follow_source(&mut chain.boot_node(&chain.build_disk(40)), 50);
+        assert_eq!(
+            (simulation.follower.get_status().counters["restored_snapshots"], simulation.rejected_behaviors),
+            (0, vec![behavior])
+        );
+    }
+}
+
+#[test]
+fn deleted_block_starts_a_restore_while_another_upstream_is_down_except_on_an_archive() {
+    let mut chain = Chain::new(70, 100);
+    chain.config.retained_blocks = Some(20);
+    for (is_archive, expected_height) in [(false, 70), (true, 0)] {
+        let options = Options { is_archive, ..build_options(&[Disconnected, Honest], 1000) };
+        let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), options);
+        simulation.follow_source(&mut chain.boot_node(&chain.build_disk(40)), 70);
+        assert_eq!(simulation.node.get_checked_height(), expected_height);
+        assert_eq!(simulation.follower.needs_archive_upstream(), is_archive);
+    }
+}
+
+#[test]
+fn no_block_above_the_halt_height_is_executed() {
+    let chain = Chain::new(70, 100);
+    for initial_height in [0, 50] {
+        let mut options = build_options(&[Honest], 20);
+        options.config.halt_height = Some(Height(30));
+        let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), options);
+        simulation.follow_source(&mut chain.boot_node(&chain.build_disk(initial_height)), 70);
+        assert_eq!((simulation.node.get_checked_height(), simulation.executions.len()), (30, 30));
+    }
+}
+
+#[test]
+fn change_proof_voids_the_higher_certificate_of_retired_keys() {
+    let chain = Chain::new(10, 100);
+    let (mut source, old) = (chain.boot_node(&SimulatedDisk::new()), chain.genesis.to_committee());
+    let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[Honest; 2], 1000));
+    let change = ValidatorChange::new(&old, Vec::new(), vec![build_added_validator(0, 1, "a:1".into())]);
+    let last_block = certify_empty_block(0, &old, Height(11), Some(change));
+    simulation.follow_source(&mut source, 10);
+    for (upstream, message, expected_phase) in [
+        (
+            1,
+            Message::Certificate(certify_empty_block(0, &old, Height(500), None).certificate),
+            NodePhase::Syncing,
+        ),
+        (
+            0,
+            Message::SyncResponse(SyncResponse::ChangeProofs(Vec::from_iter(ChangeProof::from_block(
+                &last_block,
+            )))),
+            NodePhase::Active,
+        ),
+    ] {
+        simulation.queue_message(ValidatorIndex(upstream), message);
+        simulation.run_for(&mut source, Duration::from_millis(100));
+        assert_eq!(simulation.follower.get_status().phase, expected_phase);
+    }
+}

@@ -1,0 +1,218 @@
+//! A follower with real workers on a simulated disk, on virtual time. A seed sets the delay of each message and job.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::*;
+use jonquil_storage::SimulatedDisk;
+use jonquil_types::*;
+use jonquil_workers::ExecutionOutcome;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::{Chain, Node};
+
+const MAX_DELAY_MS: u64 = 40;
+
+/// How an upstream alters the feed of the honest source.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Honest,
+    Disconnected,
+    /// Pushes only certificates, and answers no request.
+    Withholding,
+    /// Pushes five bodies that never commit, one of them with unknown rules.
+    FalseBodies,
+    FalsePruning,
+    ForgedChunks,
+    FalseChunkCount,
+}
+
+/// Each queue delivers its events in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Queue {
+    Upstream(ValidatorIndex),
+    Execution,
+    BlockLog,
+    Checkpoint,
+    Backfill,
+}
+
+pub struct Simulation<'a> {
+    pub follower: Follower,
+    pub node: Node<'a>,
+    pub verifier: Verifier,
+    /// The time and the height of each execution.
+    pub executions: Vec<(MonotonicTime, Height)>,
+    pub rejected_behaviors: Vec<Behavior>,
+    chain: &'a Chain,
+    behaviors: Vec<Behavior>,
+    queues: BTreeMap<Queue, VecDeque<(MonotonicTime, FollowerEvent)>>,
+    now: Now,
+    random: ChaCha8Rng,
+}
+
+#[derive(Clone, Default)]
+pub struct Options {
+    pub config: EngineConfig,
+    pub behaviors: Vec<Behavior>,
+    pub is_archive: bool,
+    pub seed: u64,
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(chain: &'a Chain, disk: &SimulatedDisk, options: Options) -> Self {
+        let (Options { config, behaviors, is_archive, seed }, now) = (options, Now::default());
+        let boot_state = chain.boot_node(disk).boot_state;
+        let mut simulation = Self {
+            verifier: Verifier::from_history(boot_state.history.clone()),
+            follower: Follower::new(
+                config,
+                &chain.genesis,
+                boot_state,
+                behaviors.len() as u16,
+                is_archive,
+                now,
+            ),
+            node: chain.boot_node(disk),
+            executions: Vec::new(),
+            rejected_behaviors: Vec::new(),
+            chain,
+            behaviors,
+            queues: BTreeMap::new(),
+            now,
+            random: ChaCha8Rng::seed_from_u64(seed),
+        };
+        for (upstream, _) in simulation.list_connected() {
+            simulation.queue_event(Queue::Upstream(upstream), Event::PeerConnected(upstream));
+            simulation.queue_event(
+                Queue::Upstream(upstream),
+                FollowerEvent::Heartbeat(upstream, NodePhase::Active),
+            );
+        }
+        simulation
+    }
+
+    fn list_connected(&self) -> Vec<(ValidatorIndex, Behavior)> {
+        let upstreams = (0..).map(ValidatorIndex).zip(self.behaviors.clone());
+        upstreams.filter(|(_, behavior)| *behavior != Behavior::Disconnected).collect()
+    }
+
+    fn queue_event(&mut self, queue: Queue, event: impl Into<FollowerEvent>) {
+        let time = self.now.monotonic + Duration::from_millis(self.random.random_range(1..=MAX_DELAY_MS));
+        self.queues.entry(queue).or_default().push_back((time, event.into()));
+    }
+
+    pub fn queue_message(&mut self, from: ValidatorIndex, message: Message) {
+        let event = self.verifier.verify_messages(vec![(from, message)]).remove(0);
+        self.queue_event(Queue::Upstream(from), event);
+    }
+
+    /// Lets `source` commit one block per interval up to `last_height`.
+    pub fn follow_source(&mut self, source: &mut Node, last_height: u64) {
+        for height in source.get_checked_height() + 1..=last_height {
+            source.advance_to(height).unwrap();
+            let CertifiedBlock { block, certificate } = self.chain.get_block(height);
+            self.now.wall = block.get_header().time;
+            for (upstream, behavior) in self.list_connected() {
+                if self.follower.get_body_source() == Some(upstream) {
+                    for body in self.list_pushed_bodies(behavior, &block) {
+                        self.queue_event(Queue::Upstream(upstream), FollowerEvent::Body(body));
+                    }
+                }
+                self.queue_message(upstream, Message::Certificate(certificate.clone()));
+            }
+            self.run_for(source, self.chain.genesis.block_interval);
+        }
+    }
+
+    fn list_pushed_bodies(&self, behavior: Behavior, block: &Arc<Block>) -> Vec<Arc<Block>> {
+        match behavior {
+            Behavior::Withholding => Vec::new(),
+            Behavior::FalseBodies => {
+                let metadata = BlockMetadata { rules_version: RulesVersion(99), ..BlockMetadata::default() };
+                let unsupported = Block::new(block.get_header().get_position(), metadata, Vec::new());
+                let others = (0..4).map(|index| self.chain.build_block(block.get_height().0, &[index]));
+                std::iter::once(Arc::new(unsupported)).chain(others).collect()
+            }
+            _ => vec![block.clone()],
+        }
+    }
+
+    /// Compares the committed state with the reference after each event.
+    pub fn run_for(&mut self, source: &mut Node, duration: Duration) {
+        let deadline = self.now.monotonic + duration;
+        while self.now.monotonic < deadline {
+            let timeout = (self.follower.get_next_deadline(), Event::Timeout.into());
+            let queue =
+                self.queues.values_mut().filter(|queue| !queue.is_empty()).min_by_key(|queue| queue[0].0);
+            let (time, event) =
+                queue.and_then(|queue| queue.pop_front_if(|next| next.0 < timeout.0)).unwrap_or(timeout);
+            self.now.monotonic = self.now.monotonic.max(time);
+            self.follower.handle_event(event, &self.verifier.get_history(), self.now);
+            self.follower.drain_actions().into_iter().for_each(|action| self.perform_action(action, source));
+            for upstream in self.follower.drain_faulty_upstreams() {
+                let behavior =
+                    std::mem::replace(&mut self.behaviors[upstream.to_usize()], Behavior::Disconnected);
+                self.rejected_behaviors.push(behavior);
+                self.queue_event(Queue::Upstream(upstream), Event::PeerDisconnected(upstream));
+            }
+            self.node.workers.checkpoint.run_step().unwrap();
+            if let Some(event) = self.node.workers.checkpoint.take_event() {
+                self.queue_event(Queue::Checkpoint, event);
+            }
+            self.node.get_checked_height();
+        }
+    }
+
+    fn perform_action(&mut self, action: Action, source: &mut Node) {
+        match action {
+            Action::Send { to, message: Message::SyncRequest(request) } => {
+                let response = source.workers.serving.handle_request(request);
+                if let Some(response) = alter_response(self.behaviors[to[0].to_usize()], response) {
+                    self.queue_message(to[0], Message::SyncResponse(response));
+                }
+            }
+            Action::Execute(job) => {
+                if let ExecutionJob::Execute(block) = &job {
+                    self.executions.push((self.now.monotonic, block.get_height()));
+                }
+                for outcome in self.node.run_job(job).unwrap() {
+                    if let ExecutionOutcome::Event(event) = outcome {
+                        self.queue_event(Queue::Execution, event);
+                    }
+                }
+            }
+            Action::WriteBlockLog { sequence, record } => {
+                self.node.write_record(record).unwrap();
+                self.queue_event(Queue::BlockLog, Event::BlockLogSynced(sequence));
+            }
+            Action::Backfill(job) => {
+                let report = self.node.workers.backfill.handle_job(job).unwrap();
+                self.queue_event(Queue::Backfill, Event::BackfillJobFinished(report));
+            }
+            Action::RecordTimeline(_) | Action::SetPeers(_) => {}
+            action => panic!("unexpected action {action:?}"),
+        }
+    }
+}
+
+fn alter_response(behavior: Behavior, mut response: SyncResponse) -> Option<SyncResponse> {
+    match (behavior, &mut response) {
+        (Behavior::Disconnected | Behavior::Withholding, _) => return None,
+        (Behavior::FalsePruning, SyncResponse::Block(certified)) => {
+            let height = certified.block.get_height();
+            return Some(SyncResponse::BlockUnavailable { height, earliest_height: height + 1 });
+        }
+        (Behavior::ForgedChunks, SyncResponse::Chunk { bytes: Some(bytes), .. }) => {
+            let index = bytes.len() / 2;
+            bytes[index] ^= 1;
+        }
+        (Behavior::FalseChunkCount, SyncResponse::Manifest(Some(manifest))) => {
+            Arc::make_mut(manifest).chunk_count += 1
+        }
+        _ => {}
+    }
+    Some(response)
+}
