@@ -221,13 +221,13 @@ class Cluster(Network):
             self.run_command("recover", "vote-log", home_option, "--from", *map(str, exports.values()))
 
     def corrupt_files(self, node: int, pattern: str) -> None:
-        """Inverts the middle byte of each file that matches `pattern`, without its trailing zeros."""
+        """Inverts the middle byte of each file that matches `pattern`, without its trailing zeros or padding."""
         paths = [path for path in self.get_data_directory(node).glob(pattern) if path.is_file()]
         self.record_expectation(f"node {node} has files to corrupt at {pattern}", bool(paths))
         for path in paths:
             content = bytearray(path.read_bytes())
             if content:
-                content[len(content.rstrip(b"\0")) // 2] ^= 0xFF
+                content[len(content.rstrip(b"\0\xa5")) // 2] ^= 0xFF
                 path.write_bytes(content)
 
     def corrupt_first_receipts(self, node: int) -> None:

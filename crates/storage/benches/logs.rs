@@ -14,9 +14,15 @@ fn build_certificate() -> Certificate {
 }
 
 fn measure_vote_log(criterion: &mut Criterion, disk: &Arc<dyn Disk>) {
-    let state = SigningState { locks: vec![build_lock(build_certificate())], ..SigningState::default() };
+    let mut state = SigningState { locks: vec![build_lock(build_certificate())], ..SigningState::default() };
     let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
-    criterion.bench_function("vote_log_append", |bencher| bencher.iter(|| log.append_state(&state).unwrap()));
+    criterion.bench_function("vote_log_append", |bencher| {
+        bencher.iter(|| {
+            // An unchanged lock is not written again.
+            state.locks[0].certificate.vote.height.0 += 1;
+            log.append_state(&state).unwrap()
+        })
+    });
 }
 
 fn measure_block_log(criterion: &mut Criterion, disk: &Arc<dyn Disk>) {

@@ -47,12 +47,14 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self, directory: &str) -> io::Result<()>;
 }
 
-/// An open file. Appended bytes are durable only after `sync_data`.
+/// An open file. Written bytes are durable only after `sync_data`.
 pub trait DiskFile: Send + Sync {
     fn get_size(&self) -> io::Result<u64>;
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()>;
+    /// Replaces durable bytes, and does not change the file's size.
+    fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
     /// A hint that the durable bytes will not be read soon.
     fn evict_cached_pages(&self) {}
@@ -148,6 +150,10 @@ impl DiskFile for File {
 
     fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.write_all(bytes)
+    }
+
+    fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
     }
 
     fn sync_data(&self) -> io::Result<()> {

@@ -15,6 +15,11 @@ use crate::error::{IoContext, MEDIA_ERROR_CODE, StorageError, StorageResult};
 /// Size of the file header and of a frame header.
 pub(crate) const HEADER_BYTES: u64 = 12;
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+/// Fills the space that is reserved for later frames. It is not zero, which is what a lost sector reads as.
+const PADDING_BYTE: u8 = 0xa5;
+/// A reservation is this many times the size of the file's frames, up to `MAX_PADDING_BYTES`.
+const PADDING_RATIO: u64 = 3;
+const MAX_PADDING_BYTES: u64 = 256 << 10;
 
 type HeaderBytes = [u8; HEADER_BYTES as usize];
 
@@ -30,6 +35,8 @@ pub(crate) struct FrameWriter {
     path: String,
     size: u64,
     synced_size: u64,
+    /// The size of the padding, which starts at `size`.
+    padding_bytes: u64,
     /// The kernel may drop the pages of a failed write and report success for the next fsync.
     has_failed: bool,
     buffer: Vec<u8>,
@@ -59,13 +66,26 @@ fn decode_header(offset: u64, header: &HeaderBytes) -> Option<[u32; 2]> {
     (encode_header(offset, fields) == *header).then_some(fields)
 }
 
+/// Returns `bytes` without their trailing padding.
+pub(crate) fn trim_padding(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.iter().rposition(|byte| *byte != PADDING_BYTE).map_or(0, |index| index + 1)]
+}
+
 impl FrameWriter {
     pub fn create_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
         let mut file = disk.create_file(path).add_context("create", path)?;
         let header = encode_header(0, [u32::from_le_bytes(format.magic), format.version]);
         file.append_bytes(&header).add_context("write", path)?;
         let path = path.to_owned();
-        Ok(Self { file, path, size: HEADER_BYTES, synced_size: 0, has_failed: false, buffer: Vec::new() })
+        Ok(Self {
+            file,
+            path,
+            size: HEADER_BYTES,
+            synced_size: 0,
+            padding_bytes: 0,
+            has_failed: false,
+            buffer: Vec::new(),
+        })
     }
 
     /// Creates a file that appears at `path` only through `publish_file`.
@@ -121,16 +141,45 @@ impl FrameWriter {
     fn append_frame(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> StorageResult<u64> {
         let offset = self.size;
         self.run_operation("write", |writer| {
-            writer.buffer.clear();
-            writer.buffer.extend_from_slice(&HeaderBytes::default());
-            encode(&mut writer.buffer)?;
-            let (header, payload) = writer.buffer.split_at_mut(HEADER_BYTES as usize);
-            let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
-            header.copy_from_slice(&encode_header(offset, [length, crc32fast::hash(payload)]));
+            writer.encode_frame(encode)?;
             writer.file.append_bytes(&writer.buffer)
         })?;
         self.size += self.buffer.len() as u64;
         Ok(offset)
+    }
+
+    /// Fills `buffer` with the frame that starts at `size`.
+    fn encode_frame(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> io::Result<()> {
+        self.buffer.clear();
+        self.buffer.extend_from_slice(&HeaderBytes::default());
+        encode(&mut self.buffer)?;
+        let (header, payload) = self.buffer.split_at_mut(HEADER_BYTES as usize);
+        let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
+        header.copy_from_slice(&encode_header(self.size, [length, crc32fast::hash(payload)]));
+        Ok(())
+    }
+
+    /// Reserves space for at least the last encoded frame. All later frames must come from `overwrite_padding`.
+    pub fn append_padding(&mut self) -> StorageResult<()> {
+        let byte_count = self.buffer.len() + (self.size * PADDING_RATIO).min(MAX_PADDING_BYTES) as usize;
+        self.run_operation("write", |writer| writer.file.append_bytes(&vec![PADDING_BYTE; byte_count]))?;
+        self.padding_bytes += byte_count as u64;
+        Ok(())
+    }
+
+    /// Writes one frame over durable padding, so that its fsync needs no commit of the file system's journal.
+    pub fn overwrite_padding(&mut self, value: &impl BorshSerialize) -> StorageResult<()> {
+        self.run_operation("write", |writer| writer.encode_frame(|buffer| value.serialize(buffer)))?;
+        let frame_bytes = self.buffer.len() as u64;
+        if frame_bytes > self.padding_bytes {
+            self.append_padding()?;
+            // Torn padding after a torn frame would read as damage.
+            self.run_operation("sync", |writer| writer.file.sync_data())?;
+        }
+        self.run_operation("write", |writer| writer.file.overwrite_bytes(writer.size, &writer.buffer))?;
+        self.size += frame_bytes;
+        self.padding_bytes -= frame_bytes;
+        Ok(())
     }
 
     pub fn sync_data(&mut self) -> StorageResult<()> {
@@ -249,9 +298,11 @@ impl FrameReader {
     /// Whether another frame was started after the invalid frame at `offset`.
     pub fn has_later_frame(&self, offset: u64) -> StorageResult<bool> {
         let bytes = self.read_range(offset, self.size - offset)?;
-        let mut headers = (offset..).zip(bytes.array_windows()).map(|(at, header)| decode_header(at, header));
+        let padding_offset = offset + trim_padding(&bytes).len() as u64;
+        let mut headers =
+            (offset..padding_offset).zip(bytes.array_windows()).map(|(at, header)| decode_header(at, header));
         Ok(match headers.next() {
-            Some(Some([length, _])) => offset + HEADER_BYTES + u64::from(length) < self.size,
+            Some(Some([length, _])) => offset + HEADER_BYTES + u64::from(length) < padding_offset,
             _ => headers.any(|header| header.is_some()),
         })
     }

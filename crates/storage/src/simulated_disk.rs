@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::disk::{Disk, DiskFile, FileIdentity, get_parent_directory};
 use crate::error::MEDIA_ERROR_CODE;
+use crate::frame::trim_padding;
 
 const SECTOR_BYTES: usize = 512;
 
@@ -25,6 +26,17 @@ struct Inode {
     failed_sync_size: usize,
     /// Bytes below `synced_size` that are only in the page cache, because their fsync failed.
     unwritten_ranges: Vec<Range<usize>>,
+    /// The overwrites since the last successful fsync, oldest first.
+    unsynced_overwrites: Vec<Overwrite>,
+    /// Overwrites that are only in the page cache, because their fsync failed.
+    unwritten_overwrites: Vec<Overwrite>,
+}
+
+/// The part of an overwrite that lies in one sector.
+struct Overwrite {
+    offset: usize,
+    old_bytes: Vec<u8>,
+    has_failed_sync: bool,
 }
 
 type SharedInode = Arc<Mutex<Inode>>;
@@ -69,8 +81,25 @@ fn build_synced_inode(number: u64, bytes: Arc<Vec<u8>>) -> SharedInode {
     Arc::new(Mutex::new(Inode { number, synced_size: bytes.len(), bytes, ..Inode::default() }))
 }
 
+fn draw_loss_probability(rng: &mut ChaCha8Rng) -> f64 {
+    [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)]
+}
+
 impl Inode {
+    fn lose_overwrites(&mut self, rng: &mut ChaCha8Rng) {
+        if !self.unsynced_overwrites.is_empty() {
+            let loss_probability = draw_loss_probability(rng);
+            let lost = self.unsynced_overwrites.drain(..).filter(|_| rng.random_bool(loss_probability));
+            self.unwritten_overwrites.extend(lost);
+        }
+        for Overwrite { offset, old_bytes, .. } in self.unwritten_overwrites.drain(..).rev() {
+            let bytes = Arc::make_mut(&mut self.bytes).iter_mut().skip(offset);
+            bytes.zip(old_bytes).for_each(|(byte, old_byte)| *byte = old_byte);
+        }
+    }
+
     fn lose_unsynced_data(&mut self, rng: &mut ChaCha8Rng) {
+        self.lose_overwrites(rng);
         self.failed_sync_size = 0;
         for range in self.unwritten_ranges.drain(..) {
             Arc::make_mut(&mut self.bytes)
@@ -84,7 +113,7 @@ impl Inode {
             if rng.random() {
                 bytes.truncate(rng.random_range(self.synced_size..=bytes.len()));
             }
-            let loss_probability = [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)];
+            let loss_probability = draw_loss_probability(rng);
             for sector_index in self.synced_size / SECTOR_BYTES..bytes.len().div_ceil(SECTOR_BYTES) {
                 let start = (sector_index * SECTOR_BYTES).max(self.synced_size);
                 let end = ((sector_index + 1) * SECTOR_BYTES).min(bytes.len());
@@ -206,6 +235,7 @@ impl SimulatedDisk {
             state.files.insert(path, inode.clone());
             let inode = &mut *inode.lock();
             (inode.synced_size, inode.bytes) = (bytes.len(), bytes);
+            (inode.unsynced_overwrites, inode.unwritten_overwrites) = Default::default();
         }
     }
 
@@ -253,6 +283,11 @@ impl SimulatedDisk {
         self.0.lock().files.iter().map(|(path, inode)| (path.clone(), inode.lock().bytes.len())).collect()
     }
 
+    /// Returns the size of a file without the padding that later frames overwrite.
+    pub fn get_unpadded_size(&self, path: &str) -> io::Result<usize> {
+        Ok(trim_padding(&self.0.lock().get_inode(path)?.lock().bytes).len())
+    }
+
     /// Changes the durable content of a file, also for its open handles.
     pub fn edit_file(&self, path: &str, edit: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let inode = self.0.lock().get_inode(path)?;
@@ -262,14 +297,15 @@ impl SimulatedDisk {
         Ok(())
     }
 
-    /// Flips one random bit of a random file whose path starts with `path_prefix`. Returns that path.
+    /// Flips one random bit of a random file whose path starts with `path_prefix`, never in its padding.
+    /// Returns that path.
     pub fn flip_random_bit(&self, path_prefix: &str, seed: u64) -> Option<String> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut files = self.list_file_sizes();
         files.retain(|(path, size)| path.starts_with(path_prefix) && *size > 0);
-        let (path, size) = files.get(rng.random_range(0..files.len().max(1)))?;
-        self.edit_file(path, |bytes| bytes[rng.random_range(0..*size)] ^= 1 << rng.random_range(0..8))
-            .ok()?;
+        let (path, _) = files.get(rng.random_range(0..files.len().max(1)))?;
+        let size = self.get_unpadded_size(path).ok()?.max(1);
+        self.edit_file(path, |bytes| bytes[rng.random_range(0..size)] ^= 1 << rng.random_range(0..8)).ok()?;
         Some(path.clone())
     }
 
@@ -366,10 +402,28 @@ impl DiskFile for SimulatedFile {
         if written_count < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.lock_disk()?.count_operation()?;
+        let (inode, range) = (&mut *self.inode.lock(), offset as usize..offset as usize + bytes.len());
+        assert!(range.end <= inode.synced_size, "{range:?} exceeds the durable size {}", inode.synced_size);
+        for sector_index in range.start / SECTOR_BYTES..range.end.div_ceil(SECTOR_BYTES) {
+            let offset = (sector_index * SECTOR_BYTES).max(range.start);
+            let old_bytes = inode.bytes[offset..((sector_index + 1) * SECTOR_BYTES).min(range.end)].to_vec();
+            inode.unsynced_overwrites.push(Overwrite { offset, old_bytes, has_failed_sync: false });
+        }
+        Arc::make_mut(&mut inode.bytes)[range].copy_from_slice(bytes);
+        Ok(())
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let result = self.lock_disk()?.count_operation();
         let inode = &mut *self.inode.lock();
-        result.inspect_err(|_| inode.failed_sync_size = inode.bytes.len())?;
+        result.inspect_err(|_| {
+            inode.failed_sync_size = inode.bytes.len();
+            inode.unsynced_overwrites.iter_mut().for_each(|overwrite| overwrite.has_failed_sync = true);
+        })?;
+        let unwritten = inode.unsynced_overwrites.drain(..).filter(|overwrite| overwrite.has_failed_sync);
+        inode.unwritten_overwrites.extend(unwritten);
         if inode.synced_size < inode.failed_sync_size {
             inode.unwritten_ranges.push(inode.synced_size..inode.failed_sync_size);
         }

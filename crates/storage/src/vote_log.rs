@@ -1,4 +1,5 @@
-//! The vote log: one frame per fsync, each a whole [`SigningState`], so only the last frame can tear.
+//! The vote log: one frame per fsync, each with one [`SigningState`], so only the last frame can tear.
+//! Frames overwrite padding. See `journal/storage-vote-log.md`.
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use crate::vote_marker::VoteMarker;
 pub const VOTE_LOG_PATH: &str = "votes.log";
 const FORMAT: FileFormat = FileFormat { magic: *b"JQVL", version: 2 };
 /// Small enough that freeing the replaced file takes no noticeable time.
-const ROTATION_BYTES: u64 = 1 << 20;
+const ROTATION_BYTES: u64 = 768 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "one value exists, at start-up")]
@@ -35,6 +36,27 @@ pub enum VoteLogContent {
 struct MarkerReference {
     identity: Option<FileIdentity>,
     sequence: u64,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Frame {
+    reference: MarkerReference,
+    /// The heights of the locks that the previous frame's state has too. Their certificates are most of a state.
+    kept_lock_heights: Vec<Height>,
+    /// Has only the other locks.
+    state: SigningState,
+}
+
+impl Frame {
+    fn new(reference: MarkerReference, mut state: SigningState, previous_locks: &[Lock]) -> Self {
+        let kept_locks = state.locks.extract_if(.., |lock| previous_locks.contains(lock));
+        Self { reference, kept_lock_heights: kept_locks.map(|lock| lock.get_height()).collect(), state }
+    }
+
+    fn restore_locks(&mut self, previous_locks: Vec<Lock>) {
+        let is_kept = |lock: &Lock| self.kept_lock_heights.contains(&lock.get_height());
+        previous_locks.into_iter().filter(is_kept).for_each(|lock| self.state.set_lock(lock));
+    }
 }
 
 /// A frame of version 1, whose writer voted at a height only after durably committing its parent.
@@ -89,6 +111,8 @@ pub struct VoteLog {
     marker: Option<VoteMarker>,
     /// The sequence number of the last frame.
     sequence: u64,
+    /// The locks of the last state that `writer` wrote.
+    locks: Vec<Lock>,
 }
 
 impl VoteLogContent {
@@ -107,13 +131,9 @@ impl VoteLog {
     pub fn create_for_new_key(disk: &dyn Disk) -> StorageResult<()> {
         disk.create_directory("").add_context("create the directory of", VOTE_LOG_PATH)?;
         match disk.open_file(VOTE_LOG_PATH) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => FrameWriter::replace_file(
-                disk,
-                VOTE_LOG_PATH,
-                FORMAT,
-                &<(MarkerReference, SigningState)>::default(),
-            )
-            .map(drop),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                FrameWriter::replace_file(disk, VOTE_LOG_PATH, FORMAT, &Frame::default()).map(drop)
+            }
             result => {
                 result.and(Err(io::ErrorKind::AlreadyExists.into())).add_context("create", VOTE_LOG_PATH)
             }
@@ -123,7 +143,7 @@ impl VoteLog {
     /// Reads the log. An intact state is durable on return. A missing, damaged or copied log stays so until
     /// the first append, so a crash before the rollback bounds are known cannot hide the loss.
     pub fn open_log(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
-        let mut log = Self { disk, writer: None, marker: None, sequence: 0 };
+        let mut log = Self { disk, writer: None, marker: None, sequence: 0, locks: Vec::new() };
         let content = match read_last_frame(&*log.disk) {
             Ok((reference, state)) => log.check_marker(reference, state)?,
             Err(error) if error.is_missing_file() => VoteLogContent::Missing,
@@ -172,25 +192,32 @@ impl VoteLog {
         let marker = self.marker.map_or_else(|| VoteMarker::create_marker(&*self.disk), Ok)?;
         let marker = self.marker.insert(marker);
         self.sequence = self.sequence.saturating_add(1);
-        let frame = (MarkerReference { identity: Some(marker.identity), sequence: self.sequence }, state);
+        let reference = MarkerReference { identity: Some(marker.identity), sequence: self.sequence };
         let writer = match self.writer.take() {
             Some(mut writer) if writer.get_size() < ROTATION_BYTES => {
-                writer.append_value(&frame)?;
+                writer.overwrite_padding(&Frame::new(reference, state.clone(), &self.locks))?;
                 writer.sync_data()?;
                 writer
             }
-            _ => FrameWriter::replace_file(&*self.disk, VOTE_LOG_PATH, FORMAT, &frame)?,
+            _ => {
+                let mut writer = FrameWriter::create_temporary(&*self.disk, VOTE_LOG_PATH, FORMAT)?;
+                writer.append_value(&Frame::new(reference, state.clone(), &[]))?;
+                writer.append_padding()?;
+                writer.publish_file(&*self.disk)?;
+                writer
+            }
         };
         self.writer = Some(writer);
+        self.locks.clone_from(&state.locks);
         marker.set_sequence(&*self.disk, self.sequence)
     }
 }
 
 fn read_last_frame(disk: &dyn Disk) -> StorageResult<(MarkerReference, SigningState)> {
     let reader = FrameReader::open_file(disk, VOTE_LOG_PATH, FORMAT)?;
-    let mut last_offset = HEADER_BYTES;
+    let mut offsets = Vec::new();
     let end_offset = reader.scan_frames(|offset, _| {
-        last_offset = offset;
+        offsets.push(offset);
         Ok(())
     })?;
     if reader.has_later_frame(end_offset)? {
@@ -198,10 +225,16 @@ fn read_last_frame(disk: &dyn Disk) -> StorageResult<(MarkerReference, SigningSt
             .build_damage_error(format!("the frame at offset {end_offset} is invalid and not the last")));
     }
     // The first frame is created atomically and cannot tear, so a log without a valid frame fails here.
-    match reader.get_version() {
-        1 => Ok((MarkerReference::default(), reader.read_value::<SigningStateV1>(last_offset)?.into())),
-        _ => reader.read_value(last_offset),
+    if reader.get_version() == 1 {
+        let state: SigningStateV1 = reader.read_value(offsets.pop().unwrap_or(HEADER_BYTES))?;
+        return Ok((MarkerReference::default(), state.into()));
     }
+    let mut frame: Frame = reader.read_value(HEADER_BYTES)?;
+    for offset in offsets.into_iter().skip(1) {
+        let previous = std::mem::replace(&mut frame, reader.read_value(offset)?);
+        frame.restore_locks(previous.state.locks);
+    }
+    Ok((frame.reference, frame.state))
 }
 
 #[cfg(test)]

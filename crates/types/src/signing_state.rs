@@ -15,8 +15,8 @@ pub struct Lock {
     pub undecided_parent_id: Option<BlockId>,
 }
 
-/// All that a validator must remember to never contradict itself. Each frame of the vote log holds
-/// the whole value, so the last intact frame is the state.
+/// All that a validator must remember to never contradict itself. Each frame of the vote log replaces
+/// the whole value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SigningState {
     /// This height is durably committed. Nothing at or below it is signed or remembered.

@@ -71,6 +71,10 @@ impl DiskFile for TimedFile {
         self.file.append_bytes(bytes)
     }
 
+    fn overwrite_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.overwrite_bytes(offset, bytes)
+    }
+
     fn evict_cached_pages(&self) {
         self.file.evict_cached_pages();
     }

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -36,15 +38,16 @@ fn revert_marker(disk: &SimulatedDisk) {
     disk.rename_file(&from, &to).unwrap();
 }
 
-/// Returns the disk, and the file size after each state from 0 to `last_index`.
+/// Returns the disk, and the end offset of the frame of each state from 0 to `last_index`.
 fn write_log(last_index: u64) -> (SimulatedDisk, Vec<usize>) {
     let disk = SimulatedDisk::new();
     VoteLog::create_for_new_key(&disk).unwrap();
     let mut log = VoteLog::open_log(disk.to_shared()).unwrap().0;
-    let mut sizes = vec![disk.get_used_bytes() as usize];
+    let mut sizes = vec![disk.get_unpadded_size(VOTE_LOG_PATH).unwrap()];
     for index in 1..=last_index {
         log.append_state(&build_state(index)).unwrap();
-        sizes.push(disk.get_used_bytes() as usize);
+        sizes.push(disk.get_unpadded_size(VOTE_LOG_PATH).unwrap());
+        assert!(disk.get_used_bytes() < 1_100_000);
     }
     (disk, sizes)
 }
@@ -82,24 +85,89 @@ fn new_key_does_not_replace_an_existing_log() {
 fn tail_torn_at_any_byte_gives_the_previous_state() {
     let (disk, sizes) = write_log(3);
     revert_marker(&disk);
+    let restore_padding = |range: Range<usize>| {
+        copy_with_edit(&disk, VOTE_LOG_PATH, |bytes| {
+            let padding_byte = bytes[sizes[3]];
+            bytes[range].fill(padding_byte)
+        })
+    };
     for size in sizes[2]..sizes[3] {
         let truncated_disk = copy_with_edit(&disk, VOTE_LOG_PATH, |bytes| bytes.truncate(size));
-        let (mut log, content) = VoteLog::open_log(truncated_disk.to_shared()).unwrap();
-        assert_eq!(content, build_intact_content(2), "size {size}");
-        log.append_state(&build_state(4)).unwrap();
-        assert_eq!(read_content(&truncated_disk), build_intact_content(4), "size {size}");
+        for disk in [truncated_disk, restore_padding(size..sizes[3]), restore_padding(sizes[2]..size + 1)] {
+            let (mut log, content) = VoteLog::open_log(disk.to_shared()).unwrap();
+            assert_eq!(content, build_intact_content(2), "size {size}");
+            log.append_state(&build_state(4)).unwrap();
+            assert_eq!(read_content(&disk), build_intact_content(4), "size {size}");
+        }
     }
+}
+
+#[test]
+fn zeros_from_an_earlier_payload_to_the_end_are_damage() {
+    let (disk, sizes) = write_log(3);
+    let disk = copy_with_edit(&disk, VOTE_LOG_PATH, |bytes| bytes[sizes[1] + 100..].fill(0));
+    assert_eq!(read_content(&disk), VoteLogContent::Damaged);
+}
+
+#[test]
+fn lock_is_written_once_per_file_and_recovered_until_it_is_replaced_or_dropped() {
+    let disk = write_log(0).0;
+    let (mut log, mut state) = (VoteLog::open_log(disk.to_shared()).unwrap().0, SigningState::default());
+    let (mut size, mut rotation_count) = (0, 0);
+    for index in 0..300 {
+        // Each height is locked twice, with different certificates.
+        state.set_lock(build_lock(build_certificate(index / 2, 67 + index as u16 % 2)));
+        state.locks.retain(|lock| lock.get_height() + 4 > Height(index / 2));
+        log.append_state(&state).unwrap();
+        assert_eq!(read_content(&disk.take_snapshot()), VoteLogContent::Intact(state.clone()));
+        let previous_size = std::mem::replace(&mut size, disk.get_unpadded_size(VOTE_LOG_PATH).unwrap());
+        assert!(size < previous_size + 5500, "frame {index} spans {previous_size}..{size}");
+        rotation_count += usize::from(size < previous_size);
+    }
+    assert_eq!(rotation_count, 1);
+}
+
+#[test]
+fn power_loss_reverts_any_unsynced_sectors_of_an_overwrite_and_all_of_a_failed_fsync() {
+    let collect_outcomes = |sync_results: &[bool]| {
+        BTreeSet::from_iter((0..100).map(|seed| {
+            let (disk, mut bytes) = (SimulatedDisk::new(), [1; 1024]);
+            let mut file = disk.create_file("file").unwrap();
+            file.append_bytes(&bytes).and(file.sync_data()).and(disk.sync_directory("")).unwrap();
+            file.overwrite_bytes(511, &[2, 2]).unwrap();
+            for is_success in sync_results {
+                disk.fail_after_operations((!is_success).then_some(0));
+                assert_eq!(file.sync_data().is_ok(), *is_success);
+            }
+            disk.lose_power(seed);
+            disk.open_file("file").unwrap().read_bytes(0, &mut bytes).unwrap();
+            [bytes[511], bytes[512]]
+        }))
+    };
+    assert_eq!(collect_outcomes(&[]), [[1, 1], [1, 2], [2, 1], [2, 2]].into());
+    assert_eq!(collect_outcomes(&[true]), [[2, 2]].into());
+    assert_eq!(collect_outcomes(&[false, true]), [[1, 1]].into());
 }
 
 #[test]
 fn bit_flip_is_damage_or_in_the_last_frame_a_rollback() {
     let (disk, sizes) = write_log(2);
     visit_bit_flips(&disk, |disk, offset| {
-        let expected = if offset < sizes[1] { VoteLogContent::Damaged } else { build_rolled_back_content(1) };
+        let expected = if offset < sizes[1] {
+            VoteLogContent::Damaged
+        } else if offset < sizes[2] {
+            build_rolled_back_content(1)
+        } else {
+            build_intact_content(2)
+        };
         assert_eq!(read_content(disk), expected, "offset {offset}");
     });
     // The only frame was created atomically, so it cannot be a torn tail.
-    visit_bit_flips(&write_log(0).0, |disk, _| assert_eq!(read_content(disk), VoteLogContent::Damaged));
+    let (disk, sizes) = write_log(0);
+    visit_bit_flips(&disk, |disk, offset| {
+        let expected = if offset < sizes[0] { VoteLogContent::Damaged } else { build_intact_content(0) };
+        assert_eq!(read_content(disk), expected, "offset {offset}");
+    });
 }
 
 #[test]
@@ -122,7 +190,7 @@ fn acknowledged_or_recovered_state_survives_any_crash() {
 #[test]
 fn rotation_bounds_the_file_and_keeps_the_state() {
     let (disk, sizes) = write_log(1000);
-    assert!(sizes[1000] < sizes[500] && sizes.iter().all(|size| *size < 1_100_000));
+    assert!(sizes[1000] < sizes[500]);
     disk.lose_power(0);
     assert_eq!(read_content(&disk), build_intact_content(1000));
 }
