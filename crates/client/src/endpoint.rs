@@ -19,14 +19,11 @@ use crate::confirmations::receive_confirmations;
 use crate::connection::{Connection, Purpose};
 use crate::connector::Connector;
 use crate::method_pauses::MethodPauses;
-use crate::routing::{EndpointIndex, Event, Fault, Reply};
+use crate::routing::{EndpointIndex, Event, Fault, LINGER_FACTOR, Reply};
 use crate::{ClientError, TransactionLookup, VerificationError, VerifiedHeader};
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
 const MAX_CONCURRENT_READS: usize = 1024;
-/// Replies and confirmations are still taken for this many times `request_timeout` after a timeout. Without them, an
-/// overload would leave transactions in doubt until their windows end.
-const LINGER_FACTOR: u32 = 4;
 
 pub(crate) struct EndpointState {
     connector: Connector,

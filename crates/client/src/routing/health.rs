@@ -98,7 +98,7 @@ pub(super) struct Suspension {
     required_height: Height,
     /// Whether the last probe since the last fault has.
     pub has_recovered: bool,
-    /// Whether it has also shown a current height.
+    /// Whether it has also shown a current height, after the penalty.
     was_current: bool,
 }
 
@@ -117,8 +117,6 @@ pub(super) struct Health {
     /// When the latest probe was sent.
     pub probed_at: Option<MonotonicTime>,
     pub is_probing: bool,
-    /// Whether the probe in flight is late.
-    pub is_silent: bool,
     pub answered_probe: Option<AnsweredProbe>,
     pub suspension: Option<Suspension>,
     pub lag: LagMeter,
@@ -135,7 +133,6 @@ impl Health {
             advanced_at: MonotonicTime(0),
             probed_at: None,
             is_probing: false,
-            is_silent: false,
             answered_probe: None,
             suspension: None,
             lag: LagMeter::default(),
@@ -173,6 +170,11 @@ impl Health {
         [self.penalty, self.drop_penalty, self.lag_penalty].iter().any(|penalty| penalty.is_running(now))
     }
 
+    /// Whether the next current probe ends the suspension.
+    pub fn is_about_to_return(&self) -> bool {
+        self.suspension.is_some_and(|suspension| suspension.was_current)
+    }
+
     pub fn is_suspended_for_lag(&self) -> bool {
         self.suspension.is_some_and(|suspension| suspension.fault == Fault::Lagging)
     }
@@ -208,8 +210,8 @@ impl Health {
         self.suspension.take_if(|suspension| {
             suspension.has_recovered = probed_height >= suspension.required_height;
             suspension.required_height = suspension.required_height.max(best_height);
-            let is_current = is_current && suspension.has_recovered;
-            std::mem::replace(&mut suspension.was_current, is_current) && is_current && !is_penalized
+            let is_current = is_current && suspension.has_recovered && !is_penalized;
+            std::mem::replace(&mut suspension.was_current, is_current) && is_current
         });
     }
 }

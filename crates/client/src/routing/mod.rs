@@ -28,6 +28,10 @@ use crate::{ClientConfig, ClientError, Confirmation};
 /// The resolution of every timeout but the coalescing interval.
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
+/// Replies and confirmations are still taken for this many times `request_timeout` after a timeout. Without them, an
+/// overload would leave transactions in doubt until their windows end.
+pub const LINGER_FACTOR: u32 = 4;
+
 /// A position in the list of endpoints that the router was created with.
 pub type EndpointIndex = usize;
 

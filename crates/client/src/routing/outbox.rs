@@ -79,7 +79,11 @@ impl Outbox {
         self.saturated_until = now + SATURATION_PERIOD;
     }
 
-    pub fn is_saturated(&self, now: MonotonicTime) -> bool {
+    pub fn get_saturation_end(&self) -> MonotonicTime {
+        self.saturated_until
+    }
+
+    fn is_saturated(&self, now: MonotonicTime) -> bool {
         now < self.saturated_until
     }
 

@@ -17,8 +17,6 @@ use crate::config::REFERENCE_BLOCK_INTERVAL;
 /// How long the active endpoint may take for a probe that a standby has answered. It may lag by twice that. Each
 /// failover doubles both, so that a load that slows every node does not move from one to the next.
 const LIVENESS_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(16));
-/// How long a refusal for lack of capacity is final, once several nodes have refused one signer.
-const OVERLOAD_PERIOD: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(8));
 /// Between the probes of an endpoint that nothing makes urgent. They also keep the standbys connected.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A route is monitored for this long after its last wait.
@@ -45,7 +43,8 @@ struct Route {
     /// Since the route was last idle.
     submission_count: usize,
     liveness_timeout: Penalty,
-    overload: Penalty,
+    /// Until this time, a refusal for lack of capacity is final.
+    overloaded_until: MonotonicTime,
 }
 
 /// The suitability of an endpoint as the successor of the active one, best first.
@@ -71,6 +70,8 @@ pub(super) struct Routes {
     route_ids: BTreeMap<Vec<EndpointIndex>, RouteId>,
     endpoints: Vec<Health>,
     best_height: Height,
+    /// When the newest of the answered probes was sent.
+    answered_probe_time: Option<MonotonicTime>,
     /// `COMMIT_SPREAD` in heights.
     height_spread: u64,
     /// The time of the last tick, and the run time then. See [`Self::get_run_time`].
@@ -89,6 +90,7 @@ impl Routes {
             endpoints: vec![Health::new(); endpoint_count],
             best_height: Height(0),
             height_spread: COMMIT_SPREAD.div_duration_f64(block_interval).ceil() as u64,
+            answered_probe_time: None,
             last_tick: Default::default(),
             probe_delay: block_interval.max(REFERENCE_BLOCK_INTERVAL),
             faults: VecDeque::new(),
@@ -108,7 +110,7 @@ impl Routes {
                 missing_height: None,
                 submission_count: 0,
                 liveness_timeout: Penalty::new(LIVENESS_TIMEOUT),
-                overload: Penalty::new(OVERLOAD_PERIOD),
+                overloaded_until: MonotonicTime(0),
             });
         }
         id
@@ -131,11 +133,11 @@ impl Routes {
     }
 
     pub fn is_overloaded(&self, route: RouteId, now: MonotonicTime) -> bool {
-        self.routes[route.0].overload.is_running(now)
+        now < self.routes[route.0].overloaded_until
     }
 
-    pub fn record_overload(&mut self, route: RouteId, now: MonotonicTime) {
-        self.routes[route.0].overload.start_period(now);
+    pub fn record_overload(&mut self, route: RouteId, ends_at: MonotonicTime) {
+        self.routes[route.0].overloaded_until = ends_at;
     }
 
     pub fn select_endpoint(&self, route: RouteId, tried: &[EndpointIndex]) -> Option<EndpointIndex> {
@@ -147,8 +149,8 @@ impl Routes {
         untried.min_by_key(|&index| self.rank_endpoint(route, index))
     }
 
-    /// Returns an endpoint that is worth a resend: the active one, another available one, or a suspended one
-    /// that follows the chain again.
+    /// Returns an endpoint that is worth a resend: the active one, another available one that answers its probes,
+    /// or any other that follows the chain.
     pub fn select_successor(
         &self,
         route: RouteId,
@@ -159,9 +161,12 @@ impl Routes {
             |index: &EndpointIndex| self.endpoints[*index].suspension.is_none_or(|it| it.has_recovered);
         // The active endpoint is the best, so no other is usable if it is not.
         let active = Some(route.active).filter(is_usable)?;
-        let mut untried = [active].into_iter().chain(route.order.iter().copied()).filter(|&it| !is_tried(it));
-        let is_answering =
-            |index| self.is_available(index) && (index == active || !self.endpoints[index].is_silent);
+        // A failover has passed over the endpoints before the active one, so they come last.
+        let (earlier, later) = route.order.split_at(route.order.iter().position(|&index| index == active)?);
+        let mut untried = later.iter().chain(earlier).copied().filter(|&index| !is_tried(index));
+        let is_answering = |index| {
+            self.is_available(index) && (index == active || !self.is_overtaken(&self.endpoints[index]))
+        };
         untried.clone().find(|&index| is_answering(index)).or_else(|| untried.find(is_usable))
     }
 
@@ -208,7 +213,7 @@ impl Routes {
             route.missing_height.map_or(quiet_start, |(_, time)| time.min(quiet_start)) + self.probe_delay;
         let answered_at = health.answered_probe.map_or(MonotonicTime(0), |probe| probe.answered_at);
         match answered_at.max(health.advanced_at) >= suspected_at {
-            _ if health.is_probing && self.is_overtaken(route, health) => Rank::Doubtful,
+            _ if self.is_overtaken(health) => Rank::Doubtful,
             true if health.height > active.height => Rank::Ahead,
             true if health.height + 2 * self.height_spread >= active.height => Rank::Responsive,
             true => Rank::Doubtful,
@@ -222,9 +227,10 @@ impl Routes {
         other.lag.is_current(run_time, now) && other.height >= active.height && other.shares_region(active)
     }
 
-    /// Whether an endpoint of `route` has answered a probe that is not older than the latest of `health`.
-    fn is_overtaken(&self, route: &Route, health: &Health) -> bool {
-        self.iter_answered_probes(route).any(|probe| Some(probe.sent_at) >= health.probed_at)
+    /// Whether the probe of `health` is unanswered after a tick, although one that is no older has an answer.
+    fn is_overtaken(&self, health: &Health) -> bool {
+        health.get_probe_duration(self.last_tick.0) >= TICK_INTERVAL
+            && self.answered_probe_time >= health.probed_at
     }
 
     fn iter_answered_probes(&self, route: &Route) -> impl Iterator<Item = AnsweredProbe> {
@@ -297,11 +303,12 @@ impl Routes {
         now: MonotonicTime,
     ) {
         let health = &mut self.endpoints[endpoint];
-        (health.is_probing, health.is_silent) = (false, false);
+        health.is_probing = false;
         if let Some(fault) = result.as_ref().err().and_then(Fault::from_error) {
             return self.record_fault(endpoint, fault, now);
         }
         health.answered_probe = health.probed_at.map(|sent_at| AnsweredProbe { sent_at, answered_at: now });
+        self.answered_probe_time = self.answered_probe_time.max(health.probed_at);
         let Ok(height) = result else { return };
         self.record_height(endpoint, height, now);
         let was_available = self.is_available(endpoint);
@@ -380,7 +387,8 @@ impl Routes {
         is_any_in_use
     }
 
-    /// Watches the active endpoint of each of `busy_routes`, and at least one more node of its region.
+    /// Watches the active endpoint of each of `busy_routes`, at least one more node of its region, and the nodes
+    /// that are about to return. One of those that lags stays suspended, so no request pays for finding that out.
     fn renew_watches<C>(
         &mut self,
         busy_routes: &[RouteId],
@@ -397,8 +405,13 @@ impl Routes {
                 watched.extend(self.iter_available(id).find(is_peer));
             }
         }
-        for index in watched {
-            if self.is_available(index) && self.endpoints[index].lag.start_request(now) {
+        for index in (0..self.endpoints.len()).filter(|_| !watched.is_empty()) {
+            let (run_time, health) = (self.get_run_time(now), &mut self.endpoints[index]);
+            let needs_watch =
+                health.suspension.is_none() && watched.contains(&index) || health.is_about_to_return();
+            if health.is_about_to_return() && health.lag.is_lagging(run_time, now) {
+                self.record_fault(index, Fault::Lagging, now);
+            } else if needs_watch && health.lag.start_request(now) {
                 actions.push_back(Action::Watch(index));
             }
         }
@@ -438,7 +451,7 @@ impl Routes {
         let preferred = route.order.iter().take_while(|&&other| other != index);
         let must_leave = active.lag.is_lagging(self.get_run_time(now), now)
             && route.wait_count <= MAX_MOVABLE_COUNT
-            && !self.routes.iter().any(|route| route.overload.is_running(now))
+            && !self.routes.iter().any(|route| now < route.overloaded_until)
             && preferred.filter(|&&other| self.endpoints[other].is_suspended_for_lag()).count()
                 < MAX_LAGGING_COUNT
             && self
@@ -475,7 +488,6 @@ impl Routes {
                 Some(suspension) if suspension.has_recovered => REFRESH_INTERVAL / 2,
                 _ => REFRESH_INTERVAL,
             };
-            health.is_silent = health.get_probe_duration(now) >= delay;
             if (is_active || is_standby || needs_all || may_return) && health.start_probe(interval, now) {
                 actions.push_back(Action::Probe(index));
             }

@@ -63,6 +63,80 @@ fn frozen_region_costs_one_failover() {
 }
 
 #[test]
+fn failover_prefers_a_trailing_node_that_answers_to_untested_ones() {
+    for offset in (0..20).map(|index| index * 107) {
+        let mut network = start_network(2000);
+        network.behaviors[REGION_SIZE..].fill(Behavior::Lagging(100));
+        network.run_load(1000 + offset, 1);
+        // The frozen region has shown a height that the others commit only after the gap.
+        network.behaviors[REGION_SIZE..].fill(Behavior::Lagging(900));
+        network.run_load(network.next_block_at + 5 - network.time, 1);
+        network.behaviors.fill(Behavior::Healthy);
+        network.behaviors[..REGION_SIZE].fill(Behavior::Frozen);
+        (network.next_block_at, network.commit_delay) = (network.next_block_at + 800, 550);
+        network.run_load(4000, 1);
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= 1500);
+        assert!(matches!(network.activations[..], [(_, REGION_SIZE)]));
+    }
+}
+
+#[test]
+fn frozen_or_refusing_successor_of_a_frozen_region_costs_no_timeout() {
+    for (offset, behavior) in
+        (0..10).flat_map(|index| [Behavior::Frozen, Behavior::Refusing].map(|it| (index * 107, it)))
+    {
+        let mut network = start_network(3000 + offset);
+        network.behaviors[..REGION_SIZE].fill(Behavior::Frozen);
+        network.behaviors[REGION_SIZE] = behavior;
+        (network.next_block_at, network.commit_delay) = (network.next_block_at + 800, 550);
+        network.run_load(4000, 1);
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= 1750, "{behavior:?}");
+    }
+}
+
+#[test]
+fn returning_node_gets_no_traffic_until_it_has_caught_up() {
+    for (faulty_count, lag) in [(1, 100), (1, 1400), (REGION_SIZE, 400), (REGION_SIZE, 1400)] {
+        let mut network = start_network(3000);
+        for behavior in [Behavior::Frozen, Behavior::Lagging(lag)] {
+            network.behaviors[..faulty_count].fill(behavior);
+            network.run_load(10_000, 1);
+        }
+        assert_eq!(network.activations.len(), 1, "faulty_count {faulty_count}, lag {lag}");
+        network.behaviors.fill(Behavior::Healthy);
+        network.run_load(20_000, 1);
+        assert_eq!(finish_run(&mut network, 0).refused_count, 0);
+        assert!(matches!(network.activations[..], [.., (_, 0)]));
+    }
+}
+
+#[test]
+fn lasting_lag_is_tolerated_only_if_it_is_small() {
+    for (lag, activation_count) in [(25, 0), (60, 1)] {
+        let mut network = start_network(3000);
+        network.behaviors[0] = Behavior::Lagging(lag);
+        network.run_load(30_000, 1);
+        assert_eq!(network.activations.len(), activation_count, "lag {lag}");
+    }
+}
+
+#[test]
+fn refusals_end_with_a_long_overload_although_one_node_still_refuses() {
+    for duration in [4000, 9000, 17_000] {
+        let mut network = start_network(1000);
+        network.capacity = 2;
+        network.run_load(duration, 6);
+        network.behaviors[0] = Behavior::Refusing;
+        let recovered_at = network.time + 1100;
+        network.run_load(4000, 1);
+        finish_run(&mut network, 0);
+        assert!(network.records.values().all(|it| it.submitted_at < recovered_at || it.height.is_some()));
+    }
+}
+
+#[test]
 fn faulty_endpoints_are_left_in_order() {
     for (behavior, faulty_count, max_latency) in [
         (Behavior::Partitioned, 7, 2000),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jonquil_client::routing::{
-    Action, CallId, EndpointIndex, Event, Fault, Reply, Resolution, RouteId, Router,
+    Action, CallId, EndpointIndex, Event, Fault, LINGER_FACTOR, Reply, Resolution, RouteId, Router,
 };
 use jonquil_client::{ClientConfig, ClientError};
 use jonquil_mempool::Inserted;
@@ -26,6 +26,8 @@ enum Task {
     Flush(EndpointIndex),
     /// Ignored if the call is answered.
     Timeout(RequestId),
+    /// Suspends the endpoint of an unanswered submission, whose reply still counts until its `Timeout`.
+    LateReply(RequestId),
 }
 
 /// What an unanswered call is for.
@@ -162,6 +164,11 @@ impl Client {
                     }
                     Task::Flush(endpoint) => self.flush_calls(endpoint, environment),
                     Task::Timeout(id) => self.fail_call(id),
+                    Task::LateReply(id) => {
+                        if let Some(&(endpoint, _)) = self.calls.get(&id) {
+                            self.handle_event(Event::Failed { endpoint, fault: Fault::Unresponsive });
+                        }
+                    }
                 }
             } else if deadline < end {
                 self.now = deadline;
@@ -215,8 +222,13 @@ impl Client {
 
     fn start_call(&mut self, endpoint: EndpointIndex, purpose: Purpose) -> RequestId {
         self.next_request_id += 1;
+        let mut deadline = self.now + self.config.request_timeout;
+        if let Purpose::Send { .. } = purpose {
+            self.tasks.push_task(deadline, Task::LateReply(self.next_request_id));
+            deadline = deadline + self.config.request_timeout * LINGER_FACTOR;
+        }
         self.calls.insert(self.next_request_id, (endpoint, purpose));
-        self.tasks.push_task(self.now + self.config.request_timeout, Task::Timeout(self.next_request_id));
+        self.tasks.push_task(deadline, Task::Timeout(self.next_request_id));
         self.next_request_id
     }
 
@@ -249,8 +261,14 @@ impl Client {
             Action::Probe(endpoint) => self.send_query(endpoint, Purpose::Probe),
             Action::FetchRegion(endpoint) => self.send_query(endpoint, Purpose::FetchRegion),
             Action::Watch(endpoint) => self.send_query(endpoint, Purpose::Watch),
-            // A read that is already sent moves only when it times out.
-            Action::Activate { .. } => {}
+            Action::Activate { route, .. } => {
+                let is_moved = |_: &_, call: &mut (_, Purpose)| matches!(&call.1, Purpose::Read(read) if read.route == route);
+                for (_, (_, purpose)) in Vec::from_iter(self.calls.extract_if(.., is_moved)) {
+                    if let Purpose::Read(read) = purpose {
+                        self.send_read(read);
+                    }
+                }
+            }
             Action::Resolve { id, resolution, accepted_at } => {
                 let key = self.submissions.remove(&id).expect("the router resolves each submission once");
                 let time_us = to_run_micros(self.now);

@@ -23,7 +23,7 @@ const RETURN_DELAY: Duration = Duration::from_secs(2);
 /// Until a stream resends a transaction that may be pending, after no endpoint has accepted it.
 const RESUME_DELAY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 /// The cancels and post-only orders of a longer stream get no priority, which they would use up.
-const MAX_LIGHT_STREAM_LENGTH: usize = 32;
+const MAX_LIGHT_STREAM_LENGTH: usize = 128;
 
 type StreamKey = (RouteId, Address);
 
@@ -78,7 +78,7 @@ enum State {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
     Open,
-    /// A refused transaction may have to be resent, which is decided when none is in flight.
+    /// New transactions are held until none is in flight, and it is known whether the stream has to move.
     Draining,
     /// No endpoint accepts a transaction that may be pending. The stream is resent at this time.
     Waiting(MonotonicTime),
@@ -144,6 +144,12 @@ impl Stream {
             moved_at: now,
             resume_delay: RESUME_DELAY,
         }
+    }
+
+    fn must_return(&self, route: RouteId, routes: &Routes, now: MonotonicTime) -> bool {
+        self.endpoint != routes.get_active(route)
+            && now - self.moved_at >= RETURN_DELAY
+            && !routes.is_overloaded(route, now)
     }
 
     fn grants_priority(&self, entry: &Entry) -> bool {
@@ -218,11 +224,13 @@ impl<C> Streams<C> {
         self.expiry_times.insert((entry.expires_at, entry.sequence), id);
         routes.start_wait(route, now);
         let must_resend = match stream.mode {
-            Mode::Open => {
-                stream.endpoint != active
-                    && now - stream.moved_at >= RETURN_DELAY
-                    && !routes.is_overloaded(route, now)
+            Mode::Open if !stream.must_return(route, routes, now) => false,
+            // The present endpoint could refuse a transaction in flight and accept a later one.
+            Mode::Open if stream.in_flight_count > 0 => {
+                stream.mode = Mode::Draining;
+                false
             }
+            Mode::Open => true,
             Mode::Draining => false,
             Mode::Waiting(_) => entry.is_urgent() && routes.is_available(active),
         };
@@ -321,6 +329,11 @@ impl<C> Streams<C> {
             }
             if routes.is_available(target) || fault.loses_submissions() {
                 self.return_stream(key, routes, now);
+                // If a new transaction were accepted and a resent one refused, only its expiry would resolve the latter.
+                let stream = self.get_stream(key);
+                if stream.in_flight_count > 0 {
+                    stream.mode = Mode::Draining;
+                }
             }
         }
     }

@@ -9,7 +9,7 @@ use jonquil_types::{MonotonicTime, TransactionId};
 use super::{Attempt, Entry, Mode, State, StreamKey, Streams};
 use crate::ClientError;
 use crate::routing::routes::Routes;
-use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, Resolution};
+use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, Resolution, RouteId};
 
 impl Entry {
     fn is_invalid(&self) -> bool {
@@ -33,7 +33,7 @@ impl<C> Streams<C> {
     ) {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
-        let is_copy = call.checked_endpoint.is_some();
+        let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
         for (attempt @ Attempt { id, number }, reply) in call.attempts.into_iter().zip(replies) {
             // An older attempt belongs to an earlier submission of the same bytes.
             let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
@@ -55,12 +55,33 @@ impl<C> Streams<C> {
                     }
                 }
                 Reply::Failed(error) => {
-                    if is_capacity_refusal(error.get_rpc_error().map(|it| it.kind)) {
-                        self.outboxes[call.endpoint].record_saturation(now);
+                    if is_capacity_refusal(error.get_rpc_error().map(|it| it.kind))
+                        && refused_route.replace(key.0) != Some(key.0)
+                    {
+                        self.record_saturation(call.endpoint, key.0, routes, now);
                     }
                     self.handle_failure(id, is_current && !is_copy, error, routes, now);
                 }
             }
+        }
+    }
+
+    /// A route is overloaded for as long as `max_refusal_count` of its endpoints are saturated, or all available ones.
+    fn record_saturation(
+        &mut self,
+        endpoint: EndpointIndex,
+        route: RouteId,
+        routes: &mut Routes,
+        now: MonotonicTime,
+    ) {
+        self.outboxes[endpoint].record_saturation(now);
+        let mut end_times = Vec::from_iter(
+            routes.iter_available(route).map(|index| self.outboxes[index].get_saturation_end()),
+        );
+        end_times.sort_unstable();
+        if let Some(&end_time) = end_times.iter().rev().take(self.config.max_refusal_count.max(1)).next_back()
+        {
+            routes.record_overload(route, end_time);
         }
     }
 
@@ -104,27 +125,19 @@ impl<C> Streams<C> {
         &self,
         id: TransactionId,
         kind: Option<ErrorKind>,
-        routes: &mut Routes,
+        routes: &Routes,
         now: MonotonicTime,
     ) -> bool {
-        let (entry, max_count) = (&self.entries[&id], self.config.max_refusal_count);
-        let (key, lacks_capacity) = (entry.get_stream_key(), is_capacity_refusal(kind));
-        let age = now - entry.submitted_at;
+        let (entry, age) = (&self.entries[&id], now - self.entries[&id].submitted_at);
+        let key = entry.get_stream_key();
         // Nodes serve cancels first, so one with fewer of them may accept it even in an overload.
-        let may_shed = lacks_capacity
-            && !(age < self.config.resend_timeout && self.streams[&key].grants_priority(entry));
-        let is_stale = may_shed && age > self.get_send_timeout();
-        if may_shed && routes.is_overloaded(entry.route, now) {
-            return false;
-        }
-        let has_successor = self
-            .select_successor(key, routes)
-            .is_some_and(|index| !(is_stale && self.outboxes[index].is_saturated(now)));
-        if lacks_capacity && (!has_successor || self.streams[&key].tried.len() + 1 >= max_count) {
-            routes.record_overload(entry.route, now);
-            return false;
-        }
-        has_successor && entry.refusal_count < max_count && self.can_send(entry)
+        let is_final = is_capacity_refusal(kind)
+            && routes.is_overloaded(entry.route, now)
+            && !(age < self.get_send_timeout() && self.streams[&key].grants_priority(entry));
+        !is_final
+            && entry.refusal_count < self.config.max_refusal_count
+            && self.can_send(entry)
+            && self.select_successor(key, routes).is_some()
     }
 
     fn select_successor(&self, key: StreamKey, routes: &Routes) -> Option<EndpointIndex> {
@@ -196,6 +209,8 @@ impl<C> Streams<C> {
             let resume_at = now + stream.resume_delay.record_failure();
             stream.mode = Mode::Waiting(resume_at);
             self.resume_times.insert((resume_at, key));
+        } else if stream.must_return(key.0, routes, now) {
+            self.return_stream(key, routes, now);
         } else {
             stream.mode = Mode::Open;
             held_ids.into_iter().for_each(|id| self.queue_entry(id, now));

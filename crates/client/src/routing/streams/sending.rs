@@ -62,9 +62,10 @@ impl<C> Streams<C> {
         self.schedule_flush(stream.endpoint, now);
     }
 
-    /// Returns the longest wait in an outbox, and from a submission to a send to a saturated endpoint.
+    /// Returns the longest wait in an outbox, and from a submission to a send in an overload. With a node's
+    /// longest wait for credit, it makes one second by default.
     pub(super) fn get_send_timeout(&self) -> Duration {
-        self.config.resend_timeout / 2
+        self.config.resend_timeout * 2 / 5
     }
 
     /// Returns an attempt beside the current one, if the transaction `id` is unresolved on another route than `route`.
@@ -130,7 +131,7 @@ impl<C> Streams<C> {
             let is_stale = std::mem::take(&mut entry.is_queued) && now - entry.submitted_at > send_timeout;
             if is_stale
                 && entry.is_unaccepted()
-                && self.outboxes[endpoint].is_saturated(now)
+                && routes.is_overloaded(entry.route, now)
                 && !self.streams[&entry.get_stream_key()].grants_priority(entry)
             {
                 let error = self.outboxes[endpoint]
@@ -159,7 +160,7 @@ impl<C> Streams<C> {
         }
     }
 
-    /// Refuses what a paused stream has held too long, if its endpoint lacks capacity.
+    /// Refuses what a paused stream has held too long, if its route is overloaded.
     pub(super) fn shed_held_entries(&mut self, routes: &mut Routes, now: MonotonicTime) {
         let stale_time = now - self.get_send_timeout();
         while let Some(&(time, id)) = self.held_ids.front().filter(|(time, _)| *time < stale_time) {
@@ -168,7 +169,10 @@ impl<C> Streams<C> {
             let Some(entry) = self.entries.get(&id).filter(is_held) else { continue };
             let stream = &self.streams[&entry.get_stream_key()];
             let outbox = &self.outboxes[stream.endpoint];
-            if outbox.is_saturated(now) && entry.is_unaccepted() && !stream.grants_priority(entry) {
+            if routes.is_overloaded(entry.route, now)
+                && entry.is_unaccepted()
+                && !stream.grants_priority(entry)
+            {
                 self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
             }
         }
