@@ -63,7 +63,7 @@ impl NodeBackend {
 
 impl SubmissionSink for Inbox {
     fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
-        self.push_inputs([(Lane::Admission, Input::Submission { transactions, reply })]);
+        self.push_inputs([(Lane::Submission, Input::Submission { transactions, reply })]);
     }
 }
 

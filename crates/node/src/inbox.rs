@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 /// The weight of an input is its transaction count, and at least this.
 const MIN_INPUT_WEIGHT: usize = 8;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
-const BATCH_WEIGHTS: [usize; 4] = [2048, 128, 64, 512];
+const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 64, 512, 2048];
 /// A submission that finds this many bytes of earlier ones in the inbox is refused.
 const MAX_SUBMISSION_BYTES: usize = 16 << 20;
 
@@ -28,8 +28,10 @@ pub enum Lane {
     /// The bulk channel except gossip: fragments, repair and sync.
     BlockData,
     Gossip,
-    /// Submissions, and verified transactions for the mempool.
+    /// Verified transactions for the mempool.
     Admission,
+    /// Calls of clients. In the lane of the verifier's results, a flood of them would keep the verifier idle.
+    Submission,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is an event")]
@@ -51,8 +53,8 @@ pub(crate) struct Inbox {
 /// The queues of the inbox, without its lock.
 #[derive(Default)]
 pub struct Lanes {
-    queues: [VecDeque<Input>; 4],
-    weights: [usize; 4],
+    queues: [VecDeque<Input>; 5],
+    weights: [usize; 5],
     submission_bytes: usize,
     is_closed: bool,
 }
@@ -103,7 +105,7 @@ impl Input {
 
 impl Lanes {
     pub fn is_empty(&self) -> bool {
-        self.weights == [0; 4]
+        self.weights == [0; 5]
     }
 
     pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
@@ -122,7 +124,7 @@ impl Lanes {
     }
 
     pub fn take_batch(&mut self, batch: &mut Vec<(Lane, Input)>) {
-        for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission] {
+        for lane in [Lane::Consensus, Lane::BlockData, Lane::Gossip, Lane::Admission, Lane::Submission] {
             let mut taken_weight = 0;
             while taken_weight < BATCH_WEIGHTS[lane as usize]
                 && let Some(input) = self.queues[lane as usize].pop_front()
@@ -179,7 +181,7 @@ mod tests {
         let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b"");
         let push_submission = |lanes: &mut Lanes, count| {
             let ((reply, receiver), transactions) = (oneshot::channel(), vec![transaction.clone(); count]);
-            lanes.push_inputs([(Lane::Admission, Input::Submission { transactions, reply })]);
+            lanes.push_inputs([(Lane::Submission, Input::Submission { transactions, reply })]);
             receiver
         };
         let mut lanes = Lanes::default();

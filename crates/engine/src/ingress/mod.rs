@@ -64,6 +64,8 @@ pub(crate) struct Ingress {
     queue: SubmissionQueue,
     /// Until this time, which each timeout in `queue` advances, commits shed the queue.
     saturated_until: MonotonicTime,
+    /// Whether the verifier, and not the credit, limited the last grant.
+    awaits_verifier: bool,
     /// The last height whose commit has returned its credit.
     refunded_height: Height,
     /// The submissions that have credit, then those in the signature job, then those in fee jobs.
@@ -102,6 +104,7 @@ impl Ingress {
             calls: OpenCalls::default(),
             queue: SubmissionQueue::default(),
             saturated_until: MonotonicTime(0),
+            awaits_verifier: false,
             granted: VecDeque::new(),
             verifying: Vec::new(),
             verified: VecDeque::new(),

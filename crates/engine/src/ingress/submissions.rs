@@ -7,6 +7,7 @@ use jonquil_types::{Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
 use super::{Conditions, Ingress};
+use crate::block_budget::TYPICAL_WORK;
 use crate::context::Context;
 use crate::{Action, Refusal, TransactionSource};
 
@@ -20,6 +21,8 @@ const SATURATION_PERIOD: Duration = Duration::from_secs(1);
 /// or fee checks are then behind.
 const MAX_UNDECIDED_COUNT: usize = 65_536;
 const MAX_JOB_SIGNATURES: usize = 1024;
+/// A longer backlog of the verifier stays in the queue, where cancels go first and the timeouts apply.
+const MAX_GRANTED_COUNT: usize = 2 * MAX_JOB_SIGNATURES;
 /// Further transactions are not published again in the next epoch; their clients resend them.
 const MAX_REPUBLISHED_TRANSACTIONS: usize = 16_384;
 
@@ -56,7 +59,7 @@ impl Ingress {
             self.grant_credit(conditions, context);
         }
         // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
-        let refused_tickets = if context.block_interval > QUEUE_TIMEOUT {
+        let refused_tickets = if context.block_interval > QUEUE_TIMEOUT && !self.awaits_verifier {
             self.queue.remove_submissions(|_| true)
         } else {
             self.queue.remove_overflow()
@@ -77,7 +80,15 @@ impl Ingress {
             reserved_work += available_work;
         }
         self.credit.refund_work(reserved_work);
-        for Submission { ticket, transaction, .. } in self.queue.take_submissions(reserved_work) {
+        self.grant_work(reserved_work);
+    }
+
+    fn grant_work(&mut self, available_work: u64) {
+        let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
+        self.awaits_verifier = available_work > max_work;
+        for Submission { ticket, transaction, .. } in
+            self.queue.take_submissions(available_work.min(max_work))
+        {
             self.credit.charge_work(ticket.work);
             self.granted.push_back((ticket, transaction));
         }
@@ -139,6 +150,9 @@ impl Ingress {
                 }
                 Err(_) => self.finish_unpublished(ticket, Err(Refusal::InvalidSignature), context),
             }
+        }
+        if self.awaits_verifier && self.granted.is_empty() && !self.queue.is_empty() {
+            self.grant_credit(conditions, context);
         }
         self.verify_granted(context);
         if self.mempool.has_fee() && !transactions.is_empty() {

@@ -104,6 +104,26 @@ fn overload_refuses_and_answers_resends_without_a_signature_check() {
 }
 
 #[test]
+fn backlog_of_the_verifier_times_out_and_a_cancel_passes_it() {
+    for delay_ms in [0, 600] {
+        let (mut fixture, cancels) = (Fixture::new(1_000_000), sign_payloads(1, 0..1, CANCEL_PAYLOAD));
+        let flood = forge_transactions(&sign_payloads(0, 0..1, b"")[0], 1..1001);
+        let Fixture { ingress, conditions, context, .. } = &mut fixture;
+        for (token, transactions) in (0..).zip([&flood; 6].into_iter().chain([&cancels])) {
+            ingress.handle_submission(token, transactions.clone(), conditions, context);
+        }
+        let mut actions = context.drain_actions();
+        fixture.advance_time(Duration::from_millis(delay_ms));
+        while !fixture.answers.contains_key(&6) {
+            fixture.perform_action(actions.remove(0));
+            actions.extend(fixture.context.drain_actions());
+        }
+        let expected = (delay_ms > 0).then(|| vec![Err(Refusal::Overloaded); 1000]);
+        assert_eq!(fixture.answers.remove(&5), expected);
+    }
+}
+
+#[test]
 fn chain_with_slow_blocks_refuses_the_excess_at_once() {
     let mut fixture = Fixture::new(1);
     fixture.context.block_interval = Duration::from_secs(2);

@@ -134,7 +134,7 @@ impl Validator {
         }
         let (sender, reply) = oneshot::channel();
         self.inbox
-            .push_inputs([(Lane::Admission, Input::Submission { transactions: admitted, reply: sender })]);
+            .push_inputs([(Lane::Submission, Input::Submission { transactions: admitted, reply: sender })]);
         self.rpc.pending_calls.push_back(PendingCall { client, id, results, reply });
     }
 
