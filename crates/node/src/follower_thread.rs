@@ -69,7 +69,12 @@ impl FollowerPorts {
             }
             Action::SetPeers(table) => self.verifier.update_history(table.get_history()),
             Action::WriteBlockLog { sequence, record } => _ = self.block_log.send((sequence, record)),
-            Action::Execute(job) => _ = self.execution.send(job),
+            Action::Execute(job) => {
+                if let ExecutionJob::Commit(certified) = &job {
+                    self.feed.publish_decision(certified);
+                }
+                _ = self.execution.send(job);
+            }
             Action::Backfill(job) => _ = self.backfill.send(job),
             Action::RecordTimeline(timeline) => {
                 self.monitor.metrics.observe_timeline(&timeline);
