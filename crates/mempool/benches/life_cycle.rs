@@ -1,4 +1,4 @@
-//! The pool's CPU time per gossiped transaction on a validator that does not propose, from arrival to commit.
+//! The pool's CPU time per gossiped transaction from arrival to commit, on a voter and on a proposer.
 //!
 //! It makes the calls of the engine, for 100 origins and 24,000 transactions per second. The caches are evicted
 //! before each stage, as the other threads of a validator do.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jonquil_exchange::{Operation, Payload, Side, TimeInForce, classify_payload, compute_cost};
-use jonquil_mempool::{CheckedBlock, Mempool, MempoolConfig};
+use jonquil_mempool::{CheckedBlock, Mempool, MempoolConfig, SelectionRequest};
 use jonquil_types::testing::derive_account_key;
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
@@ -30,7 +30,8 @@ const WINDOW_BLOCK_COUNT: u32 = 600;
 const ANCESTOR_COUNT: usize = 5;
 const BLOCK_COUNT: usize = 100;
 const EVICTION_BYTES: usize = 32 << 20;
-const STAGE_NAMES: [&str; 7] = ["hold", "start_job", "insert", "reconstruct", "check", "commit", "remove"];
+const STAGE_NAMES: [&str; 9] =
+    ["hold", "start_job", "insert", "prepare", "select", "reconstruct", "check", "commit", "remove"];
 
 struct Validator {
     mempool: Mempool,
@@ -115,10 +116,30 @@ impl Validator {
         decoded.iter().map(Transaction::get_id).collect()
     }
 
-    fn run_block(&mut self) -> [Duration; STAGE_NAMES.len()] {
+    /// Only the `select` stage delays a proposal.
+    fn propose_block(&mut self) {
+        self.measure_stage("prepare", |Self { mempool, .. }| mempool.enqueue_deferred(usize::MAX));
+        let block = self.measure_stage("select", |Self { mempool, ancestors, now, .. }| {
+            let request = SelectionRequest {
+                block_time: now.wall,
+                max_count: usize::MAX,
+                max_bytes: usize::MAX,
+                max_work: u64::MAX,
+                ancestors: &Vec::from_iter(ancestors.iter().map(|item| &item.1)),
+            };
+            let now = Now { monotonic: now.monotonic + BLOCK_INTERVAL, ..*now };
+            Block::new(Default::default(), Default::default(), mempool.select_transactions(request, now))
+        });
+        assert_eq!(block.get_transactions().len(), BLOCK_LENGTH);
+    }
+
+    fn run_block(&mut self, height: Height, is_proposer: bool) -> [Duration; STAGE_NAMES.len()] {
         self.now =
             Now { monotonic: self.now.monotonic + BLOCK_INTERVAL, wall: self.now.wall + BLOCK_INTERVAL };
         let ids: Vec<_> = (0..JOBS_PER_BLOCK).flat_map(|_| self.receive_gossip()).collect();
+        if is_proposer {
+            self.propose_block();
+        }
         let prefixes: Vec<_> =
             ids.iter().map(|id| u32::from_le_bytes(*id.0.first_chunk().unwrap())).collect();
         let mut transactions = Vec::with_capacity(BLOCK_LENGTH);
@@ -128,7 +149,7 @@ impl Validator {
             })
         });
         assert_eq!(transactions.len(), BLOCK_LENGTH);
-        let position = BlockPosition { time: self.now.wall, ..Default::default() };
+        let position = BlockPosition { height, time: self.now.wall, ..Default::default() };
         let block = Arc::new(Block::new(position, Default::default(), transactions));
         let checked = self.measure_stage("check", |Self { mempool, ancestors, .. }| {
             mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)))
@@ -146,9 +167,15 @@ impl Validator {
 }
 
 fn main() {
+    [true, false].into_iter().for_each(measure_validator);
+}
+
+fn measure_validator(is_proposer: bool) {
     let mut validator = Validator::new();
-    let mut samples: Vec<_> = (0..BLOCK_COUNT).map(|_| validator.run_block()).collect();
+    let mut samples: Vec<_> =
+        (1..=BLOCK_COUNT as u64).map(|height| validator.run_block(Height(height), is_proposer)).collect();
     let mut total_ns = 0;
+    print!("{}: ", if is_proposer { "proposer" } else { "voter" });
     for (index, name) in STAGE_NAMES.iter().enumerate() {
         samples.sort_by_key(|durations| durations[index]);
         let median_ns = samples[BLOCK_COUNT / 2][index].as_nanos() / BLOCK_LENGTH as u128;
