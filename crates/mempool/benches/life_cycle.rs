@@ -118,7 +118,7 @@ impl Validator {
 
     /// Only the `select` stage delays a proposal.
     fn propose_block(&mut self) {
-        self.measure_stage("prepare", |Self { mempool, .. }| mempool.enqueue_deferred(usize::MAX));
+        self.measure_stage("prepare", |Self { mempool, .. }| mempool.prepare_selection(usize::MAX));
         let block = self.measure_stage("select", |Self { mempool, ancestors, now, .. }| {
             let request = SelectionRequest {
                 block_time: now.wall,
@@ -154,6 +154,7 @@ impl Validator {
         let checked = self.measure_stage("check", |Self { mempool, ancestors, .. }| {
             mempool.check_descendant(&block, &Vec::from_iter(ancestors.iter().map(|item| &item.1)))
         });
+        self.mempool.record_undecided(block.clone());
         self.ancestors.push_back((block, checked.expect("the block is valid")));
         if self.ancestors.len() > ANCESTOR_COUNT
             && let Some((block, _)) = self.ancestors.pop_front()

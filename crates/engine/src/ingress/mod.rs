@@ -28,8 +28,8 @@ use crate::{Action, Message, Misbehavior, Refusal};
 
 /// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
-/// Deferred transactions that an upcoming proposer moves into their account queues per event.
-const ENQUEUE_STEP_COUNT: usize = 512;
+/// Transactions that an upcoming proposer moves into or out of their account queues per event.
+const PREPARATION_STEP_COUNT: usize = 512;
 /// A little more than the time that gossip and the votes take across the longest links.
 const BASE_WINDOW_DURATION: Duration = Duration::from_millis(400);
 /// An origin's gossip is dropped above this multiple of `Conditions::max_work_rate`. Origins measure that rate
@@ -221,7 +221,7 @@ impl Ingress {
     pub(crate) fn start_due_jobs(&mut self, is_upcoming_proposer: bool, context: &mut Context) {
         self.unverified.start_jobs(is_upcoming_proposer, &mut self.mempool, context);
         if is_upcoming_proposer {
-            self.mempool.enqueue_deferred(ENQUEUE_STEP_COUNT);
+            self.mempool.prepare_selection(PREPARATION_STEP_COUNT);
         }
         if let Some(job) = self.mempool.poll_audit(context.now.monotonic) {
             context.push_action(Action::CheckFees(job));

@@ -53,7 +53,7 @@ impl BlockPipeline {
         }
     }
 
-    fn start_validation(&mut self, block: &Block, mempool: &mut Mempool, context: &mut Context) {
+    fn start_validation(&mut self, block: &Arc<Block>, mempool: &mut Mempool, context: &mut Context) {
         let (key, parent_key, metadata) =
             (BlockKey::from_block(block), BlockKey::from_parent_of(block), block.get_metadata());
         let candidate = self.candidates.get(&key).filter(|it| it.verdict == Verdict::Unchecked);
@@ -74,6 +74,7 @@ impl BlockPipeline {
         let checked =
             is_valid.then(|| mempool.check_descendant(block, &self.list_checked_blocks(parent_key)).ok());
         let Some(checked) = checked.flatten() else { return self.reject_candidate(key, context) };
+        mempool.record_undecided(block.clone());
         let candidate = self.track_candidate(key, context.now);
         candidate.work = checked.get_work();
         (candidate.verdict, candidate.checked) =

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use jonquil_types::limits::MAX_BLOCK_COST;
-use jonquil_types::{Block, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Block, BlockId, NonceKey, RulesVersion, Timestamp, Transaction, TransactionId};
 
+use super::containers::Slot;
 use super::{Mempool, PREFETCH_COUNT, compute_base_work};
 
 /// One commit expires at most this many transactions.
@@ -28,6 +29,7 @@ pub enum BlockValidityError {
 /// What the descendants of an undecided block need to know about it.
 #[derive(Debug)]
 pub struct CheckedBlock {
+    pub(super) id: BlockId,
     /// Each nonce with its `expires_at`, under [`Mempool::hash_nonce`], so that one hash serves all ancestors.
     nonces: HashTable<(NonceKey, Timestamp)>,
     work: u64,
@@ -62,7 +64,11 @@ impl Mempool {
         ancestors: &[&CheckedBlock],
     ) -> Result<CheckedBlock, BlockValidityError> {
         let (time, transactions) = (block.get_header().time, block.get_transactions());
-        let mut checked = CheckedBlock { nonces: HashTable::with_capacity(transactions.len()), work: 0 };
+        let mut checked = CheckedBlock {
+            id: block.get_id(),
+            nonces: HashTable::with_capacity(transactions.len()),
+            work: 0,
+        };
         let is_used = |key: NonceKey| {
             let hash = self.hash_nonce(key);
             self.replay_set.is_nonce_used(key, time)
@@ -138,6 +144,7 @@ impl Mempool {
 
     fn record_nonces(&mut self, block: &Block) {
         self.remove_committed(usize::MAX);
+        self.forget_decided(block);
         self.replay_set.advance_time(block.get_header().time);
         for chunk in block.get_transactions().chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
@@ -155,6 +162,15 @@ impl Mempool {
 
     /// Removes the pending transactions that have the nonce of one of `transactions`.
     fn remove_nonces(&mut self, transactions: &[Transaction]) {
+        self.visit_nonce_holders(transactions, Self::remove_slot);
+    }
+
+    /// Calls `visit` for each entry that has the nonce of one of `transactions`.
+    pub(super) fn visit_nonce_holders(
+        &mut self,
+        transactions: &[Transaction],
+        mut visit: impl FnMut(&mut Self, Slot),
+    ) {
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             let has_queued = self.queues.queued_count > 0;
             // One pass per level of indirection, so that the cache misses of each level overlap.
@@ -174,7 +190,7 @@ impl Mempool {
             }
             for transaction in chunk {
                 if let Some(slot) = self.find_by_nonce(transaction.get_nonce_key()) {
-                    self.remove_slot(slot);
+                    visit(self, slot);
                 }
             }
         }

@@ -109,7 +109,7 @@ impl Mempool {
                 self.classify_entry(slot);
                 self.post_dated.insert_slot(slot, &self.queues.entries[slot], weight);
             }
-            Location::Suspended => {}
+            Location::Suspended | Location::Included => {}
         }
         self.index_expiry(slot);
     }
@@ -137,7 +137,7 @@ impl Mempool {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
             Location::PostDated => self.post_dated.remove_slot(slot, &self.queues.entries[slot], weight),
-            Location::Suspended => {}
+            Location::Suspended | Location::Included => {}
         }
         if let Some(fees) = &mut self.fees {
             fees.record_removal(&self.queues.entries[slot], self.committed_height);
@@ -145,7 +145,7 @@ impl Mempool {
         let transaction = self.queues.entries.remove_value(slot).transaction;
         self.prefix_index.remove_slot(self.get_prefix(&transaction.get_id()), slot);
         self.nonce_index.remove_slot(transaction.get_nonce_key(), slot);
-        if !matches!(location, Location::Deferred(_)) {
+        if !matches!(location, Location::Deferred(_) | Location::Included) {
             self.expiry_index.remove_slot(transaction.get_window().expires_at, slot);
         }
     }
@@ -155,8 +155,10 @@ impl Mempool {
         let Entry { ref transaction, location, .. } = self.queues.entries[slot];
         let weight = self.quota.get_weight(transaction.get_size());
         match (location, is_suspended) {
-            (Location::Deferred(position), true) => {
-                self.deferred.take_slot(position);
+            (Location::Deferred(_) | Location::Included, true) => {
+                if let Location::Deferred(position) = location {
+                    self.deferred.take_slot(position);
+                }
                 self.index_expiry(slot);
                 self.queues.entries[slot].location = Location::Suspended;
             }

@@ -18,6 +18,7 @@ mod queues;
 mod quota;
 mod replay;
 mod selection;
+mod undecided;
 mod unverified;
 
 use std::borrow::Borrow;
@@ -45,6 +46,7 @@ use self::queues::AccountQueues;
 use self::quota::Quota;
 use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
+use self::undecided::UndecidedBlock;
 use self::unverified::UnverifiedStore;
 
 /// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
@@ -139,6 +141,8 @@ pub struct Mempool {
     expiry_index: ExpiryIndex,
     conflicts: ConflictStore,
     unverified: UnverifiedStore,
+    /// At most one block per height above `committed_height`.
+    undecided: Vec<UndecidedBlock>,
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,
     replay_set: ReplaySet,
@@ -173,6 +177,7 @@ impl Mempool {
             expiry_index: ExpiryIndex::default(),
             conflicts: ConflictStore::new(seed),
             unverified: UnverifiedStore::new(seed),
+            undecided: Vec::new(),
             removal: None,
             replay_set: ReplaySet::new(seed),
             committed_height: Height(0),
@@ -218,7 +223,8 @@ impl Mempool {
         self.queues.entries.get_count()
     }
 
-    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity.
+    /// Leaves out the post-dated transactions, even matured ones, which wait for spare capacity, and those
+    /// that [`Self::prepare_selection`] has found in undecided blocks.
     pub fn get_selectable_count(&self) -> usize {
         self.queues.queued_count + self.deferred.get_count()
     }

@@ -28,6 +28,8 @@ pub enum Location {
     PostDated,
     /// No structure, because the entry is being moved or its fee is in doubt. It still serves reconstruction.
     Suspended,
+    /// No structure, not even the expiry index, because an undecided block has the entry's nonce.
+    Included,
 }
 
 pub struct Entry {

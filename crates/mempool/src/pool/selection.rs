@@ -80,6 +80,7 @@ impl Mempool {
         request.max_count = request.max_count.min(MAX_BLOCK_TRANSACTIONS);
         request.max_bytes = request.max_bytes.min(MAX_BLOCK_BYTES);
         self.remove_committed(usize::MAX);
+        self.forget_undecided(|block| request.ancestors.iter().all(|ancestor| ancestor.id != block.get_id()));
         self.enqueue_deferred(usize::MAX);
         let mut selection = Selection {
             mempool: self,

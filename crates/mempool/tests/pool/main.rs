@@ -5,6 +5,7 @@ mod deferred;
 mod fees;
 mod fixture;
 mod selection;
+mod undecided;
 
 use std::collections::{BTreeMap, BTreeSet};
 
