@@ -13,13 +13,13 @@ use jonquil_types::{
 use crate::context::Context;
 use crate::{Action, Misbehavior, TransactionSource};
 
-/// A signature costs half as much in a batch of this size as in one of 90.
-const MIN_JOB_SIGNATURES: usize = 512;
-/// A job ends with the gossip batch that reaches either size.
-const MAX_JOB_SIGNATURES: usize = 1024;
+/// While no job runs, one starts once this many signatures wait and the first has waited this long. A signature
+/// costs about 6 µs in a job of 512, 5 µs in one of 1,024 and 4 µs in one of 2,048.
+const JOB_DELAYS: [(usize, Duration); 3] =
+    [(1024, Duration::from_millis(12)), (512, Duration::from_millis(20)), (1, Duration::from_millis(50))];
+/// A job ends with the gossip batch that reaches either size. With this many signatures it starts at once.
+const MAX_JOB_SIGNATURES: usize = 2048;
 const MAX_JOB_BYTES: usize = 2 << 20;
-/// Under a light load, a smaller job starts after this long.
-const MAX_DELAY: Duration = Duration::from_millis(50);
 /// Enough to occupy the verification threads.
 const MAX_JOB_COUNT: usize = 4;
 const MAX_ORIGIN_BYTES: usize = 32 << 20;
@@ -56,7 +56,8 @@ pub(super) struct UnverifiedGossip {
     queues: BTreeMap<ValidatorIndex, OriginQueue>,
     byte_count: usize,
     transaction_count: usize,
-    due_at: Option<MonotonicTime>,
+    /// When `queues` last stopped being empty.
+    waiting_since: Option<MonotonicTime>,
     jobs: BTreeMap<u64, Job>,
     job_count: u64,
 }
@@ -85,18 +86,19 @@ impl UnverifiedGossip {
         queue.byte_count += size;
         self.byte_count += size;
         self.transaction_count += transactions.len();
-        self.due_at.get_or_insert(now + MAX_DELAY);
+        self.waiting_since.get_or_insert(now);
         let height = mempool.get_committed_height();
         queue.batches.push_back(HeldBatch { delivery, transactions, received_at: now, height });
     }
 
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.due_at.filter(|_| self.jobs.is_empty())
+        let (_, delay) = JOB_DELAYS.into_iter().find(|(count, _)| self.transaction_count >= *count)?;
+        Some(self.waiting_since.filter(|_| self.jobs.is_empty())? + delay)
     }
 
     /// An upcoming proposer `is_eager`, because it can select only what it has verified.
     pub(super) fn start_jobs(&mut self, is_eager: bool, mempool: &mut Mempool, context: &mut Context) {
-        while self.transaction_count >= MIN_JOB_SIGNATURES && self.jobs.len() < MAX_JOB_COUNT
+        while self.transaction_count >= MAX_JOB_SIGNATURES && self.jobs.len() < MAX_JOB_COUNT
             || self.get_deadline().is_some_and(|deadline| is_eager || deadline <= context.now.monotonic)
         {
             let (mut batches, mut transactions) = (Vec::new(), Vec::new());
@@ -138,7 +140,7 @@ impl UnverifiedGossip {
         self.queues.retain(|_, queue| !queue.batches.is_empty());
         self.transaction_count -= taken_count;
         self.byte_count -= taken_bytes;
-        self.due_at.take_if(|_| self.queues.is_empty());
+        self.waiting_since.take_if(|_| self.queues.is_empty());
         batches
     }
 

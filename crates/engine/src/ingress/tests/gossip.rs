@@ -31,10 +31,10 @@ fn forged_transaction_convicts_the_signer_of_its_batch_or_else_the_relay() {
 #[test]
 fn unverified_transaction_is_not_selectable_and_takes_no_nonce() {
     let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..2, b""));
-    let forged = forge_transactions(&transactions[0], 1..600);
-    fixture.deliver_transactions(1, &forged);
+    let forged = forge_transactions(&transactions[0], 1..2100);
+    forged.chunks(512).for_each(|chunk| fixture.deliver_transactions(1, chunk));
     assert_eq!(fixture.context.drain_actions().len(), 1, "the signature job is left unfinished");
-    assert_eq!((count_held(&fixture, &forged), fixture.ingress.mempool.get_selectable_count()), (599, 0));
+    assert_eq!((count_held(&fixture, &forged), fixture.ingress.mempool.get_selectable_count()), (2099, 0));
     let token = fixture.submit_transactions(&transactions);
     assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 2]);
 }
@@ -98,11 +98,11 @@ fn origin_above_its_rate_is_dropped_but_replays_do_not_count() {
 
 #[test]
 fn jobs_that_finish_out_of_order_enter_the_pool_in_order() {
-    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..1024, b""));
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..4096, b""));
     transactions.chunks(512).for_each(|chunk| fixture.deliver_transactions(1, chunk));
     let [first_job, second_job] = fixture.context.drain_actions().try_into().unwrap();
     fixture.perform_action(second_job);
-    assert_eq!((fixture.list_pending(&transactions).len(), count_held(&fixture, &transactions)), (0, 1024));
+    assert_eq!((fixture.list_pending(&transactions).len(), count_held(&fixture, &transactions)), (0, 4096));
     fixture.perform_action(first_job);
     assert_eq!(fixture.list_pending(&transactions), transactions);
 }
