@@ -155,7 +155,10 @@ impl Simulation<'_> {
         let members = (0..self.nodes.len())
             .filter(|node| self.is_member(*node, &validators))
             .map(|node| &self.nodes[node]);
-        if members.filter(|node| node.role == Role::Honest && !node.is_excluded).all(has_recovered) {
+        let must_recover = |node: &&Node| {
+            node.role == Role::Honest && !node.is_excluded && !self.is_quarantined_for_fault(node)
+        };
+        if members.filter(must_recover).all(has_recovered) {
             self.check_stored_chain()?;
             self.healing.iter_mut().for_each(|healing| healing.recovery_time = Some(elapsed));
             return self.check_backfills(elapsed, elapsed);
@@ -172,6 +175,21 @@ impl Simulation<'_> {
         }
         self.scheduler.schedule_within(100..=100, Task::CheckProgress);
         Ok(None)
+    }
+
+    /// A validator that equivocated after a rollback that no peer could reveal counts toward `f`. Its peers cannot
+    /// tell it from a Byzantine one, so it cannot be active while they refuse its sessions.
+    fn is_quarantined_for_fault(&self, node: &Node) -> bool {
+        let mut processes = self.nodes.iter().filter_map(Node::get_running_process);
+        self.checker.faulty.contains(&node.validator)
+            && processes.any(|process| {
+                process
+                    .protocol
+                    .get_engine()
+                    .get_peer_table()
+                    .get_quarantined_peers()
+                    .contains_key(&node.validator)
+            })
     }
 
     fn check_backfills(&mut self, elapsed: Duration, recovery_time: Duration) -> Checked<Option<Duration>> {
