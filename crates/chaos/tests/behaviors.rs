@@ -20,13 +20,12 @@ fn build_options(behavior: Behavior, validator_count: usize, seed: u64) -> RunOp
 /// Returns the counter of the honest validators that shows that they met the behaviour.
 fn get_expected_effect(behavior: Behavior) -> Option<&'static str> {
     Some(match behavior {
-        ForgedSignature | ReplayedNonce | ExpiredTransaction | OversizedBlock | FalseReputation
-        | ExcessiveCost | EarlyCertificate | UnapprovedChange | HiddenQuorum | HiddenCommit => {
-            "invalid_blocks"
-        }
+        ForgedSignature | ReplayedNonce | ExpiredTransaction | OversizedBlock | WrongParent
+        | FalseReputation | ExcessiveCost | EarlyCertificate | UnapprovedChange | HiddenQuorum
+        | HiddenCommit => "invalid_blocks",
         InvalidCertificate | ForgedSync | ForgedFlood | BoundaryFlood => "invalid_messages",
         InconsistentFragments | InconsistentShards | WrongRepair => "rejected_copies",
-        WithheldBodies | WrongParent | ExtremeTime | SilentRepair => "failed_rounds",
+        WithheldBodies | ExtremeTime | SilentRepair => "failed_rounds",
         FalseShortIds | StuffedPrefix => "short_id_collisions",
         UnseenBlock | NonceRival | RepeatedRepair | TricklingRepair => "repaired_txs",
         SplitProposal | TimeOnlyRival | UnspreadProposal => "announcement_pulls",

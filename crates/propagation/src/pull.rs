@@ -14,6 +14,8 @@ use crate::{BlockKey, Context, PropagationMessage};
 
 /// A holder takes part in this many pulls for votes. Another vote removes it from its oldest.
 const MAX_PULLS_PER_HOLDER: usize = MAX_HEIGHT_WINDOW as usize;
+/// The same limit for the pulls of one height.
+const MAX_PULLS_PER_HOLDER_AND_HEIGHT: usize = 4;
 /// Votes race with forwarded shards, which normally decode within this time.
 const PULL_DELAY: Duration = Duration::from_millis(30);
 /// Lets other validators vote before the proposer is asked.
@@ -87,8 +89,14 @@ impl Puller {
         let keys = self.keys_by_holder.entry(holder).or_default();
         keys.retain(|key| *key != new_key);
         keys.push_back(new_key);
-        if keys.len() > MAX_PULLS_PER_HOLDER
-            && let Some(oldest_key) = keys.pop_front()
+        let has_same_height = |key: &PullKey| key.block.height == new_key.block.height;
+        let oldest_index =
+            if keys.iter().filter(|key| has_same_height(key)).count() > MAX_PULLS_PER_HOLDER_AND_HEIGHT {
+                keys.iter().position(has_same_height)
+            } else {
+                (keys.len() > MAX_PULLS_PER_HOLDER).then_some(0)
+            };
+        if let Some(oldest_key) = oldest_index.and_then(|index| keys.remove(index))
             && let Some(pull) = self.pulls.get_mut(&oldest_key)
         {
             pull.holders.remove(&holder);

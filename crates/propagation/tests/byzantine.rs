@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_propagation::*;
 use jonquil_types::limits::{MAX_BLOCK_TRANSACTIONS, MAX_HEIGHT_WINDOW};
-use jonquil_types::{Block, BlockId, Round, encode_value};
+use jonquil_types::{Block, BlockId, Height, Round, encode_value};
 use support::fixtures::*;
 use support::{Network, deliver_message, to_index};
 
@@ -337,8 +337,20 @@ fn votes_for_random_block_ids_cost_a_bounded_number_of_requests() {
     network.propose_block(0, &block);
     network.run_for_millis(2000);
     network.assert_ready(&block, 1..4);
-    assert_eq!(network.sum_counter("announcement_pulls"), 3 * MAX_HEIGHT_WINDOW);
+    assert_eq!(network.sum_counter("announcement_pulls"), 3 * 4);
     assert!(network.nodes.iter().all(|node| node.propagator.get_next_deadline().is_none()));
+}
+
+#[test]
+fn votes_for_many_heights_cost_one_request_per_height_of_a_window() {
+    let mut network = Network::new(4);
+    network.call_propagator(0, |propagator, context| {
+        for byte in 1..=255 {
+            propagator.add_holder(Height(byte.into()), Round(0), BlockId([byte; 32]), to_index(1), context);
+        }
+    });
+    network.run_for_millis(2000);
+    assert_eq!(network.sum_counter("announcement_pulls"), MAX_HEIGHT_WINDOW);
 }
 
 #[test]

@@ -96,6 +96,9 @@ impl Consensus {
         if key.height == self.current.height {
             if parts.pipeline.is_invalid_block(key) {
                 self.quarantine_prevoters(key.block_id, parts.context);
+            } else if status == BlockStatus::Invalid && self.iter_round_proposals().any(|it| it == key) {
+                // The proposal misstates the parent. Honest validators may have prevoted the block on a lost branch.
+                parts.context.metrics.invalid_blocks += 1;
             }
             self.apply_input(Input::Block(key.block_id, status), parts);
         }
