@@ -5,7 +5,7 @@ use jonquil_chaos::simulator::{PredictArguments, Prediction, predict_run};
 
 fn run_prediction(options: &str) -> anyhow::Result<Prediction> {
     let line = format!("predict --validators 7 --accounts 1000 --rate 1000 --duration 5s {options}");
-    let matches = PredictArguments::augment_args(Command::new("predict"))
+    let matches = PredictArguments::augment_args(Command::new("predict").args_override_self(true))
         .try_get_matches_from(line.split_whitespace())?;
     predict_run(&PredictArguments::from_arg_matches(&matches)?)
 }
@@ -36,6 +36,16 @@ fn clients_fail_over_from_frozen_and_lying_validators() {
         assert_eq!(prediction.report.total.counts.confirmed, 5000, "{prediction}");
         assert!(prediction.usage_per_second.iter().skip(1).all(|usage| usage.validator_seconds == 5.0));
     }
+}
+
+#[test]
+fn proposer_that_freezes_during_its_announcement_fails_no_round() {
+    let prediction = run_prediction(
+        "--threads 1 --validators 32 --rate 100 --frozen 2 --freeze-at 1s --freeze-in-proposal",
+    )
+    .unwrap();
+    assert_eq!(prediction.usage_per_second.last().unwrap().validator_seconds, 30.0);
+    assert!(prediction.to_string().contains("; 0 failed rounds"), "{prediction}");
 }
 
 #[test]

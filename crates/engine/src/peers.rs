@@ -135,6 +135,11 @@ impl Peers {
         self.peers[index.to_usize()].is_connected
     }
 
+    /// Returns the time of the last message or change of the connection.
+    pub(crate) fn get_last_heard_time(&self, index: ValidatorIndex) -> MonotonicTime {
+        self.peers[index.to_usize()].last_heard_at
+    }
+
     /// Covers the current validators.
     pub(crate) fn get_reachable(&self) -> &[bool] {
         &self.reachable[..self.validator_count]

@@ -53,14 +53,8 @@ impl EncodedAnnouncement {
         let mut groups: Vec<_> = environment.topology.get_groups().iter().collect();
         groups.sort_by_key(|group| std::cmp::Reverse(environment.get_round_trip(group[0])));
         for group in groups {
-            let mut recipients = list_recipients(group, proposal.signer, environment, context);
-            if self.commitment.payload_bytes <= MAX_RELAYED_PAYLOAD_BYTES && recipients.len() > RELAY_COUNT {
-                let (start, count) =
-                    (compute_rotation_offset(proposal.proposal.block_id, 0), recipients.len());
-                recipients = (0..RELAY_COUNT)
-                    .map(|rank| recipients[(start + rank * count / RELAY_COUNT) % count])
-                    .collect();
-            }
+            let recipients = select_relays(group, &proposal, context)
+                .map_or_else(|| list_recipients(group, proposal.signer, environment, context), Vec::from);
             for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
                 let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
                 let message = PropagationMessage::Shards { proposal, bundle };
@@ -68,6 +62,19 @@ impl EncodedAnnouncement {
             }
         }
     }
+}
+
+/// Returns the members of `group` that get the whole announcement, or `None` if all members get a part.
+fn select_relays(
+    group: &[ValidatorIndex],
+    SignedProposal { proposal, signer, .. }: &SignedProposal,
+    context: &Context,
+) -> Option<[ValidatorIndex; RELAY_COUNT]> {
+    let members: Vec<_> =
+        group.iter().filter(|member| *member != signer && context.is_reachable(**member)).collect();
+    let (start, count) = (compute_rotation_offset(proposal.block_id, 0), members.len());
+    (proposal.announcement.payload_bytes <= MAX_RELAYED_PAYLOAD_BYTES && count > RELAY_COUNT)
+        .then(|| std::array::from_fn(|rank| *members[(start + rank * count / RELAY_COUNT) % count]))
 }
 
 fn list_recipients(
@@ -88,6 +95,7 @@ pub(crate) struct ProposalState {
     pub broadcast_at: Option<MonotonicTime>,
     /// A correct validator sends one bundle per proposal; further ones are ignored unread.
     senders: BTreeSet<ValidatorIndex>,
+    is_forwarded: bool,
     /// Verified shards by index; `None` after the attempt to decode.
     shards: Option<BTreeMap<usize, Vec<u8>>>,
 }
@@ -101,10 +109,16 @@ pub(crate) enum ShardProgress {
 
 impl ProposalState {
     pub fn new(signed: SignedProposal) -> Self {
-        Self { signed, broadcast_at: None, senders: BTreeSet::new(), shards: Some(BTreeMap::new()) }
+        Self {
+            signed,
+            broadcast_at: None,
+            senders: BTreeSet::new(),
+            is_forwarded: false,
+            shards: Some(BTreeMap::new()),
+        }
     }
 
-    /// Forwards a bundle that came from the proposer, and collects it if `needs_payload`.
+    /// Forwards a bundle that came from the proposer or from the relay of another group, and collects it if `needs_payload`.
     pub fn accept_bundle(
         &mut self,
         from: ValidatorIndex,
@@ -114,9 +128,16 @@ impl ProposalState {
         environment: &mut Environment,
         context: &mut Context,
     ) -> ShardProgress {
-        let is_direct = from == self.signed.signer;
+        let is_backup_copy = || {
+            let relays =
+                select_relays(environment.topology.get_group(environment.own_index), &self.signed, context);
+            !environment.is_group_member(from)
+                && code.can_decode(bundle.shards.len())
+                && relays.is_some_and(|relays| relays.contains(&environment.own_index))
+        };
+        let should_forward = !self.is_forwarded && (from == self.signed.signer || is_backup_copy());
         let is_useful =
-            is_direct || (needs_payload && self.shards.is_some() && environment.is_group_member(from));
+            should_forward || (needs_payload && self.shards.is_some() && environment.is_group_member(from));
         if !is_useful || !self.senders.insert(from) {
             return ShardProgress::Unchanged;
         }
@@ -125,7 +146,8 @@ impl ProposalState {
             environment.statistics.rejected_copies += 1;
             return ShardProgress::Unchanged;
         }
-        if is_direct {
+        if should_forward {
+            self.is_forwarded = true;
             self.forward_bundle(&bundle, environment, context);
         }
         let Some(shards) = self.shards.as_mut().filter(|_| needs_payload) else {
@@ -146,12 +168,24 @@ impl ProposalState {
 
     fn forward_bundle(&self, bundle: &ShardBundle, environment: &Environment, context: &mut Context) {
         let group = environment.topology.get_group(environment.own_index);
-        let to = list_recipients(group, self.signed.signer, environment, context);
+        let mut to = list_recipients(group, self.signed.signer, environment, context);
+        to.extend(self.list_adjacent_relays(environment, context));
         let bundle_bytes: usize = bundle.shards.iter().map(|shard| shard.bytes.len()).sum();
         if !to.is_empty() && bundle_bytes * to.len() <= MAX_FORWARDED_BYTES {
             let message = PropagationMessage::Shards { proposal: self.signed, bundle: bundle.clone() };
             context.actions.push(PropagationAction::Send { to, message });
         }
+    }
+
+    /// Returns a relay of the next and of the previous group that have relays. The announcement so reaches every
+    /// group without a pull, also if its proposer fails after the first message.
+    fn list_adjacent_relays(&self, environment: &Environment, context: &Context) -> Vec<ValidatorIndex> {
+        let topology = &environment.topology;
+        let (previous, following) =
+            topology.get_groups().split_at(topology.get_group_index(environment.own_index));
+        let groups = following[1..].iter().chain(previous);
+        let mut relays = groups.filter_map(|group| Some(select_relays(group, &self.signed, context)?[0]));
+        relays.next().into_iter().chain(relays.next_back()).collect()
     }
 
     /// Sends each fragment of `block` once, to its holder.

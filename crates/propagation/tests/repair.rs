@@ -10,7 +10,7 @@ use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::testing::sign_transaction;
 use jonquil_types::{Block, BlockMetadata, BlockPosition, Height, Round, verify_transactions};
 use support::fixtures::*;
-use support::{Network, deliver_message};
+use support::{Network, deliver_message, to_index};
 
 /// Runs one proposal of validator 0 for `duration_ms`, and checks that every validator has the block.
 fn run_proposal(
@@ -194,9 +194,14 @@ fn proposer_crash_during_the_shards_completes_from_peers() {
         let (mut network, block) = (Network::new(validator_count), build_block(transactions));
         network.fill_mempools(transactions, is_pending_under_lag);
         let mut sent_count = 0;
-        network.filter = Box::new(move |from, _, message| {
+        let topology = network.topology.clone();
+        network.filter = Box::new(move |from, to, message| {
             sent_count += usize::from(from == 0);
-            if from == 0 && sent_count > max_sent_count { Vec::new() } else { deliver_message(message) }
+            // The copies between relays are lost too, so that only pulls remain.
+            let is_backup_copy = matches!(message, PropagationMessage::Shards { .. })
+                && !topology.get_group(to_index(from)).contains(&to_index(to));
+            let is_lost = if from == 0 { sent_count > max_sent_count } else { is_backup_copy };
+            if is_lost { Vec::new() } else { deliver_message(message) }
         });
         let proposal = network.propose_block(0, &block);
         network.nodes[0].is_crashed = true;
@@ -205,6 +210,22 @@ fn proposer_crash_during_the_shards_completes_from_peers() {
         assert!(network.nodes[1..].iter().all(|node| node.proposals == [proposal]));
         assert!(network.sum_counter("announcement_pulls") > 0);
     }
+}
+
+#[test]
+fn one_message_of_a_crashed_proposer_reaches_all_groups_without_a_pull() {
+    let (mut network, block) = (Network::new(100), build_block(get_transactions(500)));
+    network.fill_mempools(get_transactions(500), |_, _| true);
+    network.is_voting_enabled = false;
+    let mut sent_count = 0;
+    network.filter = Box::new(move |from, _, message| {
+        sent_count += usize::from(from == 0);
+        if from == 0 && sent_count > 1 { Vec::new() } else { deliver_message(message) }
+    });
+    network.propose_block(0, &block);
+    network.nodes[0].is_crashed = true;
+    network.run_for_millis(200);
+    network.assert_ready(&block, 1..100);
 }
 
 #[test]

@@ -71,6 +71,43 @@ impl Fault {
             Self::Isolation => 1.0,
         }
     }
+
+    /// Returns the recipients if `action` is part of the broadcast that the crash interrupts.
+    fn get_broadcast_recipients(
+        self,
+        own_index: ValidatorIndex,
+        action: &mut Action,
+    ) -> Option<&mut Vec<ValidatorIndex>> {
+        let Action::Send { to, message: Message::Propagation(message) } = action else { return None };
+        let proposer = match (self, message) {
+            (Self::CrashInShards, PropagationMessage::Shards { proposal, .. })
+            | (Self::CrashInFragments, PropagationMessage::Fragments { proposal, .. }) => proposal.signer,
+            _ => return None,
+        };
+        (proposer == own_index).then_some(to)
+    }
+
+    /// Keeps `share` of the broadcast in `actions`, and returns the numbers of kept and of all messages. The engine
+    /// emits a whole broadcast at once, so its length is known here.
+    pub(crate) fn truncate_broadcast(
+        self,
+        share: f64,
+        own_index: ValidatorIndex,
+        actions: &mut [Action],
+    ) -> Option<(usize, usize)> {
+        let recipient_lists: Vec<_> = actions
+            .iter_mut()
+            .filter_map(|action| self.get_broadcast_recipients(own_index, action))
+            .collect();
+        let message_count: usize = recipient_lists.iter().map(|to| to.len()).sum();
+        let kept_count = (message_count as f64 * share) as usize;
+        let mut remaining_count = kept_count;
+        for to in recipient_lists {
+            to.truncate(remaining_count);
+            remaining_count -= to.len();
+        }
+        (message_count > 0).then_some((kept_count, message_count))
+    }
 }
 
 impl fmt::Display for Fault {
@@ -156,33 +193,15 @@ impl FaultyEngine {
         }
     }
 
-    /// Returns the recipients if `action` is part of the broadcast that the crash interrupts.
-    fn get_broadcast_recipients<'a>(&self, action: &'a mut Action) -> Option<&'a mut Vec<ValidatorIndex>> {
-        let Action::Send { to, message: Message::Propagation(message) } = action else { return None };
-        let proposer = match (self.config.fault, message) {
-            (Fault::CrashInShards, PropagationMessage::Shards { proposal, .. })
-            | (Fault::CrashInFragments, PropagationMessage::Fragments { proposal, .. }) => proposal.signer,
-            _ => return None,
-        };
-        (proposer == self.engine.get_own_index()).then_some(to)
-    }
-
-    /// The engine emits a whole broadcast at once, so its length is known here.
     fn interrupt_broadcast(&mut self, actions: &mut [Action]) {
-        let recipient_lists: Vec<_> =
-            actions.iter_mut().filter_map(|action| self.get_broadcast_recipients(action)).collect();
-        let message_count: usize = recipient_lists.iter().map(|to| to.len()).sum();
-        if message_count == 0 {
-            return;
+        let FaultConfig { fault, share, .. } = self.config;
+        if let Some((kept_count, message_count)) =
+            fault.truncate_broadcast(share, self.engine.get_own_index(), actions)
+        {
+            eprintln!("{fault}: exiting after {kept_count} of {message_count} messages");
+            self.injected_count += 1;
+            self.exit_at = Some(self.now + EXIT_DELAY);
         }
-        let mut remaining_count = (message_count as f64 * self.config.share) as usize;
-        eprintln!("{}: exiting after {remaining_count} of {message_count} messages", self.config.fault);
-        for to in recipient_lists {
-            to.truncate(remaining_count);
-            remaining_count -= to.len();
-        }
-        self.injected_count += 1;
-        self.exit_at = Some(self.now + EXIT_DELAY);
     }
 }
 

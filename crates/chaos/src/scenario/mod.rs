@@ -2,7 +2,7 @@
 //! See `docs/scenarios.md`.
 
 mod connection;
-mod fault;
+pub(crate) mod fault;
 mod filler;
 mod node;
 mod observer;

@@ -11,8 +11,6 @@ use crate::context::Context;
 /// A reconstruction counts as progressing for this long after it last gained data: the longest
 /// round trip that a repair may need.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(250);
-/// The same, when the proposer is down and so nothing more will come from it.
-const ORPHAN_PROGRESS_TIMEOUT: Duration = Duration::from_millis(120);
 
 impl Consensus {
     /// Ends each wait that is unlikely to yield a quorum for a block.
@@ -86,9 +84,12 @@ impl Consensus {
         let earliest = self.current.propose_deadline;
         let latest = earliest + context.config.consensus.propose_extension;
         let deadline = match progress_at {
-            None if is_proposer_down => now,
+            // What it sent just before it failed may still arrive through other validators.
+            None if is_proposer_down => {
+                (context.peers.get_last_heard_time(proposer) + PROGRESS_TIMEOUT).min(earliest)
+            }
             None => earliest,
-            Some(time) if is_proposer_down => (time + ORPHAN_PROGRESS_TIMEOUT).min(latest),
+            Some(time) if is_proposer_down => (time + PROGRESS_TIMEOUT).min(latest),
             Some(time) => (time + PROGRESS_TIMEOUT).clamp(earliest, latest),
         };
         self.current.deadlines.insert(Step::Propose, deadline);

@@ -47,6 +47,9 @@ pub struct PredictArguments {
     #[arg(long, value_name = "DURATION", default_value = "5s", requires = "frozen")]
     #[arg(value_parser = humantime::parse_duration)]
     pub freeze_at: Duration,
+    /// Each validator instead freezes halfway through the announcement of its first proposal after --freeze-at
+    #[arg(long, requires = "frozen")]
+    pub freeze_in_proposal: bool,
     /// The behaviour of f lying validators
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
     pub behavior: Option<Behavior>,

@@ -93,7 +93,11 @@ impl Cluster {
             rng,
         };
         for index in &fault_order[..arguments.frozen.into()] {
-            cluster.schedule_freeze(*index, LOAD_START + arguments.freeze_at);
+            if arguments.freeze_in_proposal {
+                cluster.validators[*index].freezes_in_proposal_after = Some(LOAD_START + arguments.freeze_at);
+            } else {
+                cluster.schedule_freeze(*index, LOAD_START + arguments.freeze_at);
+            }
         }
         Ok(cluster)
     }

@@ -1,6 +1,7 @@
 //! The engine thread: the order of the node's loop, and what each event and action costs it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use jonquil_engine::{Action, Event, ExecutionJob, TransactionSource};
 use jonquil_node::Protocol;
@@ -10,10 +11,13 @@ use jonquil_types::{Counters, MonotonicTime, NodePhase};
 use tokio::sync::oneshot;
 
 use super::{Step, Validator};
+use crate::scenario::fault::Fault;
 use crate::simulator::prediction::costs::Costs;
 use crate::simulator::prediction::environment::{Environment, read_clock};
 
 const REMOVALS_PER_TIMEOUT: usize = 1024;
+/// The machine runs this much longer than an interrupted engine, so that the frames already sent leave it.
+const FLUSH_DURATION: Duration = Duration::from_millis(20);
 
 /// One part of a pass of the loop.
 #[expect(clippy::large_enum_variant, reason = "most operations are inputs")]
@@ -125,12 +129,24 @@ impl Validator {
         let event_cost = compute_event_cost(&event, &environment.costs)
             + removed_count as f64 * environment.costs.pool_removal;
         engine.protocol.handle_event(event, read_clock(self.now));
-        let actions = engine.protocol.drain_actions();
+        let mut actions = engine.protocol.drain_actions();
+        if self.freezes_in_proposal_after.is_some_and(|time| time <= self.now) {
+            self.interrupt_proposal(&mut actions);
+        }
         let action_cost: f64 =
             actions.iter().map(|action| compute_action_cost(action, &environment.costs)).sum();
         Some(Step::new(event_cost + action_cost, |validator, environment| {
             actions.into_iter().for_each(|action| validator.dispatch_action(action, environment));
         }))
+    }
+
+    fn interrupt_proposal(&mut self, actions: &mut Vec<Action>) {
+        let (fault, own_index) = (Fault::CrashInShards, self.engine.protocol.get_engine().get_own_index());
+        if self.frozen_at <= self.now + FLUSH_DURATION {
+            actions.clear();
+        } else if fault.truncate_broadcast(fault.get_default_share(), own_index, actions).is_some() {
+            self.frozen_at = self.now + FLUSH_DURATION;
+        }
     }
 
     fn begin_pass(&mut self) {

@@ -107,6 +107,7 @@ pub(super) struct Validator {
     index: usize,
     is_honest: bool,
     pub frozen_at: MonotonicTime,
+    pub freezes_in_proposal_after: Option<MonotonicTime>,
     /// Ends the run.
     failure: Option<anyhow::Error>,
     now: MonotonicTime,
@@ -165,6 +166,7 @@ impl Validator {
             index,
             is_honest: behavior.is_none(),
             frozen_at: MonotonicTime(u64::MAX),
+            freezes_in_proposal_after: None,
             failure: None,
             now,
             tasks: TaskQueue::default(),
