@@ -179,7 +179,7 @@ impl Simulation<'_> {
 
     /// A validator that equivocated after a rollback that no peer could reveal counts toward `f`. Its peers cannot
     /// tell it from a Byzantine one, so it cannot be active while they refuse its sessions.
-    fn is_quarantined_for_fault(&self, node: &Node) -> bool {
+    pub fn is_quarantined_for_fault(&self, node: &Node) -> bool {
         let mut processes = self.nodes.iter().filter_map(Node::get_running_process);
         self.checker.faulty.contains(&node.validator)
             && processes.any(|process| {

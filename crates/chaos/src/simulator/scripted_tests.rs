@@ -3,12 +3,14 @@
 //! A script injects each fault when the nodes are in the required state, and asserts that its case
 //! occurred. The seed varies only the configuration, the delays and the hashes.
 
+use std::cell::Cell;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
+use jonquil_engine::Message;
 use jonquil_storage::{SimulatedDisk, VOTE_LOG_PATH};
-use jonquil_types::{Ballot, Height, MonotonicTime, SignedVote, Vote, VoteKind};
+use jonquil_types::{Ballot, BlockId, Height, MonotonicTime, SignedVote, Vote, VoteKind};
 
 use super::network::{LinkEffect, LinkRule};
 use super::node::{Damage, Node};
@@ -214,6 +216,28 @@ fn two_disks_restored_from_volume_snapshots_fork() {
 #[test]
 fn bit_flip_keeps_the_record_of_a_hidden_rollback() {
     assert_script_result(None, |it| equivocate_after_rollback(it, |_| {}));
+}
+
+#[test]
+fn hidden_rollback_may_end_in_a_quarantine() {
+    let quarantined_count = Cell::new(0);
+    assert_script_result(None, |simulation| {
+        equivocate_after_rollback(simulation, |_| {})?;
+        let signer = *simulation.checker.faulty.first().unwrap();
+        let nil_vote = simulation.get_sent_vote(signer.to_usize()).unwrap();
+        let votes = [nil_vote, Vote { ballot: Ballot::Prevote(Some(BlockId([1; 32]))), ..nil_vote }];
+        let (key, epoch_id) =
+            (simulation.nodes[signer.to_usize()].key.clone(), simulation.genesis.to_committee().epoch_id);
+        let evidence = Message::Votes(votes.map(|vote| vote.sign_as(signer, &key, epoch_id)).to_vec());
+        let peers = Vec::from_iter(simulation.genesis.validators.iter_indexes().filter(|it| *it != signer));
+        simulation.send_message(signer.to_usize(), &peers, &evidence)?;
+        if !simulation.plan.engine.consensus.quarantine_duration.is_zero() {
+            simulation.run_until(|it| it.is_quarantined_for_fault(&it.nodes[signer.to_usize()]))?;
+            quarantined_count.update(|count| count + 1);
+        }
+        Ok(())
+    });
+    assert_ne!(quarantined_count.get(), 0);
 }
 
 #[test]
