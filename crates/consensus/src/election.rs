@@ -1,11 +1,10 @@
-//! Proposer election: a shuffled rotation in which runs of validators from one region follow each other, so
-//! that a proposer has its parent at once. Validators with a bad record are skipped.
+//! Proposer election: a shuffled rotation that moves between neighbouring regions, so that a proposer has its parent
+//! in time and no region holds many turns in a row. Validators with a bad record are skipped.
 //!
 //! Each block carries the records, updated from its parent's. The schedule of a height reads the records of the
 //! block one window below it, so the proposers of all heights in flight are known. Rounds are given as offsets
 //! from the first round of their height.
 
-use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -15,8 +14,11 @@ use jonquil_types::{
 
 use crate::FIRST_PLAIN_ROUND;
 
-/// A Byzantine region proposes at most this many blocks in a row.
-const MAX_RUN_LENGTH: usize = 13;
+/// A Byzantine region proposes at most this many blocks in a row, each of which can be empty and almost a propose
+/// timeout late.
+const MAX_RUN_LENGTH: usize = 2;
+/// Substitutes come from a pool only while each of them gets at most this many turns per rotation on average.
+const MAX_TURNS_PER_SUBSTITUTE: usize = 3;
 /// Consecutive certificates, beyond `count_byzantine_turns`, that must lack a validator before it is skipped.
 /// Byzantine regions therefore cannot exclude any validator.
 const ABSENCE_MARGIN: u16 = 2;
@@ -49,12 +51,11 @@ struct Thresholds {
 #[derive(Clone, Debug)]
 pub struct Rotation {
     regions: Vec<Vec<ValidatorIndex>>,
-    /// The index into `regions` and the number of the run, for each turn.
-    turns: Vec<(usize, u16)>,
+    /// The index into `regions` for each turn.
+    turns: Vec<usize>,
     /// Covers the validator set and no block, so a proposer cannot influence the order.
     seed: Hash,
-    /// Of the longest run.
-    run_length: u64,
+    height_window: usize,
     fault_tolerance: usize,
     thresholds: Thresholds,
 }
@@ -63,7 +64,6 @@ pub struct Rotation {
 #[derive(Clone, Debug)]
 pub struct Schedule {
     height: Height,
-    first_round: Round,
     order: Vec<ValidatorIndex>,
     /// By round, repeating, below `FIRST_PLAIN_ROUND`.
     early_proposers: Vec<ValidatorIndex>,
@@ -73,15 +73,15 @@ pub struct Schedule {
 }
 
 /// Returns the most consecutive `turns` that Byzantine regions can hold: those of one run, or of adjacent regions
-/// with at most `fault_tolerance` members in total.
+/// with at most `fault_tolerance` members in total. A failed round moves no later turn, so it cannot add to them.
 fn count_byzantine_turns(
-    turns: &[(usize, u16)],
+    turns: &[(usize, usize)],
     regions: &[Vec<ValidatorIndex>],
     fault_tolerance: usize,
 ) -> usize {
     let count_turns_from = |start: usize| {
         let (mut seen_regions, mut member_count) = (BTreeSet::new(), 0);
-        let is_byzantine = |turn: &&(usize, u16)| {
+        let is_byzantine = |turn: &&(usize, usize)| {
             if seen_regions.insert(turn.0) {
                 member_count += regions[turn.0].len();
             }
@@ -92,25 +92,27 @@ fn count_byzantine_turns(
     (0..turns.len()).map(count_turns_from).max().unwrap_or(1)
 }
 
+/// Returns the region and the cycle of each turn. A cycle has a run of each region, and visits the regions in pairs:
+/// the run of one from the second half lies inside that of its counterpart in the first half. If the central regions
+/// are listed first, a block so travels only between those, or between a remote region and its neighbour.
+fn arrange_turns(regions: &[Vec<ValidatorIndex>], run_length: usize) -> Vec<(usize, usize)> {
+    let cycle_count = regions.iter().map(|members| members.len().div_ceil(run_length)).max().unwrap_or(1);
+    let (pair_count, mut turns) = (regions.len().div_ceil(2), Vec::new());
+    for (region, members) in regions.iter().enumerate() {
+        for rank in 0..members.len() {
+            let half_cycle = ((2 * rank + 1) * cycle_count - 1) / members.len();
+            let position = if region < pair_count { 2 * (half_cycle % 2) } else { 1 };
+            turns.push((half_cycle / 2, region % pair_count, position, region));
+        }
+    }
+    turns.sort_unstable();
+    turns.into_iter().map(|(cycle, .., region)| (region, cycle)).collect()
+}
+
 impl Rotation {
     pub fn new(validators: &ValidatorSet, height_window: u64) -> Self {
-        let (regions, mut runs) = (validators.group_by_region(), Vec::new());
-        let fault_tolerance = validators.get_fault_tolerance();
-        // The two halves of the regions alternate, so that the remote ones, listed last, never follow each other.
-        let half_count = regions.len().div_ceil(2);
-        for (region, members) in regions.iter().enumerate() {
-            let run_count = members.len().div_ceil(MAX_RUN_LENGTH.min(fault_tolerance.max(1)));
-            let build_run =
-                |rank| (((2 * rank + 1) << 20) / run_count, region, (members.len() + rank) / run_count);
-            runs.extend((0..run_count).map(build_run));
-        }
-        runs.sort_unstable_by_key(|(position, region, _)| (*position, region % half_count, *region));
-        let run_length = runs.iter().map(|(.., length)| *length as u64).max().unwrap_or(1);
-        let turns: Vec<_> = runs
-            .into_iter()
-            .zip(0..)
-            .flat_map(|((_, region, length), number)| vec![(region, number); length])
-            .collect();
+        let (regions, fault_tolerance) = (validators.group_by_region(), validators.get_fault_tolerance());
+        let turns = arrange_turns(&regions, fault_tolerance.clamp(1, MAX_RUN_LENGTH));
         let turn_count = count_byzantine_turns(&turns, &regions, fault_tolerance);
         let keys: Vec<_> = validators.as_slice().iter().map(|validator| validator.public_key).collect();
         let thresholds = Thresholds {
@@ -119,7 +121,14 @@ impl Rotation {
                 as u8,
             suspension_heights: compute_penalty_rotations(height_window) * keys.len() as u64,
         };
-        Self { regions, turns, seed: hash_value("rotation", &keys), run_length, fault_tolerance, thresholds }
+        Self {
+            regions,
+            turns: turns.into_iter().map(|(region, _)| region).collect(),
+            seed: hash_value("rotation", &keys),
+            height_window: height_window as usize,
+            fault_tolerance,
+            thresholds,
+        }
     }
 
     fn derive_number(&self, purpose: &str, inputs: (u64, u16)) -> u64 {
@@ -133,7 +142,7 @@ impl Rotation {
         for members in &mut regions {
             members.sort_by_cached_key(|member| self.derive_number("turn", (rotation_index, member.0)));
         }
-        self.turns.iter().filter_map(|(region, _)| regions[*region].pop()).collect()
+        self.turns.iter().filter_map(|region| regions[*region].pop()).collect()
     }
 
     /// Returns whether each validator, by index, is among the at most `f` with the worst records.
@@ -160,50 +169,41 @@ impl Rotation {
 
     /// `reputation` is that of the block one window below `height`, and is empty if that is not in the epoch.
     pub fn build_schedule(&self, height: Height, reputation: &[ReputationEntry]) -> Schedule {
-        self.elect_proposers(height, Round(0), self.mark_skipped(height, reputation))
-    }
-
-    /// Returns `schedule` for a height that inherits `first_round`. Each failed round has moved the rotation ahead by
-    /// a run, so a region that is down costs one round per run, and not one per turn.
-    pub fn shift_schedule<'a>(&self, schedule: &'a Schedule, first_round: Round) -> Cow<'a, Schedule> {
-        if schedule.first_round == first_round {
-            return Cow::Borrowed(schedule);
-        }
-        Cow::Owned(self.elect_proposers(schedule.height, first_round, schedule.is_skipped.clone()))
-    }
-
-    fn elect_proposers(&self, height: Height, first_round: Round, is_skipped: Vec<bool>) -> Schedule {
-        let (count, position) =
-            (self.turns.len(), height.0.wrapping_add(u64::from(first_round.0) * self.run_length));
-        let (order, turn) = (self.shuffle_order(position / count as u64), (position % count as u64) as usize);
-        // Backward from this turn: these have just proposed, so a failed round is seldom followed by another.
-        let mut turns: Vec<_> = (0..count).map(|distance| (turn + count - distance) % count).collect();
+        let (count, is_skipped) = (self.turns.len(), self.mark_skipped(height, reputation));
+        let (order, turn) = (self.shuffle_order(height.0 / count as u64), (height.0 % count as u64) as usize);
+        // Backward from one window ago: `reputation` covers these turns, so a failed round is seldom followed by another.
+        let mut turns: Vec<_> = (0..count)
+            .map(|distance| (turn + count - (self.height_window + distance) % count) % count)
+            .collect();
         turns.retain(|turn| !is_skipped[order[*turn].to_usize()]);
-        if turns[0] != turn {
-            let index = self.choose_substitute(position, &turns);
-            turns[..=index].rotate_right(1);
-        }
+        let own_index = turns.iter().position(|eligible| *eligible == turn);
+        let index = own_index.unwrap_or_else(|| self.choose_substitute(height, self.turns[turn], &turns));
+        turns[..=index].rotate_right(1);
         // Each round goes to another region while there is one, because a whole region may have failed.
         let mut region_counts = vec![0; self.regions.len()];
         turns.sort_by_cached_key(|turn| {
-            region_counts[self.turns[*turn].0] += 1;
-            region_counts[self.turns[*turn].0]
+            region_counts[self.turns[*turn]] += 1;
+            region_counts[self.turns[*turn]]
         });
         let early_proposers =
             turns.into_iter().take(FIRST_PLAIN_ROUND.0 as usize).map(|turn| order[turn]).collect();
-        Schedule { height, first_round, order, early_proposers, is_skipped, thresholds: self.thresholds }
+        Schedule { height, order, early_proposers, is_skipped, thresholds: self.thresholds }
     }
 
-    /// Returns an index into the eligible `turns`. A run stays in its region, or else moves to another as a whole.
-    fn choose_substitute(&self, position: u64, turns: &[usize]) -> usize {
-        let (count, get_region) = (self.turns.len() as u64, |turn: usize| self.turns[turn].0);
-        let (mut region, run_number) = self.turns[(position % count) as usize];
-        if turns.iter().all(|turn| get_region(*turn) != region) {
-            let number = self.derive_number("substitute region", (position / count, run_number));
-            region = get_region(turns[(number % turns.len() as u64) as usize]);
-        }
-        let indexes: Vec<_> = (0..turns.len()).filter(|index| get_region(turns[*index]) == region).collect();
-        indexes[(self.derive_number("substitute", (position, 0)) % indexes.len() as u64) as usize]
+    /// Returns an index into `eligible_turns` for a skipped turn of `region`. The substitute is from that region, or
+    /// else from its half of the regions, so that the blocks travel as far as before.
+    fn choose_substitute(&self, height: Height, region: usize, eligible_turns: &[usize]) -> usize {
+        let list_pool = |region_count: usize| {
+            let is_in_pool = |other: usize| other / region_count == region / region_count;
+            let indexes: Vec<_> = (0..eligible_turns.len())
+                .filter(|index| is_in_pool(self.turns[eligible_turns[*index]]))
+                .collect();
+            let turn_count = self.turns.iter().filter(|other| is_in_pool(**other)).count();
+            (turn_count <= MAX_TURNS_PER_SUBSTITUTE * indexes.len()).then_some(indexes)
+        };
+        let pool = [1, self.regions.len().div_ceil(2), self.regions.len()].into_iter().find_map(list_pool);
+        let indexes = pool.expect("less than a third of all validators are skipped");
+        indexes[(self.derive_number("substitute", (height.0, 0)) % indexes.len() as u64) as usize]
     }
 }
 

@@ -12,7 +12,7 @@ use proptest::test_runner::RngSeed;
 
 const HEIGHT_WINDOW: u64 = 2;
 /// The longest run of proposers from one of four regions of 25 validators.
-const RUN_LENGTH: usize = 13;
+const RUN_LENGTH: usize = 2;
 
 fn build_validators(count: usize) -> ValidatorSet {
     build_genesis(0, count, Duration::from_millis(200), Hash::default()).validators
@@ -45,13 +45,10 @@ fn run_chain_with_complaints(
 ) -> Vec<(Schedule, Round)> {
     let rotation = Rotation::new(validators, height_window);
     let mut reputations = VecDeque::from(vec![Vec::new(); height_window as usize]);
-    let mut first_round = Round(0);
     let decide_height = |height: Height| {
         let schedule = rotation.build_schedule(height, &reputations.pop_front().unwrap());
-        let schedule = rotation.shift_schedule(&schedule, first_round).into_owned();
         let round =
             (0..).map(Round).find(|round| is_proposing(height, schedule.get_proposer(*round))).unwrap();
-        first_round = first_round + round.0;
         let certificate = build_certificate(validators.iter_indexes().filter(|it| is_signing(height, *it)));
         let is_accused = |validator| is_accusing(schedule.get_proposer(round), height, validator);
         let parent_reputation = reputations.back().unwrap();
@@ -85,6 +82,14 @@ fn healthy_rotation_gives_equal_turns_in_bounded_regional_runs() {
         heights[99..].iter().map(|(schedule, _)| get_region(schedule.get_proposer(Round(0)))).collect();
     let run_lengths: BTreeSet<_> = regions.chunk_by(u16::eq).map(<[_]>::len).collect();
     assert_eq!(run_lengths, BTreeSet::from([RUN_LENGTH - 1, RUN_LENGTH]));
+}
+
+#[test]
+fn blocks_travel_between_neighbouring_regions() {
+    let heights = run_chain(&build_validators(104), 105, |_, _| true, |_, _| true);
+    let regions = Vec::from_iter(heights.iter().map(|(schedule, _)| schedule.get_proposer(Round(0)).0 / 26));
+    let links: BTreeSet<_> = regions.array_windows().filter(|[from, to]| from != to).copied().collect();
+    assert_eq!(links, BTreeSet::from([[0, 1], [1, 0], [0, 2], [2, 0], [1, 3], [3, 1]]));
 }
 
 /// The Byzantine proposers complain about all other validators and omit them from each certificate.
@@ -130,8 +135,7 @@ fn dead_validators_are_skipped_and_return_after_a_restart() {
     let detection_count = RUN_LENGTH + 1 + HEIGHT_WINDOW as usize;
     assert!(heights[..detection_count].iter().any(|(_, round)| *round > Round(0)));
     assert!(heights[detection_count..].iter().all(|(_, round)| *round == Round(0)));
-    let shift = heights.iter().map(|(_, round)| round.0 as usize * RUN_LENGTH).sum::<usize>() % 100;
-    assert_eq!(collect_proposers(&heights[1899 - shift..][..100]).len(), 100);
+    assert_eq!(collect_proposers(&heights[1899..][..100]).len(), 100);
 }
 
 #[test]
@@ -168,10 +172,35 @@ fn each_failed_round_goes_to_another_region() {
 }
 
 #[test]
-fn failed_round_goes_to_a_recent_proposer() {
-    for run in run_chain(&build_validators(100), 99, |_, _| true, |_, _| true).windows(RUN_LENGTH + 1) {
-        assert!(collect_proposers(&run[..RUN_LENGTH]).contains(&run[RUN_LENGTH].0.get_proposer(Round(1))));
+fn failed_round_goes_to_a_recent_proposer_whose_turn_the_records_cover() {
+    let window = HEIGHT_WINDOW as usize;
+    for heights in
+        run_chain(&build_validators(100), 99, |_, _| true, |_, _| true).windows(RUN_LENGTH + window + 1)
+    {
+        let proposer = heights[RUN_LENGTH + window].0.get_proposer(Round(1));
+        assert!(collect_proposers(&heights[..=RUN_LENGTH]).contains(&proposer));
     }
+}
+
+/// The thresholds count consecutive turns, so Byzantine proposers must gain none by failing their own rounds.
+#[test]
+fn failed_rounds_move_no_turn() {
+    let validators = build_validators(100);
+    let healthy = run_chain(&validators, 99, |_, _| true, |_, _| true);
+    let is_proposing = |height, validator: ValidatorIndex| height < Height(20) || validator.0 % 3 != 1;
+    let faulty = run_chain(&validators, 99, |_, _| true, is_proposing);
+    assert!(faulty.iter().filter(|(_, round)| *round > Round(0)).count() > 20);
+    for ((expected, _), (schedule, _)) in healthy.iter().zip(&faulty) {
+        assert_eq!(schedule.get_proposer(Round(0)), expected.get_proposer(Round(0)));
+    }
+}
+
+#[test]
+fn last_member_of_a_region_does_not_inherit_its_turns() {
+    let is_up = |_, validator: ValidatorIndex| validator.0 >= 24;
+    let heights = run_chain(&build_validators(100), 1099, is_up, is_up);
+    let turns = heights[99..].iter().filter(|(schedule, _)| schedule.get_proposer(Round(0)).0 == 24);
+    assert!(turns.count() <= 30);
 }
 
 #[test]
@@ -233,12 +262,15 @@ proptest! {
 }
 
 #[test]
-fn dead_region_costs_one_failed_round_per_run() {
+fn dead_region_fails_the_rounds_of_at_most_one_run() {
     let validators = build_validators(100);
     for onset in (1..=100).map(Height) {
         let is_up = |height, validator: ValidatorIndex| height < onset || validator.0 >= 25;
         let chain = run_chain(&validators, 300, is_up, is_up);
         let failed_round_count: u32 = chain.iter().map(|(_, round)| round.0).sum();
-        assert!(failed_round_count <= 1, "{failed_round_count} failed rounds after height {onset}");
+        assert!(
+            failed_round_count as usize <= RUN_LENGTH,
+            "{failed_round_count} failed rounds after height {onset}"
+        );
     }
 }

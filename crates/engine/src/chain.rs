@@ -1,7 +1,6 @@
 //! The newest committed blocks, and the rules that they set for the next ones. Each epoch starts as the
 //! chain does, with no reputation and no included certificate, because both name validators by index.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +22,7 @@ pub(crate) struct Chain {
     /// Of the latest epoch, which the chain may not have reached.
     first_height: Height,
     height_window: u64,
+    quorum: usize,
     /// The last window of committed blocks, ascending. Their certificates gain late precommits.
     recent_blocks: Vec<CertifiedBlock>,
     /// One for each height of the latest epoch's next window.
@@ -39,8 +39,16 @@ impl Chain {
         let (genesis_id, first_height) = (committee.chain_id.to_genesis_block_id(), committee.first_height);
         let schedules =
             (0..height_window).map(|offset| rotation.build_schedule(first_height + offset, &[])).collect();
-        let mut chain =
-            Self { rotation, genesis_id, first_height, height_window, recent_blocks: Vec::new(), schedules };
+        let quorum = committee.validators.get_quorum();
+        let mut chain = Self {
+            rotation,
+            genesis_id,
+            first_height,
+            height_window,
+            quorum,
+            recent_blocks: Vec::new(),
+            schedules,
+        };
         recent_blocks.into_iter().for_each(|certified| chain.append_block(certified));
         chain
     }
@@ -60,11 +68,6 @@ impl Chain {
                     &block.get_metadata().reputation,
                 ),
             );
-        }
-        for schedule in &mut self.schedules {
-            if let Cow::Owned(shifted) = self.rotation.shift_schedule(schedule, block.get_child_round()) {
-                *schedule = shifted;
-            }
         }
         self.recent_blocks.push(certified);
         self.recent_blocks.drain(..self.recent_blocks.len().saturating_sub(self.height_window as usize));
@@ -98,11 +101,6 @@ impl Chain {
         self.schedules
             .get(usize::try_from(height.0.checked_sub(next_height.0)?).ok()?)
             .filter(|schedule| schedule.get_height() == height)
-    }
-
-    /// Like `get_schedule`, which assumes that `height` inherits the round of the tip.
-    pub(crate) fn find_schedule(&self, height: Height, first_round: Round) -> Option<Cow<'_, Schedule>> {
-        Some(self.rotation.shift_schedule(self.get_schedule(height)?, first_round))
     }
 
     pub(crate) fn get_next_schedule(&self) -> &Schedule {
@@ -150,20 +148,27 @@ impl Chain {
         &self,
         parent: Option<&Block>,
         round: Round,
+        reachable: &[bool],
         has_complaint: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<BlockMetadata> {
         let height = parent.map_or(Height(0), Block::get_height) + 1;
-        let certificate = self.get_included_certificate(height);
+        let mut certificate = self.get_included_certificate(height).cloned();
+        // The election so learns a window earlier of the validators that have failed since they signed.
+        if let Some(Certificate { signatures, .. }) = &mut certificate {
+            let surplus_count = signatures.len().saturating_sub(self.quorum);
+            let unreachable = signatures.extract_if(.., |(signer, _)| !reachable[signer.to_usize()]);
+            unreachable.take(surplus_count).for_each(drop);
+        }
         let reputation = update_reputation(
             self.get_reputation(parent),
-            &*self.find_schedule(height, self.get_first_round(parent))?,
+            self.get_schedule(height)?,
             round - self.get_first_round(parent).0,
-            certificate,
+            certificate.as_ref(),
             has_complaint,
         );
         Some(BlockMetadata {
             rules_version: RulesVersion::LATEST,
-            certificate: certificate.cloned(),
+            certificate,
             reputation,
             validator_change: None,
         })

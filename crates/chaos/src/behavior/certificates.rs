@@ -23,10 +23,10 @@ impl LyingEngine {
     /// Recomputes the reputation with a complaint about every honest validator and about no liar.
     pub(super) fn falsify_complaints(&self, draft: &mut Draft) -> Option<()> {
         let parent = self.engine.find_block(draft.position.parent_id)?;
-        let schedule = self.engine.find_schedule(draft.position.height, parent.get_child_round())?;
+        let schedule = self.engine.get_schedule(draft.position.height)?;
         draft.metadata.reputation = update_reputation(
             &parent.get_metadata().reputation,
-            &schedule,
+            schedule,
             draft.position.round - parent.get_child_round().0,
             draft.metadata.certificate.as_ref(),
             |validator| self.is_honest(validator),

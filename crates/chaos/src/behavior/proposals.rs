@@ -136,9 +136,8 @@ impl LyingEngine {
             // Without a rival, the other validators would pull the block from the next proposers.
             Behavior::HiddenParent => {
                 self.append_private_transactions(&mut rival, 1);
-                let schedules = (1..=HIDDEN_PARENT_CHILD_COUNT).filter_map(|it| {
-                    self.engine.find_schedule(draft.position.height + it, draft.position.round)
-                });
+                let schedules = (1..=HIDDEN_PARENT_CHILD_COUNT)
+                    .filter_map(|it| self.engine.get_schedule(draft.position.height + it));
                 let proposers: Vec<_> = schedules.map(|schedule| schedule.get_proposer(Round(0))).collect();
                 rival_recipients = self.honest_validators.clone();
                 rival_recipients.retain(|validator| !proposers.contains(validator));
@@ -231,7 +230,7 @@ impl LyingEngine {
             (Behavior::LateRival, Ballot::Precommit(_)) if draft.position.proposer == self.own_index => {}
             (Behavior::OrphanProposal, Ballot::Prevote(_)) => {
                 let (height, round) = (vote.height + 1, draft.position.round);
-                let proposer = self.engine.find_schedule(height, round)?.get_proposer(Round(0));
+                let proposer = self.engine.get_schedule(height)?.get_proposer(Round(0));
                 (proposer == self.own_index).then_some(())?;
                 let parent_id = BlockId(self.rng.random());
                 draft.position = BlockPosition { height, round, proposer, parent_id, time: self.now.wall };

@@ -61,7 +61,7 @@ pub(super) fn send_commit_to_next_proposer(
     Parts { context, pipeline, .. }: &mut Parts,
 ) {
     let (height, own_index) = (certificate.vote.height, context.get_own_index());
-    let Some(schedule) = pipeline.get_chain().find_schedule(height + 1, certificate.vote.round) else {
+    let Some(schedule) = pipeline.get_chain().get_schedule(height + 1) else {
         return;
     };
     let proposer = schedule.get_proposer(Round(0));

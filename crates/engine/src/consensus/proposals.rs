@@ -89,7 +89,7 @@ impl Consensus {
             && same_round.clone().all(|old| *old != signed.proposal)
             && same_round.clone().count() < MAX_PROPOSALS_PER_ROUND - usize::from(is_early)
             && chain
-                .find_schedule(height, first_round)
+                .get_schedule(height)
                 .is_some_and(|it| it.get_proposer(round - first_round.0) == signed.signer);
         if !is_admissible || parts.pipeline.is_state_stale() {
             return false;

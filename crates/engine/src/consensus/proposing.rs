@@ -99,22 +99,22 @@ impl Consensus {
             .iter()
             .map(|signed| signed.proposal.height)
             .fold(self.current.height - 1, Height::max);
-        // While a later round is undecided, the schedules above it are unknown.
-        if self.get_round_offset() > Round(0) {
-            return true;
-        }
-        let next_slots = (1..=EAGER_HEIGHT_COUNT).map(|distance| (last_height + distance, Round(0)));
+        // The heights above a failed round may be proposed again.
+        let round_offset = self.get_round_offset();
+        let parent_height = if round_offset > Round(0) { self.current.height } else { last_height };
+        let next_slots = (parent_height.0 + 1..=last_height.max(parent_height).0 + EAGER_HEIGHT_COUNT)
+            .map(|height| (Height(height), Round(0)));
         // Without a proposal at the next height, its round is likely to fail.
-        let retry_slot = (self.current.height, Round(u32::from(last_height < self.current.height)));
-        next_slots.chain([retry_slot]).any(|(height, round_offset)| {
+        let retry_offset = round_offset + u32::from(last_height < self.current.height);
+        let current_slots = [round_offset, retry_offset].map(|offset| (self.current.height, offset));
+        next_slots.chain(current_slots).any(|(height, round_offset)| {
             let schedule = pipeline.get_chain().get_schedule(height);
             schedule.is_some_and(|it| it.get_proposer(round_offset) == context.get_own_index())
         })
     }
 
     fn is_open_slot(&self, slot: &ProposalSlot, parts: &Parts) -> bool {
-        let schedule =
-            parts.pipeline.get_chain().find_schedule(slot.height, slot.round - slot.round_offset.0);
+        let schedule = parts.pipeline.get_chain().get_schedule(slot.height);
         schedule
             .is_some_and(|schedule| schedule.get_proposer(slot.round_offset) == parts.context.get_own_index())
             && self.signer.can_propose(slot.height, slot.round, slot.parent_id)
@@ -179,7 +179,12 @@ impl Consensus {
         let has_complaint = |validator| {
             self.complaints.has_complaint(validator, slot.height) || context.is_quarantined(validator)
         };
-        let mut metadata = pipeline.get_chain().build_metadata(parent, slot.round, has_complaint)?;
+        let mut metadata = pipeline.get_chain().build_metadata(
+            parent,
+            slot.round,
+            context.peers.get_reachable(),
+            has_complaint,
+        )?;
         metadata.validator_change = self.pending_change.clone();
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);
         let time = context.now.wall.max(earliest_time.unwrap_or_default());

@@ -6,7 +6,6 @@
 mod epochs;
 mod status;
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use jonquil_mempool::FeeReport;
 use jonquil_propagation::BlockKey;
 use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Counters, ExecutionOutput, Genesis, Height, MonotonicTime,
-    NodePhase, Now, Round, SignedVote, SigningKey, ValidatorIndex,
+    NodePhase, Now, SignedVote, SigningKey, ValidatorIndex,
 };
 
 pub use self::status::{compute_max_active_lag, compute_stall_timeout};
@@ -39,10 +38,22 @@ pub struct Engine {
     sync: Sync,
     clock_filter: ClockFilter,
     next_tick_at: MonotonicTime,
+    is_upcoming_proposer: bool,
     /// The messages that arrived before the height that has now begun.
     due_messages: VecDeque<(ValidatorIndex, Message)>,
     /// The counters of the components of earlier epochs.
     past_counters: Counters,
+}
+
+/// Whether `event` changes only the ingress, and so enables no step of another part.
+fn is_ingress_event(event: &Event) -> bool {
+    match event {
+        Event::Submit { .. } => true,
+        Event::Message { message, .. } => matches!(message.as_message(), Message::Gossip(_)),
+        Event::FeesChecked(report) => !matches!(report, FeeReport::Proposal { .. }),
+        Event::TransactionsVerified { source, .. } => !matches!(source, TransactionSource::Repair { .. }),
+        _ => false,
+    }
 }
 
 impl Engine {
@@ -81,6 +92,7 @@ impl Engine {
             context,
             clock_filter: ClockFilter::new(now),
             next_tick_at: now.monotonic,
+            is_upcoming_proposer: false,
             due_messages: VecDeque::new(),
             past_counters: Counters::new(),
         };
@@ -109,12 +121,13 @@ impl Engine {
             return;
         }
         self.context.now = self.clock_filter.filter_reading(now, self.pipeline.get_chain().get_tip_time());
+        let is_ingress_event = is_ingress_event(&event);
         self.route_event(event);
-        while !self.context.is_halted() && self.advance_parts() {}
-        self.ingress.start_due_jobs(
-            self.consensus.is_upcoming_proposer(&self.pipeline, &self.context),
-            &mut self.context,
-        );
+        if !is_ingress_event {
+            while !self.context.is_halted() && self.advance_parts() {}
+            self.is_upcoming_proposer = self.consensus.is_upcoming_proposer(&self.pipeline, &self.context);
+        }
+        self.ingress.start_due_jobs(self.is_upcoming_proposer, &mut self.context);
     }
 
     fn route_event(&mut self, event: Event) {
@@ -374,8 +387,8 @@ impl Engine {
     }
 
     /// Returns `None` unless `height` is in the window. The schedule takes rounds as offsets.
-    pub fn find_schedule(&self, height: Height, first_round: Round) -> Option<Cow<'_, Schedule>> {
-        self.pipeline.get_chain().find_schedule(height, first_round)
+    pub fn get_schedule(&self, height: Height) -> Option<&Schedule> {
+        self.pipeline.get_chain().get_schedule(height)
     }
 
     /// Accounts for a vote that the driver signed with this key, so that it is not taken for a rollback.

@@ -58,7 +58,7 @@ impl BlockPipeline {
             (BlockKey::from_block(block), BlockKey::from_parent_of(block), block.get_metadata());
         let candidate = self.candidates.get(&key).filter(|it| it.verdict == Verdict::Unchecked);
         let parent = self.get_block(parent_key).map(Arc::as_ref).or(self.chain.get_tip());
-        let schedule = self.chain.find_schedule(key.height, self.chain.get_first_round(parent));
+        let schedule = self.chain.get_schedule(key.height);
         let (Some(candidate), Some(schedule)) = (candidate, schedule) else {
             return;
         };
@@ -66,7 +66,7 @@ impl BlockPipeline {
         let fresh_round =
             self.chain.is_fresh_child(block, parent, arrival_time).then_some(block.get_header().round);
         // A change is rare and costs at most one batch of signatures, so it needs no other thread.
-        let is_valid = self.chain.is_valid_child(block, parent, &schedule)
+        let is_valid = self.chain.is_valid_child(block, parent, schedule)
             && metadata
                 .validator_change
                 .as_ref()
