@@ -95,7 +95,7 @@ impl Draft<'_> {
         let indexes: HashMap<Slot, u32> = deleted_keys.iter().map(|(_, slot)| *slot).zip(0..).collect();
         let read_neighbors = |keys: &[(KeyHash, Slot)]| {
             keys.iter().for_each(|&(_, slot)| index.prefetch_previous(slot));
-            records.prefetch_runs(keys.iter().map(|&(_, slot)| slot..slot + 1));
+            records.prefetch_records(keys.iter().map(|&(_, slot)| slot));
             let read_link =
                 |slot| Link { previous: index.get_previous(slot), next: records.get_record(slot).next };
             let links = keys.iter().map(|&(_, slot)| read_link(slot));

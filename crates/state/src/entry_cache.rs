@@ -196,7 +196,7 @@ impl<'a> EntryCache<'a> {
             entry.slot = self.state.index.find_candidate(entry.hash);
         }
         let candidates = self.entries[first_index..].iter().filter_map(|entry| entry.slot);
-        self.state.records.prefetch_runs(candidates.map(|slot| slot..slot + 1));
+        self.state.records.prefetch_records(candidates);
         for index in first_index..self.entries.len() {
             if self.entries[index].slot.is_some() {
                 self.read_committed_value(index);

@@ -1,25 +1,23 @@
 //! Finds slots by key. The index is derived from the records and is not authenticated.
 //!
-//! Ordered search works like a skip list: a B-tree holds a sample of the keys, and the records'
+//! Ordered search works like a skip list: a sample of the keys is sorted, and the records'
 //! links lead from a sampled key to the target. The hasher's random key decides only speed; it keeps
 //! clients from choosing keys that collide or are never sampled.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher, RandomState};
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use crate::pages::{PagedArray, RecordArray, iter_with_lookahead};
-use crate::record::{OrderedKey, SENTINEL, Slot};
+use crate::record::{SENTINEL, Slot};
+use crate::samples::{KeySamples, SampleInterval, SearchKey};
 use crate::slot_table::SlotTable;
 
 /// Shards resize one at a time, about 12,000 entries each in a state of 3 million.
 const SHARD_COUNT: usize = 256;
-/// One key in this many is in the B-tree.
+/// One key in this many is sampled.
 const SAMPLE_INTERVAL: u8 = 8;
-/// A batch of searches steps over at most this many samples before it descends the B-tree again.
-const MAX_SAMPLE_STEPS: usize = 16;
 /// `from_records` inserts this many keys together, so that their cache misses overlap.
 const INSERTION_BATCH_LENGTH: usize = 4096;
 
@@ -37,15 +35,12 @@ pub(crate) struct KeyIndex {
 #[derive(Clone)]
 pub(crate) struct KeyTables(Vec<SlotTable>);
 
-#[derive(Clone, Default)]
-pub(crate) struct KeySamples(BTreeMap<OrderedKey, Slot>);
-
 /// Independent parts of the hash of a key.
 #[derive(Clone, Copy)]
 pub(crate) struct KeyHash {
     fingerprint: u32,
     shard: u8,
-    is_sampled: bool,
+    pub is_sampled: bool,
 }
 
 /// Two slots that are adjacent in the key list.
@@ -79,7 +74,7 @@ impl KeyIndex {
             samples: KeySamples::default(),
             previous_slots: PagedArray::default(),
         };
-        let (mut samples, mut hashes) = (Vec::new(), Vec::new());
+        let mut hashes = Vec::new();
         let (mut slot, mut record) = (SENTINEL, records.get_record(SENTINEL));
         while record.next != SENTINEL {
             let next_record =
@@ -96,11 +91,9 @@ impl KeyIndex {
                 hashes.clear();
             }
             if hash.is_sampled {
-                samples.push((OrderedKey::new(record.key), slot));
+                index.samples.push_key(record.key, slot);
             }
         }
-        // Bulk loading fills the B-tree's nodes; ascending insertion would leave them half empty.
-        index.samples = KeySamples(samples.into_iter().collect());
         Some(index)
     }
 
@@ -126,13 +119,9 @@ impl KeyIndex {
         self.get_table(hash).find_slot(hash.fingerprint, |_| true)
     }
 
-    fn find_sample(&self, key: &OrderedKey) -> Slot {
-        self.samples.0.range(..key).next_back().map_or(SENTINEL, |(_, slot)| *slot)
-    }
-
     /// Returns the slot of the greatest key below `key`, or the sentinel.
     pub fn find_predecessor(&self, records: &RecordArray, key: &[u8]) -> Slot {
-        let mut slot = self.find_sample(&OrderedKey::new(key));
+        let mut slot = self.samples.find_interval(records, &SearchKey::new(key)).start_slot;
         let mut next = records.get_record(slot).next;
         while next != SENTINEL {
             let record = records.get_record(next);
@@ -147,17 +136,11 @@ impl KeyIndex {
     /// Groups the ascending `keys` by the sample that precedes them.
     fn start_searches(&self, records: &RecordArray, keys: &[&[u8]]) -> Vec<Search> {
         let mut searches: Vec<Search> = Vec::new();
-        let (mut sample_slot, mut later_samples) = (SENTINEL, self.samples.0.range(..).peekable());
-        for (index, key) in keys.iter().map(|key| OrderedKey::new(key)).enumerate() {
-            let earlier_samples = std::iter::from_fn(|| later_samples.next_if(|(sample, _)| **sample < key));
-            match earlier_samples.zip(1..).take(MAX_SAMPLE_STEPS).last() {
-                Some((_, MAX_SAMPLE_STEPS)) => {
-                    sample_slot = self.find_sample(&key);
-                    later_samples = self.samples.0.range(key..).peekable();
-                }
-                Some(((_, &slot), _)) => sample_slot = slot,
-                None => {}
-            }
+        let mut interval: Option<SampleInterval> = None;
+        for (index, key) in keys.iter().map(|key| SearchKey::new(key)).enumerate() {
+            interval.take_if(|interval| !interval.contains_key(records, &key));
+            let sample_slot =
+                interval.get_or_insert_with(|| self.samples.find_interval(records, &key)).start_slot;
             match searches.last_mut() {
                 Some(search) if search.link.previous == sample_slot => search.key_indexes.end += 1,
                 _ => {
@@ -178,7 +161,7 @@ impl KeyIndex {
         let mut links = vec![Link { previous: SENTINEL, next: SENTINEL }; keys.len()];
         let mut searches = self.start_searches(records, keys);
         while !searches.is_empty() {
-            records.prefetch_runs(searches.iter().map(|search| search.link.next..search.link.next + 1));
+            records.prefetch_records(searches.iter().map(|search| search.link.next));
             searches.retain_mut(|Search { link, key_indexes }| {
                 let record = records.get_record(link.next);
                 while let Some(index) = key_indexes.clone().next() {
@@ -216,24 +199,6 @@ impl KeyTables {
         for (&(hash, slot), (later_hash, _)) in iter_with_lookahead(keys) {
             self.0[usize::from(later_hash.shard)].prefetch_bucket(later_hash.fingerprint);
             update_table(&mut self.0[usize::from(hash.shard)], hash.fingerprint, slot);
-        }
-    }
-}
-
-impl KeySamples {
-    /// Adds the sampled ones of `keys`, which `records` already hold.
-    pub fn insert_keys(&mut self, records: &RecordArray, keys: &[(KeyHash, Slot)]) {
-        for &(_, slot) in keys.iter().filter(|(hash, _)| hash.is_sampled) {
-            self.0.insert(OrderedKey::new(records.get_record(slot).key), slot);
-        }
-    }
-
-    /// Removes the sampled ones of `keys`, which `records` still hold.
-    pub fn remove_keys(&mut self, records: &RecordArray, keys: &[(KeyHash, Slot)]) {
-        let sampled_slots = keys.iter().filter(|(hash, _)| hash.is_sampled).map(|(_, slot)| *slot);
-        records.prefetch_runs(sampled_slots.clone().map(|slot| slot..slot + 1));
-        for slot in sampled_slots {
-            self.0.remove(&OrderedKey::new(records.get_record(slot).key));
         }
     }
 }

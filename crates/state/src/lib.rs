@@ -20,6 +20,7 @@ mod parallel;
 mod proof;
 mod record;
 mod restorer;
+mod samples;
 mod slot_table;
 mod snapshot;
 mod state;

@@ -138,6 +138,15 @@ impl RecordArray {
         runs.for_each(|slots| prefetch_bytes(self.get_encoded_run(slots)));
     }
 
+    /// Like [`Self::prefetch_runs`], but only for the first and the last cache line of each record, which needs no branch.
+    pub fn prefetch_records(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        slots.clone().for_each(|slot| self.prefetch_header(slot));
+        for bytes in slots.map(|slot| self.get_encoded(slot)) {
+            prefetch_index(bytes, 0);
+            prefetch_index(bytes, bytes.len() - 1);
+        }
+    }
+
     /// Prefetches what `set_encoded_run` touches for each run and its new length in bytes.
     pub fn prefetch_writes(&self, writes: impl Iterator<Item = (Range<Slot>, usize)> + Clone) {
         writes.clone().for_each(|(slots, _)| self.prefetch_header(slots.start));

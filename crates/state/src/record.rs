@@ -40,10 +40,16 @@ pub(crate) fn get_record_length(bytes: &[u8]) -> usize {
 
 /// Returns the first bytes of `key` as zero-padded big-endian words. Only equal words leave the order of two keys open.
 pub(crate) fn build_sort_prefix<const WORD_COUNT: usize>(key: &[u8]) -> [u64; WORD_COUNT] {
-    let mut padded = [[0; 8]; WORD_COUNT];
-    let prefix = &key[..key.len().min(8 * WORD_COUNT)];
-    padded.as_flattened_mut()[..prefix.len()].copy_from_slice(prefix);
-    padded.map(u64::from_be_bytes)
+    // Reading the words back from a padded copy would stall on the stores of that copy.
+    std::array::from_fn(|index| {
+        let bytes = key.get(8 * index..).unwrap_or_default();
+        let last_word = match (bytes.first_chunk(), key.last_chunk()) {
+            (Some(word), _) => return u64::from_be_bytes(*word),
+            (None, Some(word)) => u64::from_be_bytes(*word),
+            (None, None) => key.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        last_word.unbounded_shl(u64::BITS - 8 * bytes.len() as u32)
+    })
 }
 
 impl OrderedKey {

@@ -96,7 +96,7 @@ impl SnapshotRegistry {
             for chunk_slots in slots.chunk_by(|left, right| left / CHUNK_SLOTS == right / CHUNK_SLOTS) {
                 let mut undo_log = snapshot.undo_logs[(chunk_slots[0] / CHUNK_SLOTS) as usize].lock();
                 for batch in chunk_slots.chunks(PREFETCH_BATCH_LENGTH) {
-                    records.prefetch_runs(batch.iter().map(|&slot| slot..slot + 1));
+                    records.prefetch_records(batch.iter().copied());
                     batch.iter().for_each(|&slot| undo_log.save_record(records, slot));
                 }
             }

@@ -1,6 +1,7 @@
 //! The committed state. [`State::apply_overlay`] is the only operation that changes it.
 
 use std::borrow::Borrow;
+use std::collections::BTreeSet;
 use std::fmt;
 
 use jonquil_types::{BlockId, Certificate, Hash, Height};
@@ -185,8 +186,9 @@ impl State {
     ) {
         let Self { records, index: KeyIndex { tables, samples, previous_slots }, tree, .. } = self;
         let keys = deltas.clone().flat_map(|delta| delta.inserted_keys.iter().chain(&delta.deleted_keys));
+        let slots = BTreeSet::from_iter(keys.map(|(_, slot)| *slot));
         let list_present_keys = |records: &RecordArray| -> Vec<_> {
-            let slots = keys.clone().map(|(_, slot)| *slot).filter(|slot| *slot < records.get_slot_count());
+            let slots = slots.iter().copied().filter(|slot| *slot < records.get_slot_count());
             let keys = slots.map(|slot| (records.get_record(slot).key, slot));
             keys.filter(|(key, _)| !key.is_empty()).map(|(key, slot)| (hash_key(key), slot)).collect()
         };
