@@ -5,14 +5,16 @@ use std::ops::Range;
 use prefetch_index::prefetch_index;
 
 use crate::record::{MAX_RECORD_BYTES, Record, Slot, get_record_length};
+use crate::tree::LEAF_SLOTS;
 
 const CACHE_LINE_BYTES: usize = 64;
 const PAGE_ELEMENTS: usize = 4096;
-/// Small, because a record that changes its length moves the rest of its page.
+/// Small, because a leaf that outgrows its space moves the rest of its page.
 pub(crate) const PAGE_SLOTS: usize = 16;
-/// Pages grow by this much at a time: doubling would waste a third of the largest array.
-const PAGE_GROWTH_BYTES: usize = 128;
-const _: () = assert!(PAGE_SLOTS * MAX_RECORD_BYTES <= u16::MAX as usize);
+const LEAF_LENGTH: usize = LEAF_SLOTS as usize;
+/// The space of a leaf is a multiple of this, and never shrinks, so that most changes of length move no other leaf.
+const LEAF_GROWTH_BYTES: usize = 32;
+const _: () = assert!(PAGE_SLOTS * (MAX_RECORD_BYTES + LEAF_GROWTH_BYTES) <= u16::MAX as usize);
 
 /// Runs of records that are prefetched together; they fit in the first-level cache.
 pub(crate) const PREFETCH_BATCH_LENGTH: usize = 64;
@@ -64,23 +66,16 @@ impl<T: Copy + Default> PagedArray<T> {
     }
 }
 
-/// Consecutive encoded records. Record `i` is `bytes[offsets[i]..offsets[i + 1]]`. The header fills one cache line.
+/// Consecutive leaves, each followed by spare bytes. The header fills one cache line.
+#[derive(Clone)]
 #[repr(align(64))]
 struct RecordPage {
     bytes: Vec<u8>,
-    offsets: [u16; PAGE_SLOTS + 1],
+    /// Record `i` of a leaf is `bytes[offsets[leaf][i]..offsets[leaf][i + 1]]`.
+    offsets: [[u16; LEAF_LENGTH + 1]; PAGE_SLOTS / LEAF_LENGTH],
 }
 
-/// Keeps the spare capacity, without which the first write to a page of the copy would reallocate it.
-impl Clone for RecordPage {
-    fn clone(&self) -> Self {
-        let mut bytes = Vec::with_capacity(self.bytes.capacity());
-        bytes.extend_from_slice(&self.bytes);
-        Self { bytes, offsets: self.offsets }
-    }
-}
-
-/// Variable-length records by slot, packed without padding.
+/// Variable-length records by slot.
 #[derive(Clone, Default)]
 pub(crate) struct RecordArray {
     pages: Vec<RecordPage>,
@@ -89,30 +84,40 @@ pub(crate) struct RecordArray {
 
 impl RecordPage {
     fn get_range(&self, first_index: usize, record_count: usize) -> Range<usize> {
-        self.offsets[first_index].into()..self.offsets[first_index + record_count].into()
+        let offsets = &self.offsets[first_index / LEAF_LENGTH][first_index % LEAF_LENGTH..];
+        offsets[0].into()..offsets[record_count].into()
+    }
+
+    /// Moves the later leaves, if leaf `leaf_index` would otherwise overlap them when it ends at `end`.
+    fn reserve_space(&mut self, leaf_index: usize, end: usize) {
+        let (page_length, later_leaves) = (self.bytes.len(), &mut self.offsets[leaf_index + 1..]);
+        let limit = later_leaves.first().map_or(page_length, |offsets| offsets[0].into());
+        if end >= limit {
+            let growth = (end + 1 - limit).next_multiple_of(LEAF_GROWTH_BYTES);
+            // Doubling would waste a third of the largest array.
+            self.bytes.reserve_exact(growth);
+            self.bytes.resize(page_length + growth, 0);
+            self.bytes.copy_within(limit..page_length, limit + growth);
+            later_leaves.as_flattened_mut().iter_mut().for_each(|offset| *offset += growth as u16);
+        }
     }
 
     fn replace_records(&mut self, first_index: usize, record_count: usize, encoded: &[u8]) {
-        let range = self.get_range(first_index, record_count);
-        if range.len() != encoded.len() {
-            let old_length = self.bytes.len();
-            let new_length = old_length - range.len() + encoded.len();
-            if new_length > self.bytes.capacity() {
-                self.bytes.reserve_exact(new_length.next_multiple_of(PAGE_GROWTH_BYTES) - old_length);
-            }
-            self.bytes.resize(old_length.max(new_length), 0);
-            self.bytes.copy_within(range.end..old_length, range.start + encoded.len());
-            self.bytes.truncate(new_length);
-            for offset in &mut self.offsets[first_index + record_count..] {
-                *offset = *offset - range.len() as u16 + encoded.len() as u16;
-            }
+        let (leaf_index, range) = (first_index / LEAF_LENGTH, self.get_range(first_index, record_count));
+        let leaf_end = usize::from(self.offsets[leaf_index][LEAF_LENGTH]);
+        self.reserve_space(leaf_index, leaf_end - range.len() + encoded.len());
+        if range.end < leaf_end {
+            self.bytes.copy_within(range.end..leaf_end, range.start + encoded.len());
         }
         self.bytes[range.start..][..encoded.len()].copy_from_slice(encoded);
+        let (ends, later_ends) =
+            self.offsets[leaf_index][first_index % LEAF_LENGTH + 1..].split_at_mut(record_count);
         let mut length = 0;
-        for offset in &mut self.offsets[first_index + 1..first_index + record_count] {
+        for end in ends {
             length += get_record_length(&encoded[length..]);
-            *offset = (range.start + length) as u16;
+            *end = (range.start + length) as u16;
         }
+        later_ends.iter_mut().for_each(|end| *end = *end - range.len() as u16 + encoded.len() as u16);
     }
 }
 
@@ -126,13 +131,13 @@ impl RecordArray {
         &page.bytes[page.get_range(slot as usize % PAGE_SLOTS, 1)]
     }
 
-    /// Returns the concatenated records of `slots`, which are inside one page. Slots past the end are empty.
+    /// Returns the concatenated records of `slots`, which are inside one leaf. Slots past the end are empty.
     pub fn get_encoded_run(&self, slots: Range<Slot>) -> &[u8] {
         let page = self.pages.get(slots.start as usize / PAGE_SLOTS);
         page.map_or(&[], |page| &page.bytes[page.get_range(slots.start as usize % PAGE_SLOTS, slots.len())])
     }
 
-    /// Prefetches the page headers of `runs` and then their records. Each run is inside one page.
+    /// Prefetches the page headers of `runs` and then their records. Each run is inside one leaf.
     pub fn prefetch_runs(&self, runs: impl Iterator<Item = Range<Slot>> + Clone) {
         runs.clone().for_each(|slots| self.prefetch_header(slots.start));
         runs.for_each(|slots| prefetch_bytes(self.get_encoded_run(slots)));
@@ -147,20 +152,6 @@ impl RecordArray {
         }
     }
 
-    /// Prefetches what `set_encoded_run` touches for each run and its new length in bytes.
-    pub fn prefetch_writes(&self, writes: impl Iterator<Item = (Range<Slot>, usize)> + Clone) {
-        writes.clone().for_each(|(slots, _)| self.prefetch_header(slots.start));
-        for (slots, length) in writes {
-            let (old_bytes, page_end) =
-                (self.get_encoded_run(slots.clone()), slots.end.next_multiple_of(PAGE_SLOTS as Slot));
-            prefetch_bytes(if old_bytes.len() == length {
-                old_bytes
-            } else {
-                self.get_encoded_run(slots.start..page_end)
-            });
-        }
-    }
-
     fn prefetch_header(&self, slot: Slot) {
         prefetch_index(&self.pages, slot as usize / PAGE_SLOTS);
     }
@@ -169,14 +160,14 @@ impl RecordArray {
         Record::decode_trusted(self.get_encoded(slot))
     }
 
-    /// Replaces or appends the records of `slots`, which are inside one page and start at or before the end.
+    /// Replaces or appends the records of `slots`, which are inside one leaf and start at or before the end.
     pub fn set_encoded_run(&mut self, slots: Range<Slot>, encoded: &[u8]) {
         let page_index = slots.start as usize / PAGE_SLOTS;
         if page_index == self.pages.len() {
             // Neighbouring pages tend to have the same size.
             let length = self.pages.last().map_or(0, |page| page.bytes.len());
-            let bytes = Vec::with_capacity((length + 1).next_multiple_of(PAGE_GROWTH_BYTES));
-            self.pages.push(RecordPage { bytes, offsets: [0; PAGE_SLOTS + 1] });
+            let bytes = Vec::with_capacity(length);
+            self.pages.push(RecordPage { bytes, offsets: Default::default() });
         }
         self.slot_count = self.slot_count.max(slots.end);
         self.pages[page_index].replace_records(slots.start as usize % PAGE_SLOTS, slots.len(), encoded);
@@ -186,9 +177,10 @@ impl RecordArray {
         self.slot_count = slot_count;
         self.pages.truncate((slot_count as usize).div_ceil(PAGE_SLOTS));
         if let Some(page) = self.pages.get_mut(slot_count as usize / PAGE_SLOTS) {
-            let offsets = &mut page.offsets[slot_count as usize % PAGE_SLOTS..];
-            page.bytes.truncate(offsets[0].into());
-            offsets.fill(offsets[0]);
+            for index in slot_count as usize % PAGE_SLOTS..PAGE_SLOTS {
+                let offsets = &mut page.offsets[index / LEAF_LENGTH][index % LEAF_LENGTH..];
+                offsets[1] = offsets[0];
+            }
         }
     }
 

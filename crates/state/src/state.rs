@@ -219,7 +219,7 @@ impl State {
             for LeafBatch { changed_slots, leaves, bytes } in &delta.leaf_batches {
                 snapshots.save_records(records, changed_slots);
                 for group in leaves.chunks(PREFETCH_BATCH_LENGTH) {
-                    records.prefetch_writes(group.iter().map(|(slots, range)| (slots.clone(), range.len())));
+                    records.prefetch_runs(group.iter().map(|(slots, _)| slots.clone()));
                     for (slots, range) in group {
                         records.set_encoded_run(slots.clone(), &bytes[range.clone()]);
                     }
