@@ -201,9 +201,9 @@ impl Ledger<'_, '_> {
         let stored_page = self.overlay.get_value(&key).map(decode_page);
         self.cancel_log.head_count += u64::from(stored_page.is_none());
         self.cancel_log.new_page_count += u32::from(stored_page.is_none());
-        let (mut header, records) = stored_page.unwrap_or_default();
-        let mut records =
-            ArrayVec::<Record, CANCEL_LOG_PAGE_LENGTH>::try_from(records).expect(SCHEMA_INVARIANT);
+        let (mut header, stored_records) = stored_page.unwrap_or_default();
+        let mut records = ArrayVec::<Record, CANCEL_LOG_PAGE_LENGTH>::new();
+        records.try_extend_from_slice(stored_records).expect(SCHEMA_INVARIANT);
         for target in targets {
             let record = target.encode_record(valid_from);
             if let Some(other) =

@@ -106,10 +106,11 @@ impl<'a, 'state> Ledger<'a, 'state> {
         asset: AssetId,
         amount: u64,
     ) -> Result<(), FailureReason> {
-        let key = build_balance_key(from, asset);
-        let (balance, suffix) = Balance::decode_stored(self.overlay.get_value(&key));
-        let free = balance.free.checked_sub(amount.into()).ok_or(FailureReason::InsufficientBalance)?;
-        self.overlay.put_value(&key, &Balance { free, ..balance }.encode_value(suffix));
+        self.overlay.try_put_value(&build_balance_key(from, asset), |bytes| {
+            let (balance, suffix) = Balance::decode_stored(bytes);
+            let free = balance.free.checked_sub(amount.into()).ok_or(FailureReason::InsufficientBalance)?;
+            Ok::<_, FailureReason>(Balance { free, ..balance }.encode_value(suffix))
+        })?;
         self.credit_free(to, asset, amount.into());
         Ok(())
     }

@@ -91,9 +91,9 @@ impl ListHeads {
     }
 
     fn decode_suffix(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let positions: [(u32, Height); 2] = decode_trimmed::<_, { Self::MAX_ENCODED_BYTES }>(bytes)?;
-        let [history, fills] = positions.map(|(index, height)| Position { height, index });
-        Ok(Self { history, fills })
+        let (history, fills) = decode_trimmed::<_, { Self::MAX_ENCODED_BYTES }>(bytes)?;
+        let to_position = |(index, height)| Position { height, index };
+        Ok(Self { history: to_position(history), fills: to_position(fills) })
     }
 }
 

@@ -280,7 +280,8 @@ impl Balance {
 
     /// As [`Self::decode_value`], for a value of the node's own state. An absent one is zero.
     pub fn decode_stored(bytes: Option<&[u8]>) -> (Self, &[u8]) {
-        bytes.map(|bytes| Self::decode_value(bytes).expect(SCHEMA_INVARIANT)).unwrap_or_default()
+        // Unlike `&[]`, the suffix of this zero has a mapped address, without which an AVX-512 copy is very slow.
+        Self::decode_value(bytes.unwrap_or(&[0, 0])).expect(SCHEMA_INVARIANT)
     }
 }
 

@@ -92,6 +92,19 @@ impl<'a> OverlayBuilder<'a> {
         }
     }
 
+    /// Like [`Self::update_value`], but writes nothing if `update` fails.
+    pub fn try_put_value<V: AsRef<[u8]>, E>(
+        &mut self,
+        key: &[u8],
+        update: impl FnOnce(Option<&[u8]>) -> Result<V, E>,
+    ) -> Result<(), E> {
+        assert!(is_within_limits(key, &[]), "a {}-byte key is outside the size limits", key.len());
+        let index = self.cache.load_entry(key);
+        let value = update(self.cache.get_present_value(self.cache.get_entry(index)))?;
+        self.write_entry(key, index, value.as_ref());
+        Ok(())
+    }
+
     /// Starts to record writes, so that they can be undone. It replaces any earlier savepoint.
     pub fn begin_savepoint(&mut self) {
         self.undo_log = Some(Vec::new());

@@ -61,7 +61,9 @@ impl OrderedKey {
 
 impl<'a> Record<'a> {
     pub fn new_keyless(next: Slot) -> Self {
-        Self { key: &[], value: &[], next }
+        // Unlike `&[]`, this has a mapped address, without which an AVX-512 copy is very slow.
+        let empty = &[0][..0];
+        Self { key: empty, value: empty, next }
     }
 
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {

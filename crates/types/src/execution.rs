@@ -87,7 +87,9 @@ impl Receipts {
     }
 
     pub fn build_tree(&self, block: &Block) -> MerkleTree {
-        let ids = block.get_transactions().iter().map(|transaction| Hash(transaction.get_id().0));
-        MerkleTree::new(hash_leaves(ids.zip(self.iter_receipts())))
+        // A loop of its own overlaps the cache misses of the IDs.
+        let ids =
+            Vec::from_iter(block.get_transactions().iter().map(|transaction| Hash(transaction.get_id().0)));
+        MerkleTree::new(hash_leaves(ids.into_iter().zip(self.iter_receipts())))
     }
 }
