@@ -16,6 +16,7 @@ use crate::{Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Qu
 #[derive(Default)]
 struct BalanceBounds {
     fee: u128,
+    /// Only for the payers of the block that is checked.
     balances: HashMap<Address, u128>,
     /// The account and the trade key of each grant and revocation so far.
     changed_grants: HashSet<(Address, PublicKey)>,
@@ -32,28 +33,54 @@ fn compute_max_debit(item: &Operation) -> u128 {
 }
 
 impl BalanceBounds {
-    /// Returns for each transaction of `block` whether it pays its fee whatever the operations do.
-    fn charge_block(&mut self, ledger: &mut Ledger, block: &Block) -> Vec<bool> {
-        let mut verdicts = Vec::with_capacity(block.get_transactions().len());
+    /// Reads the balances of the payers of `block`, and returns the payer of each transaction.
+    fn load_payers(&mut self, ledger: &mut Ledger, block: &Block) -> Vec<Address> {
+        let mut payers = Vec::with_capacity(block.get_transactions().len());
         self.balances.reserve(block.get_transactions().len());
-        visit_requests(ledger, block.get_transactions(), |ledger, request, payer| {
-            verdicts.push(self.charge_request(ledger, request, payer));
+        visit_requests(ledger, block.get_transactions(), |ledger, _, payer| {
+            self.balances.entry(payer).or_insert_with(|| ledger.get_balance(payer, QUOTE_ASSET).free);
+            payers.push(payer);
         });
-        verdicts
+        payers
     }
 
-    fn charge_request(&mut self, ledger: &Ledger, request: &Request, payer: Address) -> bool {
-        let balance =
-            self.balances.entry(payer).or_insert_with(|| ledger.get_balance(payer, QUOTE_ASSET).free);
-        let is_covered = *balance >= self.fee;
-        *balance = balance.saturating_sub(self.fee);
-        let Ok(payload) = &request.payload else { return is_covered };
-        *balance = balance.saturating_sub(payload.operation.get_items().iter().map(compute_max_debit).sum());
-        if let Operation::GrantKey { key } | Operation::RevokeKey { key } = payload.operation {
-            self.changed_grants.insert((payer, key));
+    fn charge_ancestor(&mut self, ancestor: &Block) {
+        for batch in ancestor.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
+            batch.iter().for_each(Transaction::prefetch_header);
+            batch.iter().for_each(|transaction| self.charge_request(&Request::new(transaction)));
         }
-        let grant = payload.delegation.map(|delegation| (delegation.account, request.signer));
-        is_covered && grant.is_none_or(|grant| !self.changed_grants.contains(&grant))
+    }
+
+    /// Returns for each transaction of `block` whether it pays its fee whatever the operations do.
+    fn charge_block(&mut self, block: &Block, payers: &[Address]) -> Vec<bool> {
+        let charge_transaction = |(transaction, payer)| {
+            let request = Request::new(transaction);
+            let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
+            let is_covered = self.balances[payer] >= self.fee
+                && delegation.is_none_or(|it| !self.changed_grants.contains(&(it.account, request.signer)));
+            self.charge_request(&request);
+            is_covered
+        };
+        block.get_transactions().iter().zip(payers).map(charge_transaction).collect()
+    }
+
+    /// Charges both a trade key and its account, which needs no read of the grant.
+    fn charge_request(&mut self, Request { signer, payload, .. }: &Request) {
+        let items = payload.iter().flat_map(|payload| payload.operation.get_items());
+        let debit = self.fee + items.map(compute_max_debit).sum::<u128>();
+        let mut charge_address = |address: &Address| {
+            if let Some(balance) = self.balances.get_mut(address) {
+                *balance = balance.saturating_sub(debit);
+            }
+        };
+        charge_address(signer);
+        let Ok(payload) = payload else { return };
+        if let Some(delegation) = &payload.delegation {
+            charge_address(&delegation.account);
+        }
+        if let Operation::GrantKey { key } | Operation::RevokeKey { key } = payload.operation {
+            self.changed_grants.insert((*signer, key));
+        }
     }
 }
 
@@ -79,7 +106,8 @@ pub(crate) fn get_fee(state: &State) -> u64 {
 }
 
 pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
-    let (mut overlay, mut items) = (OverlayBuilder::new(state), Vec::with_capacity(transactions.len()));
+    let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
+    let mut items = Vec::with_capacity(transactions.len());
     visit_requests(&mut Ledger::new(&mut overlay), transactions, |ledger, request, payer| {
         let payload = request.payload.as_ref().ok().filter(|_| ledger.find_payer(request).1);
         let operation = payload.map(|payload| &payload.operation);
@@ -98,15 +126,12 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
 /// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the blocks are
 /// executed, because only that shows what a cancel releases or a trade credits.
 pub(crate) fn find_unpaid(state: &State, ancestors: &[&Block], block: &Block) -> Vec<bool> {
-    let (mut overlay, mut bounds) =
-        (OverlayBuilder::new(state), BalanceBounds { fee: get_fee(state).into(), ..Default::default() });
-    let mut ledger = Ledger::new(&mut overlay);
-    let ancestor_verdicts: Vec<_> =
-        ancestors.iter().flat_map(|item| bounds.charge_block(&mut ledger, item)).collect();
-    let verdicts = bounds.charge_block(&mut ledger, block);
-    // A key whose grant has changed may have spent from another balance than the bounds assume.
-    let are_bounds_reliable = bounds.changed_grants.is_empty() || !ancestor_verdicts.contains(&false);
-    if are_bounds_reliable && !verdicts.contains(&false) {
+    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
+    let mut bounds = BalanceBounds { fee: get_fee(state).into(), ..Default::default() };
+    let payers = bounds.load_payers(&mut Ledger::new(&mut overlay), block);
+    ancestors.iter().for_each(|ancestor| bounds.charge_ancestor(ancestor));
+    let verdicts = bounds.charge_block(block, &payers);
+    if !verdicts.contains(&false) {
         return vec![false; verdicts.len()];
     }
     ancestors.iter().for_each(|ancestor| drop(Exchange::execute_block(ancestor, &mut overlay)));

@@ -27,7 +27,8 @@ impl<'a> OverlayBuilder<'a> {
         Self::with_capacity(state, 0)
     }
 
-    pub(crate) fn with_capacity(state: &'a State, key_count: usize) -> Self {
+    /// Allocates for `key_count` distinct keys.
+    pub fn with_capacity(state: &'a State, key_count: usize) -> Self {
         let cache = EntryCache::with_capacity(state, key_count);
         let (key_order, entry_count) = (KeyOrder::with_capacity(key_count), state.get_entry_count());
         Self { state, cache, key_order, undo_log: None, entry_count }
