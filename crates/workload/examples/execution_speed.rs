@@ -146,12 +146,29 @@ struct Pipeline {
 }
 
 impl Pipeline {
+    fn evict_caches(&self) {
+        black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+    }
+
+    /// Returns the time that the proposer of `block` spends on its fee check.
+    fn time_fee_check(&self, block: &Block) -> Duration {
+        let ancestors = Vec::from_iter(self.undecided.iter().map(|certified| &*certified.block));
+        self.evict_caches();
+        let start = Instant::now();
+        black_box(Exchange::find_unpaid(
+            &self.worker.get_shared_state().read_committed().state,
+            &ancestors,
+            block,
+        ));
+        start.elapsed()
+    }
+
     /// Returns the outcomes of `job`, its start, the time until its outcomes and the CPU time of all threads.
     fn time_job(
         &mut self,
         job: ExecutionJob,
     ) -> Result<(Vec<ExecutionOutcome>, Instant, Duration, Duration)> {
-        black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+        self.evict_caches();
         let (start, cpu_start) = (Instant::now(), read_process_time());
         let outcomes = self.worker.handle_job(job)?;
         let outcome_time = start.elapsed();
@@ -160,8 +177,9 @@ impl Pipeline {
     }
 
     /// Executes `block` and commits its ancestor at `depth`. Returns the times of the application, the roots, the
-    /// commit and their sum, and the CPU time of all threads.
-    fn push_block(&mut self, block: Arc<Block>) -> Result<[Duration; 5]> {
+    /// commit and their sum, the CPU time of all threads, and the time of the fee check.
+    fn push_block(&mut self, block: Arc<Block>) -> Result<[Duration; 6]> {
+        let fee_check_time = self.time_fee_check(&block);
         let (outcomes, start, execution_time, execution_cpu_time) =
             self.time_job(ExecutionJob::Execute(block.clone()))?;
         let application_time = APPLICATION_END.lock().unwrap().expect("the application ran") - start;
@@ -185,6 +203,7 @@ impl Pipeline {
             apply_time,
             execution_time + apply_time,
             execution_cpu_time + apply_cpu_time,
+            fee_check_time,
         ])
     }
 }
@@ -255,7 +274,9 @@ fn main() -> Result<()> {
         let build_sweep = |index| build_order(account_count - 1, index, Side::Buy, 2000, SWEEP_ORDER_COUNT);
         samples.push(commit_next_block((0..sweep_count).map(build_sweep).collect::<Result<_>>()?)?);
     }
-    for (phase, name) in ["application", "roots", "apply", "total", "cpu"].into_iter().enumerate() {
+    for (phase, name) in
+        ["application", "roots", "apply", "total", "cpu", "fee check"].into_iter().enumerate()
+    {
         samples.sort_unstable_by_key(|times| times[phase]);
         let median = samples.get(samples.len() / 2).map_or(Duration::ZERO, |times| times[phase]);
         print!("{name} {:.2} ms, ", median.as_secs_f64() * 1e3);
