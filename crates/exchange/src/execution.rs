@@ -1,6 +1,6 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
-use jonquil_state::{Application, OverlayBuilder, State};
+use jonquil_state::{Application, BlockDebits, OverlayBuilder, State};
 use jonquil_types::{
     Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
 };
@@ -37,7 +37,11 @@ impl Application for Exchange {
         crate::funding::read_funding(state, transactions)
     }
 
-    fn find_unpaid(state: &State, ancestors: &[&Block], block: &Block) -> Vec<bool> {
+    fn sum_debits(block: &Block, fee: u64) -> BlockDebits {
+        crate::funding::sum_debits(block, fee)
+    }
+
+    fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
         crate::funding::find_unpaid(state, ancestors, block)
     }
 

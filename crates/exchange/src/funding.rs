@@ -1,26 +1,17 @@
 //! Tells origins and proposers, from committed state, which transactions can pay their fee. Nothing here affects
 //! the validity or the result of a block.
 
-use foldhash::{HashMap, HashSet};
-use jonquil_state::{Application, OverlayBuilder, State};
-use jonquil_types::{Address, Block, Funding, PublicKey, Transaction, VerifiedTransaction, hash_parts};
+use foldhash::{HashMap, HashMapExt};
+use jonquil_state::{Application, BlockDebits, OverlayBuilder, State};
+use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
 
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::build_balance_key;
-use crate::{Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Query, Receipt, Side};
-
-/// A lower bound on each payer's free balance through a sequence of transactions: every operation takes the
-/// most that it can, and nothing is credited.
-#[derive(Default)]
-struct BalanceBounds {
-    fee: u128,
-    /// Only for the payers of the block that is checked.
-    balances: HashMap<Address, u128>,
-    /// The account and the trade key of each grant and revocation so far.
-    changed_grants: HashSet<(Address, PublicKey)>,
-}
+use crate::{
+    Delegation, Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Query, Receipt, Side,
+};
 
 /// Returns the most that `item`, which is no batch, can take from the free balance of asset 0.
 fn compute_max_debit(item: &Operation) -> u128 {
@@ -32,56 +23,55 @@ fn compute_max_debit(item: &Operation) -> u128 {
     }
 }
 
-impl BalanceBounds {
-    /// Reads the balances of the payers of `block`, and returns the payer of each transaction.
-    fn load_payers(&mut self, ledger: &mut Ledger, block: &Block) -> Vec<Address> {
-        let mut payers = Vec::with_capacity(block.get_transactions().len());
-        self.balances.reserve(block.get_transactions().len());
-        visit_requests(ledger, block.get_transactions(), |ledger, _, payer| {
-            self.balances.entry(payer).or_insert_with(|| ledger.get_balance(payer, QUOTE_ASSET).free);
-            payers.push(payer);
+/// Charges both a trade key and its account, which needs no read of the grant.
+fn add_debit(debits: &mut BlockDebits, fee: u64, Request { signer, payload, .. }: &Request) {
+    let items = payload.iter().flat_map(|payload| payload.operation.get_items());
+    let amount = u128::from(fee) + items.map(compute_max_debit).sum::<u128>();
+    *debits.amounts.entry(*signer).or_default() += amount;
+    let Ok(payload) = payload else { return };
+    if let Some(delegation) = payload.delegation {
+        *debits.amounts.entry(delegation.account).or_default() += amount;
+    }
+    if let Operation::GrantKey { key } | Operation::RevokeKey { key } = payload.operation {
+        debits.changed_grants.insert((*signer, key));
+    }
+}
+
+pub(crate) fn sum_debits(block: &Block, fee: u64) -> BlockDebits {
+    let mut debits = BlockDebits::for_block(block);
+    for batch in block.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
+        batch.iter().for_each(Transaction::prefetch_header);
+        batch.iter().for_each(|transaction| add_debit(&mut debits, fee, &Request::new(transaction)));
+    }
+    debits
+}
+
+/// Returns for each transaction of `block` whether it pays `fee` even if every earlier operation takes the most that
+/// it can, and nothing is credited.
+fn check_bounds(
+    ledger: &mut Ledger,
+    ancestors: &[(&Block, &BlockDebits)],
+    block: &Block,
+    fee: u64,
+) -> Vec<bool> {
+    let (transactions, mut debits) = (block.get_transactions(), BlockDebits::for_block(block));
+    let mut balances = HashMap::with_capacity(transactions.len());
+    let mut verdicts = Vec::with_capacity(transactions.len());
+    visit_requests(ledger, transactions, |ledger, request, payer| {
+        let balance = *balances.entry(payer).or_insert_with(|| {
+            let debit = ancestors.iter().map(|(_, debits)| debits.get_amount(&payer)).sum();
+            ledger.get_balance(payer, QUOTE_ASSET).free.saturating_sub(debit)
         });
-        payers
-    }
-
-    fn charge_ancestor(&mut self, ancestor: &Block) {
-        for batch in ancestor.get_transactions().chunks(PREFETCH_BATCH_LENGTH) {
-            batch.iter().for_each(Transaction::prefetch_header);
-            batch.iter().for_each(|transaction| self.charge_request(&Request::new(transaction)));
-        }
-    }
-
-    /// Returns for each transaction of `block` whether it pays its fee whatever the operations do.
-    fn charge_block(&mut self, block: &Block, payers: &[Address]) -> Vec<bool> {
-        let charge_transaction = |(transaction, payer)| {
-            let request = Request::new(transaction);
-            let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
-            let is_covered = self.balances[payer] >= self.fee
-                && delegation.is_none_or(|it| !self.changed_grants.contains(&(it.account, request.signer)));
-            self.charge_request(&request);
-            is_covered
+        let is_grant_changed = |Delegation { account, .. }| {
+            let mut all_debits = ancestors.iter().map(|(_, debits)| *debits).chain([&debits]);
+            all_debits.any(|debits| debits.changed_grants.contains(&(account, request.signer)))
         };
-        block.get_transactions().iter().zip(payers).map(charge_transaction).collect()
-    }
-
-    /// Charges both a trade key and its account, which needs no read of the grant.
-    fn charge_request(&mut self, Request { signer, payload, .. }: &Request) {
-        let items = payload.iter().flat_map(|payload| payload.operation.get_items());
-        let debit = self.fee + items.map(compute_max_debit).sum::<u128>();
-        let mut charge_address = |address: &Address| {
-            if let Some(balance) = self.balances.get_mut(address) {
-                *balance = balance.saturating_sub(debit);
-            }
-        };
-        charge_address(signer);
-        let Ok(payload) = payload else { return };
-        if let Some(delegation) = &payload.delegation {
-            charge_address(&delegation.account);
-        }
-        if let Operation::GrantKey { key } | Operation::RevokeKey { key } = payload.operation {
-            self.changed_grants.insert((*signer, key));
-        }
-    }
+        let delegation = request.payload.as_ref().ok().and_then(|payload| payload.delegation);
+        let is_covered = balance >= debits.get_amount(&payer) + u128::from(fee);
+        verdicts.push(is_covered && !delegation.is_some_and(is_grant_changed));
+        add_debit(&mut debits, fee, request);
+    });
+    verdicts
 }
 
 /// Calls `visit` with each of `transactions` and its payer, and overlaps the cache misses of the balances.
@@ -125,16 +115,13 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
 
 /// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the blocks are
 /// executed, because only that shows what a cancel releases or a trade credits.
-pub(crate) fn find_unpaid(state: &State, ancestors: &[&Block], block: &Block) -> Vec<bool> {
+pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
     let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
-    let mut bounds = BalanceBounds { fee: get_fee(state).into(), ..Default::default() };
-    let payers = bounds.load_payers(&mut Ledger::new(&mut overlay), block);
-    ancestors.iter().for_each(|ancestor| bounds.charge_ancestor(ancestor));
-    let verdicts = bounds.charge_block(block, &payers);
+    let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
     if !verdicts.contains(&false) {
         return vec![false; verdicts.len()];
     }
-    ancestors.iter().for_each(|ancestor| drop(Exchange::execute_block(ancestor, &mut overlay)));
+    ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));
     let is_unpaid = |(receipt, is_covered): (&[u8], bool)| {
         match Receipt::from_bytes(receipt).ok().and_then(|receipt| receipt.get_failure_reason()) {
             Some(FailureReason::InsufficientFee) => true,

@@ -81,7 +81,8 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
         let (state, parent) = (chain.state.clone(), chain.build_block(draw_requests()));
         chain.commit_block(&parent);
         let draft = chain.build_block(draw_requests());
-        let verdicts = Exchange::find_unpaid(&state, &[&parent], &draft);
+        let verdicts =
+            Exchange::find_unpaid(&state, &[(&parent, &Exchange::sum_debits(&parent, FEE))], &draft);
         for (transaction, is_dropped) in draft.get_transactions().iter().zip(verdicts) {
             let previous_fees = read_fees(&chain);
             let reason =

@@ -170,7 +170,7 @@ pub(crate) fn spawn_workers(
     let backfill = spawn_backfill(threads, workers.backfill, move |event| inbox.push_event(event))?;
 
     let ((fees, jobs), inbox) = (bounded(MAX_QUEUED_BLOCK_JOBS), shared_inbox.clone());
-    threads.spawn_thread("fees", Normal, move || run_fee_checks(&workers.fees, &jobs, &inbox))?;
+    threads.spawn_thread("fees", Normal, move || run_fee_checks(workers.fees, &jobs, &inbox))?;
 
     let mut spawn_queue = |name, priority, thread_count| {
         spawn_verification(threads, (name, priority, thread_count), &transaction_verifier, &shared_inbox)
@@ -253,7 +253,7 @@ fn run_vote_log(
     Ok(())
 }
 
-fn run_fee_checks(worker: &FeeWorker<Exchange>, jobs: &Receiver<FeeJob>, inbox: &Inbox) -> Result<()> {
+fn run_fee_checks(mut worker: FeeWorker<Exchange>, jobs: &Receiver<FeeJob>, inbox: &Inbox) -> Result<()> {
     for event in jobs.iter().map(|job| worker.handle_job(job)) {
         inbox.push_inputs([(Lane::for_fee_event(&event), Input::Event(event, None))]);
     }

@@ -10,6 +10,7 @@ use jonquil_types::{
 };
 
 use crate::builder::OverlayBuilder;
+use crate::debits::BlockDebits;
 use crate::delta::Delta;
 use crate::parallel::{run_both, set_work_size};
 use crate::state::State;
@@ -41,9 +42,14 @@ pub trait Application {
         Vec::new()
     }
 
+    /// Does the part of [`Self::find_unpaid`] for one ancestor that needs no state, so that it can run early.
+    fn sum_debits(block: &Block, _fee: u64) -> BlockDebits {
+        BlockDebits::for_block(block)
+    }
+
     /// Returns for each transaction of the block whether it would fail to pay its fee, if the ancestors and then
     /// the block were executed on the state. Their heights must continue that of the state.
-    fn find_unpaid(_state: &State, _ancestors: &[&Block], _block: &Block) -> Vec<bool> {
+    fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<bool> {
         Vec::new()
     }
 }

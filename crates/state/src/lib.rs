@@ -8,6 +8,7 @@
 //! on the slots, and so on the history of blocks, not only on the entries.
 
 mod builder;
+mod debits;
 mod delta;
 mod entry_cache;
 mod execution;
@@ -27,6 +28,7 @@ mod state;
 mod tree;
 
 pub use builder::{OverlayBuilder, Write};
+pub use debits::BlockDebits;
 pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
 pub use overlay_tree::{OverlayTree, PreparedCommit};
 pub use parallel::start_helper_threads;

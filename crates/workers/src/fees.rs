@@ -1,27 +1,39 @@
 //! The worker for `Action::CheckFees`. It only reads the committed state.
 
+use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, State};
-use jonquil_types::Block;
+use jonquil_state::{Application, BlockDebits, State};
+use jonquil_types::{Block, BlockId, Height};
 
 use crate::SharedState;
 
 pub struct FeeWorker<A> {
     committed: SharedState,
+    /// The debits of the ancestors of the last job that had any, by block and fee.
+    debits: HashMap<(BlockId, u64), BlockDebits>,
     application: PhantomData<fn() -> A>,
 }
 
 impl<A: Application> FeeWorker<A> {
     pub(crate) fn new(committed: SharedState) -> Self {
-        Self { committed, application: PhantomData }
+        Self { committed, debits: HashMap::new(), application: PhantomData }
     }
 
-    pub fn handle_job(&self, job: FeeJob) -> Event {
-        let state = &self.committed.read_committed().state;
+    pub fn handle_job(&mut self, job: FeeJob) -> Event {
+        if let FeeJob::Preparation(ancestors) = &job {
+            // The lock is released first, so that no commit waits for the sums.
+            let (height, fee) = {
+                let state = &self.committed.read_committed().state;
+                (state.get_height(), A::get_fee(state))
+            };
+            self.sum_debits(ancestors, height, fee);
+        }
+        let committed = self.committed.clone();
+        let state = &committed.read_committed().state;
         let read_funding = |transactions: &[_]| FundingList {
             height: state.get_height(),
             items: A::read_funding(state, transactions),
@@ -31,13 +43,26 @@ impl<A: Application> FeeWorker<A> {
                 FeeReport::Submission { funding: read_funding(&transactions), transactions }
             }
             FeeJob::Audit(transactions) => FeeReport::Audit(read_funding(&transactions)),
-            FeeJob::Proposal { ancestors, draft } => Self::check_draft(state, &ancestors, draft),
+            FeeJob::Preparation(_) => FeeReport::Preparation,
+            FeeJob::Proposal { ancestors, draft } => self.check_draft(state, &ancestors, draft),
         })
     }
 
-    fn check_draft(state: &State, ancestors: &[Arc<Block>], draft: Arc<Block>) -> FeeReport {
-        let ancestors = ancestors.iter().map(Arc::as_ref);
-        let ancestors: Vec<_> = ancestors.filter(|block| block.get_height() > state.get_height()).collect();
+    /// Makes `debits` hold exactly those of `ancestors` that are above `height`.
+    fn sum_debits(&mut self, ancestors: &[Arc<Block>], height: Height, fee: u64) {
+        let mut cached = std::mem::take(&mut self.debits);
+        for block in ancestors.iter().filter(|block| block.get_height() > height) {
+            let key = (block.get_id(), fee);
+            self.debits.insert(key, cached.remove(&key).unwrap_or_else(|| A::sum_debits(block, fee)));
+        }
+    }
+
+    fn check_draft(&mut self, state: &State, ancestors: &[Arc<Block>], draft: Arc<Block>) -> FeeReport {
+        let fee = A::get_fee(state);
+        self.sum_debits(ancestors, state.get_height(), fee);
+        let ancestors = ancestors.iter().filter(|block| block.get_height() > state.get_height());
+        let ancestors =
+            Vec::from_iter(ancestors.map(|block| (&**block, &self.debits[&(block.get_id(), fee)])));
         let (draft_id, mut transactions, mut unpaid_ids) = (draft.get_id(), Vec::new(), Vec::new());
         // The state does not precede the draft while a snapshot replaces it. The block is then empty.
         if state.get_height() + ancestors.len() as u64 + 1 == draft.get_height() {

@@ -150,9 +150,12 @@ impl Pipeline {
         black_box(self.eviction_buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
     }
 
-    /// Returns the time that the proposer of `block` spends on its fee check.
+    /// Returns the time that the proposer of `block` waits for its fee check.
     fn time_fee_check(&self, block: &Block) -> Duration {
-        let ancestors = Vec::from_iter(self.undecided.iter().map(|certified| &*certified.block));
+        let blocks = self.undecided.iter().map(|certified| &*certified.block);
+        let fee = Exchange::get_fee(&self.worker.get_shared_state().read_committed().state);
+        let debits = Vec::from_iter(blocks.clone().map(|block| Exchange::sum_debits(block, fee)));
+        let ancestors = Vec::from_iter(blocks.zip(&debits));
         self.evict_caches();
         let start = Instant::now();
         black_box(Exchange::find_unpaid(

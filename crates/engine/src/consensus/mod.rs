@@ -76,6 +76,8 @@ pub(crate) struct Consensus {
     future_messages: FutureMessages,
     complaints: Complaints,
     draft: ProposalDraft,
+    /// The newest block with transactions in the last `FeeJob::Preparation`.
+    prepared_parent_id: Option<BlockId>,
     liveness: Liveness,
     suspicions: Suspicions,
     vote_relay: VoteRelay,
@@ -137,6 +139,7 @@ impl Consensus {
             later: VecDeque::new(),
             proposals: Vec::new(),
             pending_change: None,
+            prepared_parent_id: None,
             draft: ProposalDraft::Missing,
             signer,
             last_vote_height: Height(0),

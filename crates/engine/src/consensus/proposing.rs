@@ -47,6 +47,11 @@ fn compute_due_time(slot: &ProposalSlot, Parts { context, pipeline, .. }: &Parts
     latest.min(context.now.monotonic + (parent.get_header().time + context.block_interval - context.now.wall))
 }
 
+/// Includes the tip, which the execution worker may not have applied yet.
+fn list_fee_ancestors(branch: &[Arc<Block>], pipeline: &BlockPipeline) -> Vec<Arc<Block>> {
+    pipeline.get_chain().clone_tip().into_iter().chain(branch.iter().cloned()).collect()
+}
+
 impl Consensus {
     /// Signs the proposal that is due, if any, and returns whether it did.
     pub(crate) fn try_propose(&mut self, parts: &mut Parts) -> bool {
@@ -160,12 +165,21 @@ impl Consensus {
         if !parts.mempool.has_fee() || draft.get_transactions().is_empty() {
             return Some(draft);
         }
-        // The execution worker may not have applied the tip yet.
-        let tip = parts.pipeline.get_chain().clone_tip();
-        let ancestors = tip.into_iter().chain(slot.branch.clone()).collect();
+        let ancestors = list_fee_ancestors(&slot.branch, parts.pipeline);
         self.draft = ProposalDraft::Checking(draft.clone());
         parts.context.push_action(Action::CheckFees(FeeJob::Proposal { ancestors, draft }));
         None
+    }
+
+    /// Lets the fee worker of an upcoming proposer read each ancestor before a draft waits for that.
+    pub(crate) fn prepare_fee_check(&mut self, parts: &mut Parts) {
+        let branch = if parts.mempool.has_fee() { self.list_branch(parts) } else { Vec::new() };
+        if let Some(parent) = branch.iter().rfind(|block| !block.get_transactions().is_empty())
+            && self.prepared_parent_id.replace(parent.get_id()) != Some(parent.get_id())
+        {
+            let job = FeeJob::Preparation(list_fee_ancestors(&branch, parts.pipeline));
+            parts.context.push_action(Action::CheckFees(job));
+        }
     }
 
     /// Takes `block`, which is the draft `draft_id` without the transactions that would pay no fee.

@@ -126,6 +126,9 @@ impl Engine {
         if !is_ingress_event {
             while !self.context.is_halted() && self.advance_parts() {}
             self.is_upcoming_proposer = self.consensus.is_upcoming_proposer(&self.pipeline, &self.context);
+            if self.is_upcoming_proposer {
+                self.call_consensus(Consensus::prepare_fee_check);
+            }
         }
         self.ingress.start_due_jobs(self.is_upcoming_proposer, &mut self.context);
     }
@@ -198,6 +201,7 @@ impl Engine {
                 })
             }
             FeeReport::Audit(funding) => mempool.finish_audit(&funding, now),
+            FeeReport::Preparation => {}
             FeeReport::Proposal { draft_id, block, unpaid_ids } => {
                 mempool.remove_unpaid(&unpaid_ids, now);
                 self.consensus.finish_draft(draft_id, block);

@@ -28,6 +28,8 @@ pub enum FeeJob {
     Submission(Vec<VerifiedTransaction>),
     /// Reads the funding of pending transactions.
     Audit(Vec<VerifiedTransaction>),
+    /// Shortens a later `Proposal` whose ancestors are among these blocks. It affects no result.
+    Preparation(Vec<Arc<Block>>),
     /// Removes from `draft` the transactions that would pay no fee. `ancestors` ascend in height, end with the
     /// parent of `draft`, and include each block that the committed state may still lack.
     Proposal { ancestors: Vec<Arc<Block>>, draft: Arc<Block> },
@@ -37,11 +39,19 @@ pub enum FeeJob {
 #[derive(Clone, Debug)]
 pub enum FeeReport {
     /// For [`Mempool::insert_funded`].
-    Submission { transactions: Vec<VerifiedTransaction>, funding: FundingList },
+    Submission {
+        transactions: Vec<VerifiedTransaction>,
+        funding: FundingList,
+    },
     /// For [`Mempool::finish_audit`].
     Audit(FundingList),
+    Preparation,
     /// For [`ProposalDraft::finish_check`] and [`Mempool::remove_unpaid`].
-    Proposal { draft_id: BlockId, block: Arc<Block>, unpaid_ids: Vec<TransactionId> },
+    Proposal {
+        draft_id: BlockId,
+        block: Arc<Block>,
+        unpaid_ids: Vec<TransactionId>,
+    },
 }
 
 /// The funding of each transaction of a job, in order, in the committed state of `height`.

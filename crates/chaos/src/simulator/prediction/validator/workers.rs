@@ -1,6 +1,7 @@
 //! The fee, execution, log and serving threads.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -8,7 +9,7 @@ use jonquil_engine::{Event, ExecutionJob, Message, SyncRequest};
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
 use jonquil_node::ResponseFilter;
 use jonquil_node::queues::{Input, Lane, MAX_EXECUTION_HELPERS};
-use jonquil_types::{BlockRecord, Funding, Height, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{Block, BlockId, BlockRecord, Funding, Height, ValidatorIndex, VerifiedTransaction};
 
 use super::{Step, Validator};
 use crate::simulator::prediction::costs::Costs;
@@ -20,6 +21,8 @@ pub(super) struct WorkerQueues {
     pub block_log: Vec<(u64, BlockRecord)>,
     pub execution: VecDeque<ExecutionJob>,
     pub fee_jobs: VecDeque<FeeJob>,
+    /// The blocks whose debits the fee worker has summed.
+    pub summed_ids: Vec<BlockId>,
     pub sync_requests: VecDeque<(ValidatorIndex, SyncRequest)>,
     response_filter: ResponseFilter,
     committed_height: Height,
@@ -43,6 +46,7 @@ impl WorkerQueues {
             block_log,
             execution,
             fee_jobs,
+            summed_ids: Vec::new(),
             sync_requests,
             response_filter,
             committed_height,
@@ -82,6 +86,13 @@ impl Validator {
                 items: transactions.iter().map(|item| build_item(item.get_signer())).collect(),
             }
         };
+        let mut count_unsummed = |ancestors: &[Arc<Block>]| -> usize {
+            let ids = ancestors.iter().map(|block| block.get_id()).collect();
+            let summed_ids = std::mem::replace(&mut self.workers.summed_ids, ids);
+            let blocks =
+                ancestors.iter().filter(|it| it.get_height() > height && !summed_ids.contains(&it.get_id()));
+            blocks.map(|block| block.get_transactions().len()).sum()
+        };
         let (transaction_count, report) = match self.workers.fee_jobs.pop_front()? {
             FeeJob::Submission(transactions) => (
                 transactions.len(),
@@ -90,9 +101,9 @@ impl Validator {
             FeeJob::Audit(transactions) => {
                 (transactions.len(), FeeReport::Audit(build_funding(&transactions)))
             }
+            FeeJob::Preparation(ancestors) => (count_unsummed(&ancestors), FeeReport::Preparation),
             FeeJob::Proposal { ancestors, draft } => {
-                let blocks = ancestors.iter().chain([&draft]).filter(|block| block.get_height() > height);
-                let count = blocks.map(|block| block.get_transactions().len()).sum();
+                let count = count_unsummed(&ancestors) + draft.get_transactions().len();
                 (
                     count,
                     FeeReport::Proposal { draft_id: draft.get_id(), block: draft, unpaid_ids: Vec::new() },
