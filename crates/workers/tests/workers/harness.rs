@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use jonquil_engine::{BootState, Event, ExecutionJob, SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_mempool::MempoolConfig;
-use jonquil_state::{Application, OverlayBuilder, State, execute_block};
+use jonquil_state::{Application, BlockDebits, OverlayBuilder, State, execute_block};
 use jonquil_storage::{Disk, SimulatedDisk};
 use jonquil_types::testing::{build_genesis, sign_certificate, sign_transaction};
 use jonquil_types::*;
@@ -33,6 +33,20 @@ impl Application for TestApplication {
             receipts.push_receipt(&block.get_height());
         }
         receipts
+    }
+
+    /// A transaction takes one unit for each byte of its payload.
+    fn sum_debits(block: &Block, _fee: u64) -> BlockDebits {
+        let (mut debits, transactions) = (BlockDebits::for_block(block), block.get_transactions().iter());
+        debits.amounts.extend(transactions.map(|item| (item.get_signer(), item.get_payload().len() as u128)));
+        debits
+    }
+
+    /// Every balance is 10.
+    fn find_unpaid(_state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        let sum_debits =
+            |signer| ancestors.iter().map(|(_, debits)| debits.get_amount(&signer)).sum::<u128>();
+        block.get_transactions().iter().map(|item| sum_debits(item.get_signer()) >= 10).collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod boot;
+mod fees;
 mod follower;
 mod follower_simulation;
 mod harness;
