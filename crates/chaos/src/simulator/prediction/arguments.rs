@@ -50,6 +50,9 @@ pub struct PredictArguments {
     /// Each validator instead freezes halfway through the announcement of its first proposal after --freeze-at
     #[arg(long, requires = "frozen")]
     pub freeze_in_proposal: bool,
+    /// The --frozen validators only lose their peer connections, and regain them after this long
+    #[arg(long, value_name = "DURATION", requires = "frozen", value_parser = humantime::parse_duration)]
+    pub reconnect_after: Option<Duration>,
     /// The behaviour of f lying validators
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
     pub behavior: Option<Behavior>,

@@ -93,10 +93,13 @@ impl Cluster {
             rng,
         };
         for index in &fault_order[..arguments.frozen.into()] {
-            if arguments.freeze_in_proposal {
-                cluster.validators[*index].freezes_in_proposal_after = Some(LOAD_START + arguments.freeze_at);
-            } else {
-                cluster.schedule_freeze(*index, LOAD_START + arguments.freeze_at);
+            let time = LOAD_START + arguments.freeze_at;
+            match arguments.reconnect_after {
+                Some(duration) => cluster.schedule_disconnection(*index, time, duration),
+                None if arguments.freeze_in_proposal => {
+                    cluster.validators[*index].freezes_in_proposal_after = Some(time)
+                }
+                None => cluster.schedule_freeze(*index, time),
             }
         }
         Ok(cluster)
@@ -108,6 +111,16 @@ impl Cluster {
         let expiry = time + self.environment.config.network.transport.peer_timeout;
         for (to, peer) in self.validators.iter_mut().enumerate() {
             peer.add_arrival(expiry, Packet { from: index, to, byte_count: 0, payload: Payload::Reset });
+        }
+    }
+
+    fn schedule_disconnection(&mut self, index: usize, time: MonotonicTime, duration: Duration) {
+        for peer in (0..self.validators.len()).filter(|peer| *peer != index) {
+            for (from, to) in [(index, peer), (peer, index)] {
+                for (time, payload) in [(time, Payload::Reset), (time + duration, Payload::Connect)] {
+                    self.validators[to].add_arrival(time, Packet { from, to, byte_count: 0, payload });
+                }
+            }
         }
     }
 

@@ -40,6 +40,8 @@ pub(super) enum Payload {
     Frames(Channel, Vec<Arc<Frame>>),
     /// Ends the session between two validators.
     Reset,
+    /// Reopens a session.
+    Connect,
     Calls(Calls),
     Response(Response),
 }

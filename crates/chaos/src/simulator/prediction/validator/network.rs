@@ -33,7 +33,7 @@ struct ChannelQueues {
 }
 
 pub(super) struct Network {
-    /// Whether the session with each peer is open. A closed one never reopens.
+    /// Whether the session with each peer is open.
     sessions: Vec<bool>,
     queued_frames: Vec<(Channel, usize, Arc<Frame>)>,
     channels: [ChannelQueues; 2],
@@ -134,6 +134,12 @@ impl Validator {
         *self.usage.sent_bytes.entry(kind).or_default() += (frame_count * byte_count) as f64;
     }
 
+    fn open_session(&mut self, peer: usize) {
+        if !std::mem::replace(&mut self.network.sessions[peer], true) {
+            self.push_event(Event::PeerConnected(ValidatorIndex(peer as u16)));
+        }
+    }
+
     pub(super) fn close_session(&mut self, peer: usize) {
         if std::mem::take(&mut self.network.sessions[peer]) {
             self.push_event(Event::PeerDisconnected(ValidatorIndex(peer as u16)));
@@ -191,6 +197,7 @@ impl Validator {
                         .extend(frames);
                 }
                 Payload::Reset => validator.close_session(from),
+                Payload::Connect => validator.open_session(from),
                 Payload::Calls(calls) => validator.rpc.calls.push_back((from, calls)),
                 Payload::Frames(..) | Payload::Response(_) => {}
             },
