@@ -213,8 +213,9 @@ mod tests {
         let is_asked = (0..=33).any(|_| {
             now = now + REQUEST_TIMEOUT;
             downloader.expire_requests(&reachable, now);
-            let peer = downloader.select_peer(|_| true, None, now);
-            honest_peers.contains(&peer.expect("expected an available peer").0)
+            let peer = downloader.select_peer(|_| true, None, now).expect("expected an available peer");
+            downloader.record_request(SyncRequest::Block(Height(1)), peer, now);
+            honest_peers.contains(&peer.0)
         });
         assert!(is_asked, "34 attempts went to the 33 stalling peers");
     }
