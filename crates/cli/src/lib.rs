@@ -28,6 +28,7 @@ mod watch;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use jonquil_workload::{CheckArguments, LoadArguments, Report, run_check, run_load_command};
+use tokio::runtime::{Builder, Runtime};
 
 pub use allocator::retain_freed_memory;
 pub use launcher::{Localnet, LocalnetOptions};
@@ -107,9 +108,9 @@ impl Command {
                 Ok(())
             }
             Self::Recover(command) => recover::run_recover(command),
-            Self::Tx(command) => run_async(transaction::run_transaction(command)),
+            Self::Tx(command) => run_on_current_thread(transaction::run_transaction(command)),
             Self::Watch(command) => run_async(watch::run_watch(command)),
-            Self::Query(command) => run_async(query::run_query(command)),
+            Self::Query(command) => run_on_current_thread(query::run_query(command)),
             Self::Status(arguments) => run_async(status::run_status(arguments)),
             Self::Validators(command) => run_async(validators::run_validators(command)),
             Self::Keys(command) => keys::run_keys(command),
@@ -131,7 +132,15 @@ impl Command {
 
 /// Runs `future` on a new Tokio runtime.
 pub fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_to_completion(Runtime::new()?, future)
+}
+
+/// For a command of a few calls, which a thread for each core would only delay.
+fn run_on_current_thread<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    run_to_completion(Builder::new_current_thread().enable_all().build()?, future)
+}
+
+fn run_to_completion<T>(runtime: Runtime, future: impl Future<Output = Result<T>>) -> Result<T> {
     let result = runtime.block_on(future);
     // An interrupted load must not delay the exit.
     runtime.shutdown_background();
