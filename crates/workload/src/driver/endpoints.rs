@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use jonquil_client::{Client, ClientConfig, NodeStatus};
+use jonquil_client::{Client, ClientConfig, ClientError, NodeStatus};
 use jonquil_types::testing::get_reference_delay;
 use jonquil_types::{Genesis, NodePhase};
 
@@ -71,7 +71,7 @@ impl Endpoints {
         warnings: &mut Vec<String>,
     ) -> Result<Self> {
         let client = Client::new(genesis, addresses, ClientConfig::default())?;
-        let nodes = Self::from_orders(&client, addresses.len(), Vec::new()).nodes;
+        let nodes = Self::from_orders(|| Ok(client.clone()), addresses.len(), Vec::new())?.nodes;
         let answers = join_all(nodes.iter().map(wait_until_active)).await;
         if let Some(Err(error)) = answers.first().filter(|_| answers.iter().all(Result::is_err)) {
             bail!("none of the {} endpoints answers; {}: {error:#}", addresses.len(), addresses[0]);
@@ -111,21 +111,28 @@ impl Endpoints {
             let regions: Vec<_> = region_indexes.iter().map(|index| members[*index].as_slice()).collect();
             (0..regions[0].len()).map(|position| build_failover_order(&regions, position)).collect()
         };
-        Ok(Self::from_orders(&client, addresses.len(), names.iter().map(build_orders).collect()))
+        Self::from_orders(|| Ok(client.clone()), addresses.len(), names.iter().map(build_orders).collect())
     }
 
-    fn from_orders(client: &Client, endpoint_count: usize, orders: Vec<Vec<Vec<usize>>>) -> Self {
-        let build_clients =
-            |orders: &Vec<Vec<usize>>| orders.iter().map(|order| client.with_endpoint_order(order)).collect();
-        let nodes = (0..endpoint_count).map(|index| client.with_endpoint_order(&[index])).collect();
-        Self { nodes, clients: orders.iter().map(build_clients).collect(), orders }
+    fn from_orders(
+        create_client: impl Fn() -> Result<Client, ClientError>,
+        endpoint_count: usize,
+        orders: Vec<Vec<Vec<usize>>>,
+    ) -> Result<Self> {
+        let build_views = |orders: &Vec<Vec<usize>>| {
+            create_client()
+                .map(|client| orders.iter().map(|order| client.with_endpoint_order(order)).collect())
+        };
+        let nodes = build_views(&(0..endpoint_count).map(|index| vec![index]).collect())?;
+        Ok(Self { nodes, clients: orders.iter().map(build_views).collect::<Result<_, _>>()?, orders })
     }
 
-    /// Returns `count` copies, each of which opens its own connections.
+    /// Returns `count` copies, each of which opens its own connections. So does each region, which would otherwise get
+    /// its certificates from another region without the delay between them.
     pub fn create_copies(&self, count: usize, genesis: &Genesis, addresses: &[String]) -> Result<Vec<Self>> {
         let create_copy = |_| {
-            let client = Client::new(genesis, addresses, ClientConfig::default())?;
-            Ok(Self::from_orders(&client, addresses.len(), self.orders.clone()))
+            let create_client = || Client::new(genesis, addresses, ClientConfig::default());
+            Self::from_orders(create_client, addresses.len(), self.orders.clone())
         };
         (0..count).map(create_copy).collect()
     }
