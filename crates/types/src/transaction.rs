@@ -133,46 +133,64 @@ impl Transaction {
         }
     }
 
+    #[inline]
     fn read_field<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
         *self.0[offset..].first_chunk().expect("the constructor checked the envelope length")
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0[ENCODING_OFFSET..]
     }
 
     /// Starts to load the ID, the signer and the first 64 bytes of the payload into the processor's caches.
+    #[inline]
     pub fn prefetch_header(&self) {
         for offset in (0..PAYLOAD_OFFSET + 128).step_by(64) {
             prefetch_index::prefetch_index(&*self.0, offset);
         }
     }
 
+    /// Like [`Self::prefetch_header`], for a caller that does not read the payload.
+    #[inline]
+    pub fn prefetch_envelope(&self) {
+        for offset in [0, 64, PAYLOAD_OFFSET - 1] {
+            prefetch_index::prefetch_index(&*self.0, offset);
+        }
+    }
+
+    #[inline]
     pub fn get_size(&self) -> usize {
         self.0.len() - ENCODING_OFFSET
     }
 
+    #[inline]
     pub fn get_id(&self) -> TransactionId {
         TransactionId(self.read_field(0))
     }
 
+    #[inline]
     pub fn get_nonce_key(&self) -> NonceKey {
         NonceKey(self.read_field(NONCE_KEY_OFFSET))
     }
 
+    #[inline]
     pub fn get_signer(&self) -> Address {
         PublicKey(self.read_field(SIGNER_OFFSET))
     }
 
+    #[inline]
     pub fn get_nonce(&self) -> u64 {
         u64::from_le_bytes(self.read_field(NONCE_OFFSET))
     }
 
+    #[inline]
     pub fn get_window(&self) -> ValidityWindow {
         let read_time = |offset| Timestamp(u64::from_le_bytes(self.read_field(offset)));
         ValidityWindow { valid_from: read_time(VALID_FROM_OFFSET), expires_at: read_time(EXPIRES_AT_OFFSET) }
     }
 
+    #[inline]
     pub fn get_payload(&self) -> &[u8] {
         &self.0[PAYLOAD_OFFSET..self.0.len() - SIGNATURE_BYTES]
     }

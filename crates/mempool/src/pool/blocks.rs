@@ -76,6 +76,7 @@ impl Mempool {
         };
         let mut cost = 0;
         for chunk in transactions.chunks(PREFETCH_COUNT) {
+            chunk.iter().for_each(Transaction::prefetch_header);
             self.prefetch_nonces(chunk);
             for transaction in chunk {
                 cost += self.compute_cost(transaction);
@@ -174,7 +175,7 @@ impl Mempool {
         for chunk in transactions.chunks(PREFETCH_COUNT) {
             let has_queued = self.queues.queued_count > 0;
             // One pass per level of indirection, so that the cache misses of each level overlap.
-            chunk.iter().for_each(Transaction::prefetch_header);
+            chunk.iter().for_each(Transaction::prefetch_envelope);
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             for transaction in chunk {
                 if let Some(slot) = self.nonce_index.find_slots(transaction.get_nonce_key()).next() {

@@ -286,7 +286,7 @@ impl Mempool {
     }
 
     fn prefetch_nonces(&self, transactions: &[impl Borrow<Transaction>]) {
-        transactions.iter().for_each(|item| item.borrow().prefetch_header());
+        transactions.iter().for_each(|item| item.borrow().prefetch_envelope());
         transactions.iter().for_each(|item| self.replay_set.prefetch_nonce(item.borrow().get_nonce_key()));
     }
 
@@ -410,7 +410,7 @@ impl Mempool {
                 slots.extend(matches.take(MAX_PREFIX_CANDIDATES).map(|slot| (position, slot)));
             }
             slots.iter().for_each(|(_, slot)| self.queues.entries.prefetch_value(*slot));
-            slots.iter().for_each(|(_, slot)| self.get_slot_transaction(*slot).prefetch_header());
+            slots.iter().for_each(|(_, slot)| self.get_slot_transaction(*slot).prefetch_envelope());
             for (position, slot) in slots.drain(..) {
                 let candidate = self.get_slot_transaction(slot);
                 if self.get_prefix(&candidate.get_id()) == self.mask_prefix(prefixes[position]) {
