@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::blocks::{BlockValidityError, CheckedBlock};
 use self::conflicts::ConflictStore;
-use self::containers::{Slot, SlotIndex};
+use self::containers::{Arena, Slot, SlotIndex};
 use self::deferred::DeferredList;
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
@@ -47,7 +47,7 @@ use self::quota::Quota;
 use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
 use self::undecided::UndecidedBlock;
-use self::unverified::UnverifiedStore;
+use self::unverified::UNVERIFIED_SLOT_OFFSET;
 
 /// Limit on the candidates that [`Mempool::visit_candidates`] reports per prefix.
 pub const MAX_PREFIX_CANDIDATES: usize = 8;
@@ -140,7 +140,7 @@ pub struct Mempool {
     nonce_index: SlotIndex,
     expiry_index: ExpiryIndex,
     conflicts: ConflictStore,
-    unverified: UnverifiedStore,
+    unverified: Arena<Transaction>,
     /// At most one block per height above `committed_height`.
     undecided: Vec<UndecidedBlock>,
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
@@ -176,7 +176,7 @@ impl Mempool {
             nonce_index: SlotIndex::new(seed),
             expiry_index: ExpiryIndex::default(),
             conflicts: ConflictStore::new(seed),
-            unverified: UnverifiedStore::new(seed),
+            unverified: Arena::new(),
             undecided: Vec::new(),
             removal: None,
             replay_set: ReplaySet::new(seed),
@@ -245,9 +245,13 @@ impl Mempool {
         &self.queues.entries[slot].transaction
     }
 
+    /// May return slots of other prefixes.
+    fn find_entry_slots(&self, prefix: u32) -> impl Iterator<Item = Slot> {
+        self.prefix_index.find_slots(prefix).filter(|slot| *slot < UNVERIFIED_SLOT_OFFSET)
+    }
+
     fn find_by_id(&self, id: &TransactionId) -> Option<Slot> {
-        self.prefix_index
-            .find_slots(self.get_prefix(id))
+        self.find_entry_slots(self.get_prefix(id))
             .find(|slot| self.get_slot_transaction(*slot).get_id() == *id)
     }
 
@@ -343,9 +347,7 @@ impl Mempool {
         for start in (0..transactions.len()).step_by(PREFETCH_COUNT) {
             let end = transactions.len().min(start + PREFETCH_COUNT);
             self.prefetch_nonces(&transactions[start..end]);
-            transactions[start..end]
-                .iter()
-                .for_each(|item| self.nonce_index.prefetch_key(item.get_nonce_key()));
+            transactions[start..end].iter().for_each(|item| self.prefetch_indexes(item));
             for index in start..end {
                 if self.needs_verification(&transactions[index]) {
                     transactions.swap(kept_count, index);
@@ -406,7 +408,7 @@ impl Mempool {
         for (chunk, start) in prefixes.chunks(PREFETCH_COUNT).zip((0..).step_by(PREFETCH_COUNT)) {
             chunk.iter().for_each(|prefix| self.prefix_index.prefetch_key(self.mask_prefix(*prefix)));
             for (prefix, position) in chunk.iter().zip(start..) {
-                let matches = self.prefix_index.find_slots(self.mask_prefix(*prefix));
+                let matches = self.find_entry_slots(self.mask_prefix(*prefix));
                 slots.extend(matches.take(MAX_PREFIX_CANDIDATES).map(|slot| (position, slot)));
             }
             slots.iter().for_each(|(_, slot)| self.queues.entries.prefetch_value(*slot));

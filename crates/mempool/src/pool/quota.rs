@@ -6,6 +6,7 @@
 use jonquil_types::ValidatorIndex;
 
 use super::AdmissionError;
+use super::unverified::UNVERIFIED_SLOT_OFFSET;
 
 /// One account holds at most the free space divided by this: 1/9 of an otherwise empty pool.
 const ACCOUNT_DIVISOR: usize = 8;
@@ -36,8 +37,8 @@ pub struct Usage {
 
 impl Quota {
     pub fn new(max_count: usize, max_bytes: usize) -> Self {
-        // The slots of both capacities together must fit in 32 bits.
-        let max_count = max_count.min(u32::MAX as usize / 2);
+        // The slots of both capacities together must stay below those of unverified transactions.
+        let max_count = max_count.min(UNVERIFIED_SLOT_OFFSET as usize / 2);
         let min_weight = (max_bytes / max_count.max(1)).max(1);
         Self {
             min_weight,
