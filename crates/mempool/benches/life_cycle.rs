@@ -111,7 +111,11 @@ impl Validator {
         self.measure_stage("insert", |Self { mempool, .. }| {
             let arrivals =
                 (0..results.len()).map(|index| (ValidatorIndex((index / BATCH_LENGTH) as u16), now));
-            mempool.insert_gossip(results.into_iter().filter_map(Result::ok).collect(), arrivals);
+            mempool.insert_gossip(
+                results.into_iter().filter_map(Result::ok).collect(),
+                arrivals,
+                mempool.get_committed_height(),
+            );
         });
         decoded.iter().map(Transaction::get_id).collect()
     }

@@ -41,6 +41,8 @@ type JobResults = Vec<Result<VerifiedTransaction, TransactionId>>;
 struct Job {
     /// Each batch with its number of transactions in the job.
     batches: Vec<(HeldBatch, usize)>,
+    /// The committed height when the job started.
+    height: Height,
     /// Set while the job waits for an earlier one, so that the pool receives each origin's batches in order.
     results: Option<JobResults>,
 }
@@ -112,7 +114,10 @@ impl UnverifiedGossip {
             }
             if !transactions.is_empty() {
                 self.job_count += 1;
-                self.jobs.insert(self.job_count, Job { batches, results: None });
+                self.jobs.insert(
+                    self.job_count,
+                    Job { batches, height: mempool.get_committed_height(), results: None },
+                );
                 context.metrics.verification_batches += 1;
                 let source = TransactionSource::Gossip { job_number: self.job_count };
                 context.push_action(Action::VerifyTransactions { source, transactions });
@@ -155,13 +160,13 @@ impl UnverifiedGossip {
         while let Some(mut entry) = self.jobs.first_entry()
             && let Some(results) = entry.get_mut().results.take()
         {
-            insert_batches(entry.remove().batches, results, mempool, context);
+            insert_batches(entry.remove(), results, mempool, context);
         }
     }
 }
 
 fn insert_batches(
-    batches: Vec<(HeldBatch, usize)>,
+    Job { batches, height, .. }: Job,
     results: JobResults,
     mempool: &mut Mempool,
     context: &mut Context,
@@ -176,6 +181,9 @@ fn insert_batches(
         let arrival = (delivery.batch.origin, Now { monotonic: received_at, ..context.now });
         arrivals.push(std::iter::repeat_n(arrival, valid_count));
     }
-    mempool
-        .insert_gossip(results.into_iter().filter_map(Result::ok).collect(), arrivals.into_iter().flatten());
+    mempool.insert_gossip(
+        results.into_iter().filter_map(Result::ok).collect(),
+        arrivals.into_iter().flatten(),
+        height,
+    );
 }

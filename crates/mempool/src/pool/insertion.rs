@@ -17,7 +17,8 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
 
 impl Mempool {
-    /// Without `funding`, the fee is left to audits and to the check of own blocks.
+    /// `transaction` must pass `check_replay`. Without `funding`, the fee is left to audits and to the check of
+    /// own blocks.
     pub(super) fn insert_entry(
         &mut self,
         transaction: VerifiedTransaction,

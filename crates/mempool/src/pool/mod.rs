@@ -272,17 +272,21 @@ impl Mempool {
         self.find_by_id(id).map(|slot| self.queues.entries[slot].arrived_at)
     }
 
-    /// Checks `transaction` against the committed chain and the pending nonces.
-    fn check_novelty(&self, transaction: &Transaction) -> Result<Inserted, AdmissionError> {
+    /// Checks `transaction` against the committed chain.
+    fn check_replay(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let committed_time = self.replay_set.get_committed_time();
         if transaction.get_window().expires_at <= committed_time {
             return Err(AdmissionError::Expired);
         }
-        let key = transaction.get_nonce_key();
-        if self.replay_set.is_nonce_used(key, committed_time) {
+        if self.replay_set.is_nonce_used(transaction.get_nonce_key(), committed_time) {
             return Err(AdmissionError::NonceUsed);
         }
-        match self.find_by_nonce(key) {
+        Ok(())
+    }
+
+    /// Checks `transaction` against the pending nonces.
+    fn check_novelty(&self, transaction: &Transaction) -> Result<Inserted, AdmissionError> {
+        match self.find_by_nonce(transaction.get_nonce_key()) {
             Some(slot) if **self.get_slot_transaction(slot) == *transaction => Ok(Inserted::AlreadyPending),
             Some(_) => Err(AdmissionError::NonceConflict),
             None => Ok(Inserted::New),
@@ -307,34 +311,44 @@ impl Mempool {
         now: Now,
     ) -> Vec<Result<Inserted, AdmissionError>> {
         let mut results = Vec::with_capacity(transactions.len());
-        self.visit_prefetched(transactions, |mempool, item| {
+        self.visit_prefetched(transactions, true, |mempool, item| {
             results.push(mempool.insert_transaction(item, origin, now))
         });
         results
     }
 
     /// Moves held gossip into the pool. `arrivals` has the origin and the arrival time of each of `transactions`.
+    /// They passed [`Self::filter_unverified`] when the committed height was `filtered_height`.
     /// A refused transaction is repaired from peers if a block includes it.
     pub fn insert_gossip(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
         mut arrivals: impl Iterator<Item = (ValidatorIndex, Now)>,
+        filtered_height: Height,
     ) {
-        self.visit_prefetched(transactions, |mempool, transaction| {
+        let needs_replay_check = filtered_height != self.committed_height;
+        self.visit_prefetched(transactions, needs_replay_check, |mempool, transaction| {
             let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
             mempool.release_unverified(&transaction.get_id());
-            _ = mempool.insert_transaction(transaction, origin, arrived_at);
+            if !needs_replay_check || mempool.check_replay(&transaction).is_ok() {
+                _ = mempool.insert_entry(transaction, None, origin, arrived_at);
+            }
         });
     }
 
     fn visit_prefetched(
         &mut self,
         transactions: Vec<VerifiedTransaction>,
+        needs_replay_check: bool,
         mut visit: impl FnMut(&mut Self, VerifiedTransaction),
     ) {
         let mut remaining = transactions.into_iter();
         while let Some(chunk) = remaining.as_slice().chunks(PREFETCH_COUNT).next() {
-            self.prefetch_nonces(chunk);
+            if needs_replay_check {
+                self.prefetch_nonces(chunk);
+            } else {
+                chunk.iter().for_each(|item| item.prefetch_envelope());
+            }
             chunk.iter().for_each(|item| self.prefetch_indexes(item));
             remaining.by_ref().take(PREFETCH_COUNT).for_each(|item| visit(self, item));
         }
@@ -364,7 +378,7 @@ impl Mempool {
     /// Returns the result of inserting `transaction` if no signature check can change it: `transaction` is
     /// expired or already stored, or its nonce is committed.
     pub fn find_known_result(&self, transaction: &Transaction) -> Option<Result<Inserted, AdmissionError>> {
-        match self.check_novelty(transaction) {
+        match self.check_replay(transaction).and_then(|()| self.check_novelty(transaction)) {
             Ok(Inserted::New) => None,
             Err(AdmissionError::NonceConflict) if self.find_conflicting(&transaction.get_id()).is_none() => {
                 None
@@ -384,6 +398,7 @@ impl Mempool {
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
+        self.check_replay(&transaction)?;
         self.insert_entry(transaction, None, origin, now)
     }
 

@@ -52,6 +52,18 @@ fn gossip_that_commits_or_expires_before_its_job_is_released() {
 }
 
 #[test]
+fn gossip_that_commits_during_its_job_does_not_enter_the_pool() {
+    let (mut fixture, transactions) = (Fixture::new(10), sign_payloads(0, 0..4, b""));
+    fixture.deliver_transactions(1, &transactions);
+    fixture.ingress.start_due_jobs(true, &mut fixture.context);
+    let [job] = fixture.context.drain_actions().try_into().unwrap();
+    fixture.commit_block(&transactions[..2]);
+    fixture.perform_action(job);
+    assert_eq!(fixture.list_pending(&transactions), transactions[2..]);
+    assert_eq!(count_held(&fixture, &transactions), 0);
+}
+
+#[test]
 fn flooding_origins_hold_bounded_memory_and_delay_no_other_origin() {
     let (mut fixture, honest) = (Fixture::new(10), sign_payloads(0, 0..10, b""));
     // The pool refuses this `valid_from`, so each copy of the filler needs a signature check.

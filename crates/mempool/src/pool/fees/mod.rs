@@ -116,6 +116,7 @@ impl Mempool {
     ) -> Vec<Result<Inserted, AdmissionError>> {
         self.release_settled(funding.height);
         let insert_transaction = |(transaction, item): (VerifiedTransaction, _)| {
+            self.check_replay(&transaction)?;
             let result = self.insert_entry(transaction.clone(), Some(item), origin, now);
             if result != Err(AdmissionError::InsufficientFee) || !self.has_unfinished_commit() {
                 return result;
