@@ -39,8 +39,8 @@ impl CachingVerifier {
     ) -> Vec<Result<VerifiedTransaction, TransactionId>> {
         let cached = self.find_cached(&transactions);
         let uncached = transactions.iter().zip(&cached).filter(|(_, is_cached)| !**is_cached);
-        let checks: Vec<_> = uncached.map(|(item, _)| item.build_signature_check(self.chain_id)).collect();
-        let mut verdicts = self.verifier.verify_signatures(&checks).into_iter();
+        let uncached: Vec<_> = uncached.map(|(item, _)| item).collect();
+        let mut verdicts = self.verifier.compute_verdicts(self.chain_id, &uncached).into_iter();
         let results: Vec<_> = (transactions.into_iter().zip(cached))
             .map(|(item, is_cached)| item.apply_verdict(is_cached || verdicts.next() == Some(true)))
             .collect();

@@ -199,12 +199,17 @@ impl Transaction {
         if is_valid { Ok(VerifiedTransaction(self)) } else { Err(self.get_id()) }
     }
 
-    pub(crate) fn build_signature_check(&self, chain_id: ChainId) -> SignatureCheck {
+    /// Returns the signed message and its signature.
+    pub(crate) fn split_signature(&self) -> (&[u8], Signature) {
         let signature_offset = self.0.len() - SIGNATURE_BYTES;
-        let message = &self.0[ENCODING_OFFSET..signature_offset];
+        (&self.0[ENCODING_OFFSET..signature_offset], Signature(self.read_field(signature_offset)))
+    }
+
+    pub(crate) fn build_signature_check(&self, chain_id: ChainId) -> SignatureCheck {
+        let (message, signature) = self.split_signature();
         SignatureCheck {
             public_key: self.get_signer(),
-            signature: Signature(self.read_field(signature_offset)),
+            signature,
             signed_bytes: build_signed_bytes(SignatureDomain::Transaction, chain_id, message),
         }
     }
@@ -260,9 +265,8 @@ impl TransactionVerifier {
         chain_id: ChainId,
         transactions: Vec<Transaction>,
     ) -> Vec<Result<VerifiedTransaction, TransactionId>> {
-        let checks: Vec<_> = transactions.iter().map(|item| item.build_signature_check(chain_id)).collect();
-        let verdicts = transactions.into_iter().zip(self.verify_signatures(&checks));
-        verdicts.map(|(item, is_valid)| item.apply_verdict(is_valid)).collect()
+        let verdicts = self.compute_verdicts(chain_id, &Vec::from_iter(&transactions));
+        transactions.into_iter().zip(verdicts).map(|(item, is_valid)| item.apply_verdict(is_valid)).collect()
     }
 }
 
