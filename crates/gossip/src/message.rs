@@ -85,6 +85,8 @@ impl Batch {
     }
 
     fn compute_hash(&self) -> Hash {
+        // Another thread has decoded the transactions, and the mempool reads their payloads next.
+        self.transactions.iter().for_each(Transaction::prefetch_header);
         let ids_hash = hash_fragment(self.transactions.iter().map(Transaction::get_id));
         let previous_digest = self.previous_digest.map(Digest::to_le_bytes);
         hash_parts(&[b"gossip-batch", &ids_hash.0, previous_digest.as_slice().as_flattened()])

@@ -94,6 +94,7 @@ impl Validator {
             signed.iter().flat_map(|item| Transaction::from_bytes(item.as_bytes())).collect();
         let batches: Vec<_> = self.measure_stage("hold", |Self { mempool, .. }| {
             let hold_batch = |batch: &[Transaction]| {
+                batch.iter().for_each(Transaction::prefetch_header);
                 let transactions = mempool.filter_unverified(batch.to_vec());
                 black_box(transactions.iter().map(|item| mempool.compute_work(item)).sum::<u64>());
                 transactions.iter().for_each(|item| mempool.hold_unverified(item));
