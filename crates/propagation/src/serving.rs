@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_mempool::MissReport;
 use jonquil_types::{Block, MonotonicTime, PeerRateLimit, Round, ValidatorIndex, encode_value};
 
 use crate::environment::Environment;
@@ -55,12 +54,6 @@ pub(crate) fn serve_fragment(
         return FragmentReply::new_empty(request.index);
     };
     environment.limiter.charge_bytes(requester, reply.get_size(), now);
-    // Most requests come from the own group, of which a third may lie.
-    let tolerated_requester_count = environment.topology.get_group(environment.own_index).len() / 3;
-    let report = MissReport { requester, tolerated_requester_count };
-    for transaction in &reply.transactions {
-        context.mempool.record_miss(&transaction.get_id(), report, context.now);
-    }
     reply
 }
 

@@ -10,9 +10,7 @@ mod deferred;
 mod expiry;
 mod fees;
 mod insertion;
-mod misses;
 mod ordering;
-mod origins;
 mod post_dated;
 mod queues;
 mod quota;
@@ -38,9 +36,6 @@ use self::deferred::DeferredList;
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
-use self::misses::MissFilter;
-pub use self::misses::MissReport;
-use self::origins::OriginTable;
 use self::post_dated::PostDatedSet;
 use self::queues::AccountQueues;
 use self::quota::Quota;
@@ -71,9 +66,6 @@ pub struct MempoolConfig {
     /// How long the proposer holds a gossiped transaction before it selects it. Local ones wait twice as long.
     #[serde(with = "humantime_serde")]
     pub min_age: Duration,
-    /// Limit on the age that misses add to `min_age` for one origin.
-    #[serde(with = "humantime_serde")]
-    pub max_extra_age: Duration,
     /// How far in the future `valid_from` may be.
     #[serde(with = "humantime_serde")]
     pub max_valid_from_lead: Duration,
@@ -89,7 +81,6 @@ impl Default for MempoolConfig {
             max_post_dated_count: 1_300_000,
             max_post_dated_bytes: 320 << 20,
             min_age: Duration::from_millis(5),
-            max_extra_age: Duration::from_millis(100),
             max_valid_from_lead: Duration::from_secs(120),
             prefix_bits: 32,
         }
@@ -150,8 +141,6 @@ pub struct Mempool {
     quota: Quota,
     post_dated_quota: Quota,
     fees: Option<FeeState>,
-    origins: OriginTable,
-    miss_filter: MissFilter,
 }
 
 /// Returns the part of [`Mempool::compute_work`] that needs no decoding of the payload.
@@ -184,8 +173,6 @@ impl Mempool {
             quota: Quota::new(config.max_transaction_count, config.max_bytes),
             post_dated_quota: Quota::new(config.max_post_dated_count, config.max_post_dated_bytes),
             fees: None,
-            origins: OriginTable::default(),
-            miss_filter: MissFilter::default(),
             config,
         }
     }
@@ -445,17 +432,6 @@ impl Mempool {
             candidates
                 .filter(|item| self.find_by_id(&item.get_id()).is_none())
                 .for_each(|item| visit(position, item));
-        }
-    }
-
-    /// Notes that a peer had to repair the pending transaction `id`. Once enough peers have, selection waits
-    /// longer for its origin.
-    pub fn record_miss(&mut self, id: &TransactionId, report: MissReport, now: Now) {
-        if let Some(slot) = self.find_by_id(id)
-            && self.miss_filter.add_report(self.queues.entries[slot].origin, report, now.monotonic)
-        {
-            let origin = self.origins.get_origin_mut(self.queues.entries[slot].origin);
-            origin.record_miss(self.config.max_extra_age, now.monotonic);
         }
     }
 }

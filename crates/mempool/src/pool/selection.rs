@@ -241,13 +241,9 @@ impl<'a> Selection<'a> {
     }
 
     fn has_min_age(&self, entry: &Entry) -> bool {
-        let Mempool { config, origins, own_index, gossip_tick, .. } = self.mempool;
+        let Mempool { config, own_index, gossip_tick, .. } = self.mempool;
         // A local transaction first waits for the gossip tick, which a gossiped one has behind it.
         let tick_wait = if *own_index == Some(entry.origin) { *gossip_tick } else { Duration::ZERO };
-        entry.arrived_at
-            + config.min_age
-            + tick_wait
-            + origins.get_origin(entry.origin).get_extra_age(self.now)
-            <= self.now
+        entry.arrived_at + config.min_age + tick_wait <= self.now
     }
 }

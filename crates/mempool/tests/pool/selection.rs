@@ -1,50 +1,19 @@
 //! Age, fairness and order of selected transactions.
 
-use jonquil_mempool::{MempoolConfig, MissReport, SelectionRequest};
+use jonquil_mempool::{MempoolConfig, SelectionRequest};
 
-use jonquil_types::ValidatorIndex;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 
-fn build_report(requester: u64) -> MissReport {
-    MissReport { requester: ValidatorIndex(requester as u16), tolerated_requester_count: 8 }
-}
-
 #[test]
-fn requests_of_few_peers_add_no_age() {
+fn local_transaction_waits_one_gossip_tick_more_than_min_age() {
     let mut fixture = Fixture::new(MempoolConfig::default());
-    let missed = sign_payload(1, 1, NORMAL);
-    fixture.insert_new(&missed);
-    for index in 0..1000 {
-        fixture.mempool.record_miss(&missed.get_id(), build_report(index % 8), build_now(1));
-    }
-    assert_eq!(fixture.select_at(5, 9).len(), 1);
-    fixture.mempool.record_miss(&missed.get_id(), build_report(8), build_now(5));
-    assert_eq!(fixture.select_at(5, 9).len(), 0);
-}
-
-#[test]
-fn min_age_grows_with_misses_within_a_limit_and_decays() {
-    let mut fixture = Fixture::new(MempoolConfig::default());
-    let missed = sign_payload(1, 1, NORMAL);
-    fixture.insert_new(&missed);
+    fixture.insert_new(&sign_payload(1, 1, NORMAL));
     fixture.try_insert(&sign_payload(2, 2, NORMAL), OWN_INDEX).unwrap();
     assert_eq!([4, 5, 24, 25].map(|time_ms| fixture.select_at(time_ms, 9).len()), [0, 1, 1, 2]);
-    (40..3000).for_each(|time_ms| {
-        fixture.mempool.record_miss(&missed.get_id(), build_report(time_ms % 9), build_now(time_ms))
-    });
-    fixture.commit_next_block(9);
-    for (start_ms, expected_age_ms) in [(3000, 105), (53_000, 55), (110_000, 5)] {
-        fixture.time_ms = start_ms;
-        let window_ms = start_ms..start_ms + 1000;
-        fixture.insert_new(&sign_with_window(1, start_ms, NORMAL, window_ms.clone()));
-        fixture.try_insert(&sign_with_window(2, start_ms, NORMAL, window_ms), 2).unwrap();
-        let age_ms = (0..200).find(|age_ms| fixture.select_at(start_ms + age_ms, 9).len() == 2);
-        assert_eq!(age_ms, Some(expected_age_ms));
-    }
 }
 
 #[test]
