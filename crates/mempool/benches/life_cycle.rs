@@ -1,6 +1,6 @@
 //! The pool's CPU time per gossiped transaction from arrival to commit, on a voter and on a proposer.
 //!
-//! It makes the calls of the engine, for 100 origins and 24,000 transactions per second. The caches are evicted
+//! It makes the calls of the engine, for 100 origins with a tick of 40 ms, and 40,000 transactions per second. The caches are evicted
 //! before each stage, as the other threads of a validator do.
 
 use std::collections::VecDeque;
@@ -20,18 +20,18 @@ use rayon::prelude::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ORIGIN_COUNT: usize = 100;
-const BATCH_LENGTH: usize = 6;
+const BATCH_LENGTH: usize = 16;
 const JOBS_PER_BLOCK: usize = 2;
 const BLOCK_LENGTH: usize = ORIGIN_COUNT * BATCH_LENGTH * JOBS_PER_BLOCK;
 /// The mean number of batches of a job that arrived before the last commit.
 const STALE_BATCH_COUNT: usize = ORIGIN_COUNT / JOBS_PER_BLOCK / 2;
-const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
-const WINDOW_BLOCK_COUNT: u32 = 600;
+const BLOCK_INTERVAL: Duration = Duration::from_millis(80);
+const WINDOW_BLOCK_COUNT: u32 = 375;
 const ANCESTOR_COUNT: usize = 5;
 const BLOCK_COUNT: usize = 100;
 const EVICTION_BYTES: usize = 32 << 20;
-const STAGE_NAMES: [&str; 9] =
-    ["hold", "start_job", "insert", "prepare", "select", "reconstruct", "check", "commit", "remove"];
+const STAGE_NAMES: [&str; 10] =
+    ["decode", "hold", "start_job", "insert", "prepare", "select", "reconstruct", "check", "commit", "remove"];
 
 struct Validator {
     mempool: Mempool,
@@ -90,8 +90,10 @@ impl Validator {
         let now = self.now;
         let seeds: Vec<u64> = (0..ORIGIN_COUNT * BATCH_LENGTH).map(|_| self.rng.random()).collect();
         let signed: Vec<_> = seeds.par_iter().map(|seed| sign_random_transaction(*seed, now.wall)).collect();
-        let decoded: Vec<_> =
-            signed.iter().flat_map(|item| Transaction::from_bytes(item.as_bytes())).collect();
+        let encodings: Vec<_> = signed.chunks(BATCH_LENGTH).map(encode_value).collect();
+        let decoded: Vec<Transaction> = self.measure_stage("decode", |_| {
+            encodings.iter().flat_map(|bytes| borsh::from_slice::<Vec<Transaction>>(bytes).unwrap()).collect()
+        });
         let batches: Vec<_> = self.measure_stage("hold", |Self { mempool, .. }| {
             let hold_batch = |batch: &[Transaction]| {
                 batch.iter().for_each(Transaction::prefetch_header);
