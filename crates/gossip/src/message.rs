@@ -25,6 +25,7 @@ pub struct Batch {
     pub origin: ValidatorIndex,
     /// Names the origin's preceding batch, which shows a receiver what it lacks.
     pub previous_digest: Option<Digest>,
+    #[borsh(deserialize_with = "jonquil_types::deserialize_transactions")]
     pub transactions: Vec<Transaction>,
     pub signature: Signature,
 }

@@ -30,8 +30,18 @@ const WINDOW_BLOCK_COUNT: u32 = 375;
 const ANCESTOR_COUNT: usize = 5;
 const BLOCK_COUNT: usize = 100;
 const EVICTION_BYTES: usize = 32 << 20;
-const STAGE_NAMES: [&str; 10] =
-    ["decode", "hold", "start_job", "insert", "prepare", "select", "reconstruct", "check", "commit", "remove"];
+const STAGE_NAMES: [&str; 10] = [
+    "decode",
+    "hold",
+    "start_job",
+    "insert",
+    "prepare",
+    "select",
+    "reconstruct",
+    "check",
+    "commit",
+    "remove",
+];
 
 struct Validator {
     mempool: Mempool,
@@ -92,7 +102,7 @@ impl Validator {
         let signed: Vec<_> = seeds.par_iter().map(|seed| sign_random_transaction(*seed, now.wall)).collect();
         let encodings: Vec<_> = signed.chunks(BATCH_LENGTH).map(encode_value).collect();
         let decoded: Vec<Transaction> = self.measure_stage("decode", |_| {
-            encodings.iter().flat_map(|bytes| borsh::from_slice::<Vec<Transaction>>(bytes).unwrap()).collect()
+            encodings.iter().flat_map(|bytes| deserialize_transactions(&mut &bytes[..]).unwrap()).collect()
         });
         let batches: Vec<_> = self.measure_stage("hold", |Self { mempool, .. }| {
             let hold_batch = |batch: &[Transaction]| {

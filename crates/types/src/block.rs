@@ -227,8 +227,8 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (header, metadata, transactions): (Header, _, _) = BorshDeserialize::deserialize_reader(reader)?;
-        Self::new(header.get_position(), metadata, transactions)
+        let (header, metadata): (Header, _) = BorshDeserialize::deserialize_reader(reader)?;
+        Self::new(header.get_position(), metadata, crate::deserialize_transactions(reader)?)
             .match_header(&header)
             .map_err(io::Error::other)
     }

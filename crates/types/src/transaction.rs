@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{MAX_TRANSACTION_BYTES, MAX_VALIDITY_WINDOW};
 use crate::{
     Address, ChainId, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Timestamp,
-    TransactionId, TransactionVerifier, build_signed_bytes, hash_parts,
+    TransactionId, TransactionVerifier, build_signed_bytes, hash_messages, hash_parts,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -72,6 +72,12 @@ pub enum TransactionError {
     InvalidSignature,
 }
 
+impl NonceKey {
+    fn from_digest(digest: crate::Hash) -> Self {
+        Self(digest.0.as_chunks().0[0])
+    }
+}
+
 impl ValidityWindow {
     pub fn contains_time(&self, time: Timestamp) -> bool {
         (self.valid_from..self.expires_at).contains(&time)
@@ -112,10 +118,18 @@ impl Transaction {
         Self::from_buffer(buffer)
     }
 
-    fn from_buffer(mut buffer: Arc<[u8]>) -> Result<Self, TransactionError> {
+    fn from_buffer(buffer: Arc<[u8]>) -> Result<Self, TransactionError> {
+        let encoding = &buffer[ENCODING_OFFSET..];
+        let (id, nonce_key) = (hash_parts(&[encoding]), compute_nonce_key(encoding));
+        Self::from_hashed_buffer(buffer, id, nonce_key)
+    }
+
+    fn from_hashed_buffer(
+        mut buffer: Arc<[u8]>,
+        id: crate::Hash,
+        nonce_key: NonceKey,
+    ) -> Result<Self, TransactionError> {
         let bytes = get_unique_bytes(&mut buffer);
-        let id = hash_parts(&[&bytes[ENCODING_OFFSET..]]);
-        let nonce_key = compute_nonce_key(&bytes[ENCODING_OFFSET..]);
         bytes[..NONCE_KEY_OFFSET].copy_from_slice(&id.0);
         bytes[NONCE_KEY_OFFSET..ENCODING_OFFSET].copy_from_slice(&nonce_key.0);
         let transaction = Self(buffer);
@@ -229,10 +243,12 @@ fn allocate_buffer(size: usize) -> Result<Arc<[u8]>, TransactionError> {
 }
 
 /// `encoding` has passed `check_size`.
+fn get_signer_and_nonce(encoding: &[u8]) -> &[u8] {
+    &encoding[SIGNER_OFFSET - ENCODING_OFFSET..VALID_FROM_OFFSET - ENCODING_OFFSET]
+}
+
 fn compute_nonce_key(encoding: &[u8]) -> NonceKey {
-    let digest =
-        hash_parts(&[&encoding[SIGNER_OFFSET - ENCODING_OFFSET..VALID_FROM_OFFSET - ENCODING_OFFSET]]);
-    NonceKey(digest.0.as_chunks().0[0])
+    NonceKey::from_digest(hash_parts(&[get_signer_and_nonce(encoding)]))
 }
 
 /// Returns the nonce key and the `expires_at` of an encoded transaction, unless it has expired at `time`.
@@ -314,9 +330,72 @@ impl BorshSerialize for Transaction {
 
 impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut buffer =
-            allocate_buffer(u16::deserialize_reader(reader)?.into()).map_err(io::Error::other)?;
-        reader.read_exact(&mut get_unique_bytes(&mut buffer)[ENCODING_OFFSET..])?;
-        Self::from_buffer(buffer).map_err(io::Error::other)
+        Self::from_buffer(read_buffer(reader)?).map_err(io::Error::other)
+    }
+}
+
+fn read_buffer(reader: &mut impl io::Read) -> io::Result<Arc<[u8]>> {
+    let mut buffer = allocate_buffer(u16::deserialize_reader(reader)?.into()).map_err(io::Error::other)?;
+    reader.read_exact(&mut get_unique_bytes(&mut buffer)[ENCODING_OFFSET..])?;
+    Ok(buffer)
+}
+
+/// Decodes a `Vec<Transaction>` as Borsh does, but hashes the transactions in parallel SIMD lanes.
+pub fn deserialize_transactions<R: io::Read>(reader: &mut R) -> io::Result<Vec<Transaction>> {
+    // Enough to fill the lanes with encodings of equal length, and few enough to stay in the cache.
+    const CHUNK_LENGTH: usize = 256;
+    let count = u32::deserialize_reader(reader)? as usize;
+    let (mut transactions, mut buffers) = (Vec::new(), Vec::with_capacity(count.min(CHUNK_LENGTH)));
+    while transactions.len() < count {
+        for _ in 0..CHUNK_LENGTH.min(count - transactions.len()) {
+            buffers.push(read_buffer(reader)?);
+        }
+        let encodings = buffers.iter().map(|buffer| &buffer[ENCODING_OFFSET..]);
+        let (ids, digests) =
+            (hash_messages(encodings.clone()), hash_messages(encodings.map(get_signer_and_nonce)));
+        transactions.reserve(buffers.len());
+        for ((buffer, id), digest) in buffers.drain(..).zip(ids).zip(digests) {
+            let transaction = Transaction::from_hashed_buffer(buffer, id, NonceKey::from_digest(digest));
+            transactions.push(transaction.map_err(io::Error::other)?);
+        }
+    }
+    Ok(transactions)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::sign_transaction;
+
+    #[test]
+    fn list_decoder_agrees_with_borsh() {
+        let list_buffers = |result: io::Result<Vec<Transaction>>| {
+            result.ok().map(|transactions| Vec::from_iter(transactions.into_iter().map(|item| item.0)))
+        };
+        let compare_decoders = |bytes: &[u8]| {
+            let actual = list_buffers(deserialize_transactions(&mut &*bytes));
+            assert_eq!(actual, list_buffers(Vec::deserialize_reader(&mut &*bytes)));
+            actual.map(|buffers| buffers.len())
+        };
+        let sign_nonce = |nonce: u64| {
+            sign_transaction(
+                ChainId::default(),
+                nonce % 3,
+                nonce,
+                Timestamp(0),
+                &vec![1; nonce as usize * 37 % 200],
+            )
+        };
+        let transactions = Vec::from_iter((0..600).map(sign_nonce));
+        for count in [0, 1, 8, 17, 256, 600] {
+            assert_eq!(compare_decoders(&crate::encode_value(&transactions[..count])), Some(count));
+        }
+        let mut bytes = crate::encode_value(&transactions[..9]);
+        for offset in 0..bytes.len() {
+            assert_eq!(compare_decoders(&bytes[..offset]), None);
+            bytes[offset] ^= 0xff;
+            compare_decoders(&bytes);
+            bytes[offset] ^= 0xff;
+        }
     }
 }
