@@ -1,4 +1,4 @@
-"""The fault schedule that replaces every validator of the genesis while nodes crash."""
+"""Fault schedules that replace every validator of the genesis, or change parameters, while nodes crash."""
 
 import random
 import signal
@@ -6,8 +6,10 @@ import time
 from base64 import b64encode
 
 from clients import Connection
+from cluster import OWN_MARKETS
 from formats import Committee, build_committee, decode_address
 from run import LOAD_RATE, Run
+from settings import Settings, encode_settings
 from validator_sets import encode_change, find_validator_key, sign_change, verify_change_proof
 
 
@@ -45,9 +47,11 @@ class Operators:
                 return True
         return False
 
-    def commit_change(self, removed: list[int], added: list[int], killed: list[int]) -> None:
+    def commit_change(
+        self, removed: list[int], added: list[int], killed: list[int], settings: Settings | None = None
+    ) -> None:
         """Kills and restarts `killed` at a random time while the change is voted on."""
-        change = self.build_change(removed, added)
+        change = self.build_change(removed, added) + (encode_settings(settings) if settings else b"")
         self.record.approved_changes.append(change.hex())
         signed_change = self.approve_change(change, self.committees[-1])
         self.send_change(signed_change)
@@ -58,7 +62,8 @@ class Operators:
             self.send_change(signed_change)
             return self.read_next_committee()
 
-        self.run.wait_until(f"{removed} leave and {added} join while {killed} are killed", is_committed)
+        description = "parameters change" if settings else f"{removed} leave and {added} join"
+        self.run.wait_until(f"{description} while {killed} are killed", is_committed)
         self.cluster.retired_nodes.update(removed)
 
     def send_unapproved_changes(self, removed: list[int]) -> None:
@@ -111,3 +116,27 @@ def run_changes(run: Run) -> None:
     run.wait_for_progress("the new set resumed")
     run.restart_nodes([4, 5, 6, 7])
     run.wait_for_progress("the new set killed")
+
+
+def run_parameter_changes(run: Run) -> None:
+    """Issuers, sizes and the block interval change while the traders mint, burn and trade."""
+    cluster, operators, traders = run.cluster, Operators(run), run.cluster.record.traders
+    cluster.start_nodes(cluster.nodes)
+    run.start_traffic()
+    first, second = OWN_MARKETS
+    issued_assets = (first + 1, "FIRST", 2, traders[0]), (second + 1, "SECOND", 0, traders[1])
+    steps: list[tuple[Settings, list[int]]] = [
+        (Settings(assets=issued_assets, markets=((first, 2, 1),)), [1]),
+        (
+            Settings(250_000, ((second + 2, "THIRD", 8, None),), ((second + 1, 5, 5), (second, 1, 2))),
+            cluster.nodes,
+        ),
+        (Settings(50_000, ((first + 1, "FIRST", 2, traders[2]),), ((first, 1, 1),)), []),
+    ]
+    for settings, killed in steps:
+        operators.commit_change([], [], killed, settings)
+        run.wait_for_progress("new parameters", chain_seconds=6)
+    cluster.kill_nodes([2])
+    cluster.erase_disk(2)
+    cluster.start_nodes([2])
+    run.wait_for_progress("an empty disk in epoch 3", chain_seconds=15)

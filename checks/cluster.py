@@ -17,6 +17,7 @@ from formats import Json
 from record import Network, Record
 
 ACCOUNT_COUNT = 30_000
+GENESIS_BALANCE = 10**12
 OWN_MARKETS = (32, 33)
 """The load uses the markets below these."""
 LOAD_SELLER_COUNT = 3256
@@ -34,7 +35,7 @@ class Binaries:
 def write_genesis_trace(path: Path) -> None:
     """Adds OWN_MARKETS to those of the load. An account of a trace holds each asset that it transfers."""
     market_count = OWN_MARKETS[-1] + 1
-    header = {"version": 1, "account_count": ACCOUNT_COUNT, "initial_balance": 10**12}
+    header = {"version": 1, "account_count": ACCOUNT_COUNT, "initial_balance": GENESIS_BALANCE}
     lines = [header | {"asset_count": market_count + 1, "market_count": market_count}]
     holdings = [(FUNDING_ACCOUNT_INDEX, market + 1) for market in OWN_MARKETS]
     holdings += itertools.product(range(LOAD_SELLER_COUNT), range(1, OWN_MARKETS[0] + 1))

@@ -19,6 +19,7 @@ from links import (
     KEY_GRANTED_TAG,
     UNAUTHORIZED_KEY,
 )
+from settings import Settings
 from transactions import ENUMERATIONS, ORDER_OPERATIONS
 
 REASONS = {
@@ -32,6 +33,9 @@ REASONS = {
     "duplicate_key": 12,
     "key_not_found": 13,
     "deadline_passed": 16,
+    "not_issuer": 17,
+    "invalid_price": 18,
+    "invalid_quantity": 19,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
 SUCCESS_RECEIPT = bytes(17)
@@ -114,6 +118,12 @@ class State:
     deadlines: dict[str, int] = field(default_factory=dict)
     pending_deadlines: set[str] = field(default_factory=set)
     """The accounts whose deadline the start of no block has applied."""
+    assets: dict[int, tuple[str, int, str | None]] = field(default_factory=dict)
+    """The symbol, the decimals and the issuer of each asset that a change has defined."""
+    markets: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """The tick size and the lot size of each market that a change has set."""
+    minted: Counter[int] = field(default_factory=Counter)
+    """The mints less the burns, by asset."""
     time: int = 0
     trades: list[Trade] = field(default_factory=list)
     """Of the current block."""
@@ -135,6 +145,21 @@ class State:
         self.orders = {key: order for key, order in self.orders.items() if order.owner not in accounts}
         self.pending_deadlines -= accounts
 
+    def apply_settings(self, settings: Settings) -> None:
+        self.assets |= {item[0]: item[1:] for item in settings.assets}
+        self.markets |= {item[0]: item[1:] for item in settings.markets}
+
+    def check_sizes(self, market: int, price: int, quantity: int) -> None:
+        tick_size, lot_size = self.markets.get(market, (1, 1))
+        require_condition(price % tick_size == 0, "invalid_price")
+        require_condition(quantity % lot_size == 0, "invalid_quantity")
+
+    def issue_amount(self, signer: str, account: str, asset: int, amount: int) -> None:
+        require_condition(asset in self.assets and self.assets[asset][2] == signer, "not_issuer")
+        self.totals[account, asset] += amount
+        self.minted[asset] += amount
+        require_condition(self.get_balance(account, asset)[0] >= 0, "insufficient_balance")
+
     def schedule_cancel(self, account: str, deadline: int | None) -> None:
         if any(item["op"] == "schedule_cancel" for item in self.later_items):
             return
@@ -149,6 +174,7 @@ class State:
     def reduce_order(self, owner: str, operation: Json) -> bytes:
         order = self.find_order(owner, operation)
         require_condition(operation["quantity"] > 0, "zero_amount")
+        self.check_sizes(order.market, 0, operation["quantity"])
         quantity = min(order.quantity, operation["quantity"])
         self.orders[owner, order.order_id] = replace(order, quantity=quantity)
         return SUCCESS_RECEIPT[:-8] + struct.pack("<Q", quantity)
@@ -207,6 +233,7 @@ class State:
         is_late = signed_at < self.deadlines.get(order.owner, 0) <= self.time
         require_condition(not is_late and order.owner not in expiring_accounts, "deadline_passed")
         require_condition(order.price > 0 and order.quantity > 0, "zero_amount")
+        self.check_sizes(order.market, order.price, order.quantity)
         require_condition((order.owner, order.order_id) not in self.orders, "duplicate_order_id")
         asset, hold = order.get_hold()
         require_condition(self.get_balance(order.owner, asset)[0] >= hold, "insufficient_balance")
@@ -270,6 +297,10 @@ class State:
             case {"op": "place", "timeInForce": time_in_force}:
                 fields = [operation[name] for name in ("orderId", "market", "side", "price", "quantity")]
                 return self.place_order(Order(account, *fields, time_in_force), time_in_force == "post_only")  # type: ignore[call-arg]
+            case {"op": "mint", "to": recipient, "asset": asset, "amount": amount}:
+                self.issue_amount(account, recipient, asset, amount)
+            case {"op": "burn", "asset": asset, "amount": amount}:
+                self.issue_amount(account, account, asset, -amount)
             case {"op": "replace"}:
                 return self.replace_order(account, operation)
             case {"op": "cancel"}:

@@ -116,5 +116,9 @@ def generate_exchange_mutations(history: History) -> Iterator[Mutation]:
     yield from generate_execution_mutations(history)
     yield from generate_deadline_mutations(history)
     yield from generate_stream_mutations(history)
+    read = next(checks.list_answers(history, "getParameters"))[0]
+    assets = [item | {"supply": str(int(item["supply"]) + 1)} for item in read.result["value"]["assets"]]
+    inflated = replace(read, result=read.result | {"value": read.result["value"] | {"assets": assets}})
+    yield "a supply without a mint", checks.check_parameters, append_call(history.record, inflated)
     without_streams = [call for call in history.record.calls if not call.stream]
     yield "no streams", checks.check_exchange_coverage, replace(history.record, calls=without_streams)

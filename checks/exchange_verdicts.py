@@ -6,7 +6,8 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 import exchange_model as model
-from formats import Json
+from cluster import GENESIS_BALANCE, OWN_MARKETS
+from formats import Json, parse_block_interval
 from history import History, describe_call
 from links import BATCH_ABORTED_TAG, BATCH_TAG, Position
 from record import Call, Transaction, get_notification_height
@@ -72,6 +73,26 @@ def check_deadlines(history: History) -> Iterator[str]:
         actual, expected = call.result["value"]["deadline"], state.deadlines.get(call.parameters["address"])
         if actual != expected:
             yield f"{describe_call(call)}: deadline {actual}, expected {expected}"
+
+
+def check_parameters(history: History) -> Iterator[str]:
+    """The parameters are those of the committed changes, and each supply follows the mints and burns."""
+    for call, state in list_answers(history, "getParameters"):
+        value, height = call.result["value"], call.result["height"]
+        assets = {
+            item["asset"]: (item["symbol"], item["decimals"], item["issuer"]) for item in value["assets"]
+        }
+        markets = {item["market"]: (int(item["tickSize"]), int(item["lotSize"])) for item in value["markets"]}
+        supplies = [int(value["assets"][market + 1]["supply"]) for market in OWN_MARKETS]
+        intervals = [item.settings.block_interval_us for item in history.changes if item.height <= height]
+        expected = (
+            dict.fromkeys(range(OWN_MARKETS[-1] + 2), ("", 0, None)) | state.assets,
+            dict.fromkeys(range(OWN_MARKETS[-1] + 1), (1, 1)) | state.markets,
+            [GENESIS_BALANCE + state.minted[market + 1] for market in OWN_MARKETS],
+            [parse_block_interval(history.record.genesis), *filter(None, intervals)][-1],
+        )
+        if (actual := (assets, markets, supplies, value["blockIntervalUs"])) != expected:
+            yield f"{describe_call(call)}: parameters {actual}, expected {expected}"
 
 
 def list_positions(batch: Json) -> list[Position]:
@@ -180,6 +201,10 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
         cases["voided orders"] += is_order and receipt == model.encode_failure("order_not_found")
     cases["forbidden delegations"] = sum(map(is_forbidden_delegation, history.record.transactions))
     cases["orders cancelled at a deadline"] = history.replay.expired_order_count
+    if history.replay.states[-1].assets:
+        cases["supply changes"] = sum(
+            old.minted != new.minted for old, new in pairwise(history.replay.states)
+        )
     cases["trades"] = sum(len(state.trades) for state in history.replay.states)
     streams = group_streams(history)
     cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
@@ -192,5 +217,11 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
     yield from (f"only {count} {name}" for name, count in cases.items() if count < MIN_CASE_COUNT)
 
 
-EXCHANGE_CHECKS = [check_batches, check_trade_keys, check_deadlines, check_exchange_coverage]
+EXCHANGE_CHECKS = [
+    check_batches,
+    check_trade_keys,
+    check_deadlines,
+    check_parameters,
+    check_exchange_coverage,
+]
 """For the records that have traders."""

@@ -50,7 +50,12 @@ class History:
     @cached_property
     def replay(self) -> Replay:
         times = {height: commit.time for height, (commit, _) in sorted(self.blocks.items())}
-        return Replay(self.own_positions, self.transactions, times)
+        return Replay(
+            self.own_positions,
+            self.transactions,
+            times,
+            {item.height: item.settings for item in self.changes},
+        )
 
     def apply_mutation(self, record: Record) -> "History":
         """Returns the history of `record`. The facts of omitted calls remain, unless it omits all."""
@@ -172,7 +177,10 @@ class History:
                 self.verify_block(call, block)
             case "getAccount", _:
                 self.verify_account(call)
-            case ("getOpenOrders" | "getTradeKeys" | "getCancelDeadline", answer) | (_, {"snapshot": answer}):
+            case ("getOpenOrders" | "getTradeKeys" | "getCancelDeadline" | "getParameters", answer) | (
+                _,
+                {"snapshot": answer},
+            ):
                 self.verify_commit(call, answer)
             case "getAccountHistory", {"batches": batches}:
                 if "cursor" not in call.parameters:

@@ -8,6 +8,7 @@ from exchange_model import SUCCESS_RECEIPT, Origin, State, Trade, encode_events,
 from formats import Json, decode_address
 from links import NO_ENTRY, Heads, Link, Position, encode_link
 from record import Transaction
+from settings import Settings
 from transactions import ORDER_OPERATIONS
 
 
@@ -25,9 +26,13 @@ def find_head(positions: list[Position], height: int) -> Position:
 
 class Replay:
     def __init__(
-        self, positions: dict[str, Position], transactions: dict[str, Transaction], times: dict[int, int]
+        self,
+        positions: dict[str, Position],
+        transactions: dict[str, Transaction],
+        times: dict[int, int],
+        changes: dict[int, Settings],
     ) -> None:
-        """`positions` is in execution order. `times` has the block time of each height, ascending."""
+        """`positions` is in execution order. The block `times` and the `changes` are by ascending height."""
         self.receipts: dict[str, bytes] = {}
         """The results, without their links."""
         self.parties: dict[str, tuple[str, str | None]] = {}
@@ -44,13 +49,18 @@ class Replay:
             height: list(items) for height, items in groupby(positions.items(), lambda item: item[1][0])
         }
         for height, time in times.items():
-            if height not in blocks and not self.states[-1].list_expiring_accounts(time):
+            if (
+                height not in blocks
+                and height not in changes
+                and not self.states[-1].list_expiring_accounts(time)
+            ):
                 continue
             state = self.states[-1].copy_state()
             state.begin_block(time)
             self.expired_order_count += len(self.states[-1].orders) - len(state.orders)
             for transaction_id, position in blocks.get(height, []):
                 self.execute_transaction(state, transactions[transaction_id], position)
+            state.apply_settings(changes.get(height, Settings()))
             for market, address in sorted(
                 {(item.market, key) for item in state.trades for key in item.parties}
             ):
@@ -75,7 +85,7 @@ class Replay:
             sender = account
             items = operation.get("items", [operation])
             past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
-        if operation["op"] == "transfer" and receipt == SUCCESS_RECEIPT and operation["to"] != sender:
+        if "to" in operation and receipt == SUCCESS_RECEIPT and operation["to"] != sender:
             recipient = operation["to"]
         self.parties[transaction.id] = sender, recipient
         for address in filter(None, (sender, recipient)):

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from change_scenario import run_changes
+from change_scenario import run_changes, run_parameter_changes
 from clients import Connection
 from cluster import Layout
 from replacement_scenario import run_replacements
@@ -285,4 +285,5 @@ SCENARIOS: dict[str, tuple[Layout, Callable[[Run], None]]] = {
     "changes": (Layout(4, joining_count=4), run_changes),
     "recovery": (Layout(7), run_recovery),
     "replacements": (Layout(4), run_replacements),
+    "parameters": (Layout(4, follower_count=1), run_parameter_changes),
 }

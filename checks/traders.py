@@ -91,12 +91,15 @@ class Traders(Subscribers):
         trade_key = generator.choice(self.trade_keys[trader])
         key_address = get_address(trade_key)
         transfer = build_transfer_operation(generator.choice(self.record.traders), generator.randint(1, 50))
+        issuance = {"asset": generator.choice(OWN_MARKETS) + 1, "amount": generator.randint(1, 50)}
         items = [draw_order_operation(generator) for _ in range(generator.randint(1, 5))]
         operations = [
             (10, items[0]),
             (10, build_batch(generator, items)),
             (1, build_batch(generator, [*items, transfer])),
             (1, transfer),
+            (1, issuance | {"op": "mint", "to": transfer["to"]}),
+            (1, issuance | {"op": "burn"}),
             (2, {"op": "grant_key", "key": key_address}),
             (1, {"op": "revoke_key", "key": key_address}),
         ]
@@ -133,6 +136,8 @@ class Traders(Subscribers):
                 transaction = unsent.pop()
                 self.call_node(connection, "sendTransaction", transaction=transaction.encoded)
             self.read_grants(connection, trader)
+            if generator.random() < 0.1:
+                self.call_node(connection, "getParameters", minHeight=self.shown_height)
             method = generator.choice(["getAccount", "getOpenOrders", "getCancelDeadline"])
             self.call_node(connection, method, address=trader, minHeight=self.shown_height)
 

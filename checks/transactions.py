@@ -41,6 +41,8 @@ OPERATIONS = {
     "revoke_key": {"key": "key"},
     "schedule_cancel": {"deadline": "optional u64"},
     "reduce": {"market": "u16", "orderId": "u64", "quantity": "u64"},
+    "mint": {"to": "key", "asset": "u16", "amount": "u64"},
+    "burn": {"asset": "u16", "amount": "u64"},
 }
 ORDER_OPERATIONS = {"place", "replace", "cancel", "cancel_all", "schedule_cancel", "reduce"}
 

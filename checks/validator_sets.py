@@ -10,6 +10,7 @@ from nacl.signing import SigningKey
 import formats
 from formats import Committee, Json, Reader, encode_string, hash_value, require_valid
 from record import Record
+from settings import Settings, read_settings
 
 
 @dataclass(frozen=True)
@@ -19,6 +20,7 @@ class ChangeProof:
     """The last height of the old set."""
     block_id: bytes
     next_committee: Committee
+    settings: Settings
 
 
 def find_validator_key(record: Record, public_key: bytes) -> SigningKey:
@@ -63,6 +65,7 @@ def verify_change_proof(committee: Committee, encoded: str) -> ChangeProof:
     require_valid(has_epoch, f"the change is not of epoch {committee.epoch}")
     removed_keys = reader.read_hashes()
     added_keys = [read_added_key(reader) for _ in range(reader.read_integer())]
+    settings = Settings() if removed_keys or added_keys else read_settings(reader)
     change = reader.getvalue()[: reader.tell()]
     remainder_hash, header = reader.read_fields(f"32s{formats.HEADER_BYTES}s")
     metadata_hash = hash_value("change metadata", change + remainder_hash)
@@ -72,4 +75,4 @@ def verify_change_proof(committee: Committee, encoded: str) -> ChangeProof:
     epoch_id = hash_value("epoch", change + header[:8])
     next_committee = Committee(epoch_id, public_keys, committee.epoch + 1)
     height = int.from_bytes(header[:8], "little")
-    return ChangeProof(change, height, hash_value("header", header), next_committee)
+    return ChangeProof(change, height, hash_value("header", header), next_committee, settings)

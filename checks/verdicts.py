@@ -21,6 +21,7 @@ STATE_READS = (
     "getOpenOrders",
     "getTradeKeys",
     "getCancelDeadline",
+    "getParameters",
     "getAccountHistory",
 )
 

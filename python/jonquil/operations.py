@@ -101,7 +101,24 @@ class RevokeKey:
     key: str
 
 
-Operation = Transfer | BatchItem | Batch | GrantKey | RevokeKey
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Mint:
+    """Creates `amount` in the balance of `to`. Only the issuer of `asset` can sign it."""
+
+    to: str
+    asset: int
+    amount: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Burn:
+    """Destroys `amount` of the signer's free balance. Only the issuer of `asset` can sign it."""
+
+    asset: int
+    amount: int
+
+
+Operation = Transfer | BatchItem | Batch | GrantKey | RevokeKey | Mint | Burn
 
 
 @dataclass(frozen=True, slots=True)

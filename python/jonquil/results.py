@@ -178,6 +178,39 @@ class CancelDeadline(Verified):
 
 
 @dataclass(frozen=True, slots=True)
+class Asset:
+    asset: int
+    symbol: str
+    """Empty for an asset of the genesis that no change has defined."""
+    decimals: int
+    issuer: str | None
+    supply: int | None
+    """The sum of all balances. `None` before the first block of rules version 2."""
+
+
+@dataclass(frozen=True, slots=True)
+class Market:
+    """Trades asset `market + 1` against asset 0."""
+
+    market: int
+    tick_size: int
+    lot_size: int
+
+
+@dataclass(frozen=True, slots=True)
+class Parameters(Verified):
+    assets: tuple[Asset, ...]
+    """Indexed by asset."""
+    markets: tuple[Market, ...]
+    """In ascending order. An asset may have no market."""
+    fee: int
+    fee_account: str
+    max_state_entries: int
+    max_account_orders: int
+    block_interval_us: int
+
+
+@dataclass(frozen=True, slots=True)
 class Block(Verified):
     block_id: str
     parent_id: str
@@ -203,7 +236,7 @@ class NodeStatus:
 
 @dataclass(frozen=True, slots=True)
 class AccountEntry:
-    """A committed transaction that the account sent, or a successful transfer to it."""
+    """A committed transaction that the account sent, or a successful transfer or mint to it."""
 
     confirmation: Confirmation
     transaction: Transaction

@@ -46,6 +46,7 @@ def generate_operation(generator: random.Random) -> jonquil.Operation:
     batch = Batch(tuple(generator.choices(items, k=generator.randint(1, 100))), "all_or_nothing")
     transfer = Transfer(to=address, asset=index, amount=a)
     operations: list[jonquil.Operation] = [*items, batch, transfer, GrantKey(address), RevokeKey(address)]
+    operations += [jonquil.Mint(to=address, asset=index, amount=a), jonquil.Burn(asset=index, amount=a)]
     return generator.choice(operations)
 
 

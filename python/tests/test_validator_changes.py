@@ -1,4 +1,4 @@
-"""A client follows a change of the validator set, or starts after it from a checkpoint."""
+"""A client follows changes of the validator set and the parameters, or starts from a checkpoint."""
 
 import os
 import subprocess
@@ -11,26 +11,51 @@ import jonquil
 from localnet import BINARY, TIMEOUT_SECONDS, Localnet
 
 
+def commit_change(localnet: Localnet, directory: Path, kind: str, *options: str) -> None:
+    environment = os.environ | {
+        "JONQUIL_GENESIS": localnet.genesis,
+        "JONQUIL_ENDPOINTS": localnet.endpoints[0],
+        "JONQUIL_STATE_DIR": str(directory),
+    }
+
+    def run_command(*arguments: str) -> None:
+        command = [BINARY, kind, *arguments]
+        subprocess.run(command, cwd=directory, env=environment, timeout=TIMEOUT_SECONDS, check=True)
+
+    run_command("propose", *options, "--output", "change.json")
+    approvals = [f"{index}.approval" for index in range(3)]
+    for home, approval in zip(localnet.homes, approvals, strict=False):
+        run_command("sign", "change.json", "--key", f"{home}/validator.key", "--output", approval)
+    run_command("submit", "change.json", *approvals)
+
+
+def test_new_issuer_mints_and_burns(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms")
+        client = stack.enter_context(localnet.create_client())
+        issuer, old = jonquil.Signer(localnet.allocate_key(), client.chain_id), client.get_parameters()
+        assert old.block_interval_us == 100_000
+        options = [
+            f"--asset=symbol=GOLD,decimals=3,issuer={issuer.address}",
+            "--market=asset=GOLD,tick=5,lot=2",
+        ]
+        commit_change(localnet, tmp_path, "parameters", *options, "--fee=1")
+        asset = len(old.assets)
+        client.submit_transaction(
+            issuer.sign_operation(jonquil.Mint(to=issuer.address, asset=asset, amount=9))
+        )
+        client.submit_transaction(issuer.sign_operation(jonquil.Burn(asset=asset, amount=2)))
+        new = client.get_parameters()
+        assert new.assets == (*old.assets, jonquil.Asset(asset, "GOLD", 3, issuer.address, 7))
+        assert (new.markets, new.fee) == ((*old.markets, jonquil.Market(asset - 1, 5, 2)), 1)
+
+
 def test_client_follows_the_removal_of_a_validator(tmp_path: Path, recipient: str) -> None:
     with ExitStack() as stack:
         localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms")
-        environment = os.environ | {
-            "JONQUIL_GENESIS": localnet.genesis,
-            "JONQUIL_ENDPOINTS": localnet.endpoints[0],
-            "JONQUIL_STATE_DIR": str(tmp_path),
-        }
-
-        def run_command(*arguments: str) -> None:
-            command = [BINARY, "validators", *arguments]
-            subprocess.run(command, cwd=tmp_path, env=environment, timeout=TIMEOUT_SECONDS, check=True)
-
         client = stack.enter_context(localnet.create_client(0))
         stream = client.subscribe_blocks(from_height=1)
-        run_command("propose", "--remove", "validator-3", "--output", "change.json")
-        approvals = [f"{index}.approval" for index in range(3)]
-        for home, approval in zip(localnet.homes, approvals, strict=False):
-            run_command("sign", "change.json", "--key", f"{home}/validator.key", "--output", approval)
-        run_command("submit", "change.json", *approvals)
+        commit_change(localnet, tmp_path, "validators", "--remove", "validator-3")
 
         signer = jonquil.Signer(localnet.allocate_key(), client.chain_id)
         paid = client.submit_transaction(signer.sign_operation(jonquil.Transfer(to=recipient, amount=5)))

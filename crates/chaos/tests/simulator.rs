@@ -149,3 +149,15 @@ fn validator_set_changes_survive_crashes_lost_disks_liars_and_lag() {
         assert!(run_passing_simulation(&arguments)["faults"]["validator-change"].as_u64().unwrap() >= 10);
     }
 }
+
+#[test]
+fn interval_and_fee_changes_survive_crashes_lost_disks_and_liars() {
+    for faults in [
+        "crash,crash-all,crash-when-locked,power-loss-at-write,vote-loss",
+        "empty-disk,old-disk,retention,time-jump,pause",
+        "lying-validators,twins,crash,partition",
+    ] {
+        let arguments = format!("--seeds 0..40 --validators 4..7 --faults parameter-change,{faults}");
+        assert!(run_passing_simulation(&arguments)["faults"]["parameter-change"].as_u64().unwrap() >= 10);
+    }
+}

@@ -10,6 +10,7 @@ fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }
         Some(Operation::Transfer { to, asset, amount }) => {
             format!("transfer {amount} of asset {asset} from {signer} to {to}")
         }
+        Some(Operation::Mint { to, asset, amount }) => format!("mint {amount} of asset {asset} to {to}"),
         operation => json!(operation).to_string(),
     };
     let result = receipt.get_failure_reason().map_or("success".into(), |reason| format!("failure: {reason}"));

@@ -3,6 +3,7 @@
 mod account_entries;
 mod allocations;
 mod allocator;
+mod approvals;
 mod change_store;
 mod files;
 mod genesis;
@@ -14,6 +15,7 @@ mod localnet;
 mod node;
 mod number_store;
 mod output;
+mod parameters;
 mod process;
 mod query;
 mod record_checks;
@@ -80,6 +82,9 @@ pub enum Command {
     /// Show the validator set, and add, remove or rotate validators
     #[command(subcommand, after_help = validators::EXAMPLE)]
     Validators(validators::ValidatorsCommand),
+    /// Add assets and markets, and change the fee, the state limits or the block interval
+    #[command(subcommand, after_help = parameters::EXAMPLE)]
+    Parameters(parameters::ParametersCommand),
     /// Send an open-loop load to a test network, and report throughput and latency
     #[command(after_help = "Example:\n  \
         jonquil load --genesis net/genesis.json --endpoints 127.0.0.1:14001 --accounts 10000 --duration 10s")]
@@ -113,6 +118,7 @@ impl Command {
             Self::Query(command) => run_on_current_thread(query::run_query(command)),
             Self::Status(arguments) => run_async(status::run_status(arguments)),
             Self::Validators(command) => run_async(validators::run_validators(command)),
+            Self::Parameters(command) => run_async(parameters::run_parameters(command)),
             Self::Keys(command) => keys::run_keys(command),
             Self::Load(arguments) => {
                 print_report(&run_async(run_load_command(&arguments))?, arguments.options.json)

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::account_entries::format_entries;
 use crate::output::{build_row, format_table};
+use crate::parameters::format_parameters;
 use crate::session::{AccountName, Session, SessionOptions};
 use crate::transaction::print_confirmation;
 
@@ -85,6 +86,12 @@ pub enum QueryCommand {
         #[command(flatten)]
         session: SessionOptions,
     },
+    /// Show the assets with their supplies, the markets, the fee, the state limits and the block interval
+    #[command(after_help = "Example:\n  jonquil query parameters")]
+    Parameters {
+        #[command(flatten)]
+        session: SessionOptions,
+    },
     /// Show the status and the receipt of a transaction
     #[command(after_help = "Example:\n  jonquil query transaction \"$TRANSACTION_ID\" --json")]
     Transaction {
@@ -117,6 +124,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
     | Book { session, .. }
     | Orders { session, .. }
     | Keys { session, .. }
+    | Parameters { session }
     | CancelDeadline { session, .. }
     | Transaction { session, .. }
     | Block { session, .. }) = &command;
@@ -130,6 +138,7 @@ pub async fn run_query(command: QueryCommand) -> Result<()> {
         }
         Keys { account, .. } => show_keys(session, account).await,
         CancelDeadline { account, .. } => show_cancel_deadline(session, account).await,
+        Parameters { .. } => show_parameters(session).await,
         Transaction { id, .. } => show_transaction(session, id).await,
         Block { height, transactions, .. } => show_block(session, height.map(Height), transactions).await,
     };
@@ -233,8 +242,14 @@ async fn show_cancel_deadline(session: &Session, name: AccountName) -> Result<()
     print_verified(session, &answer, text)
 }
 
+pub async fn show_parameters(session: &Session) -> Result<()> {
+    // Just after a change, the nodes may be repeating their handshake.
+    let answer = wait_for_nodes(async || session.client.get_parameters().await).await?;
+    print_verified(session, &answer, format_parameters(&answer.value))
+}
+
 /// Retries while the nodes answer `NodeBehind`, for at most `LOOKUP_RETRY_TIMEOUT`.
-async fn wait_for_index<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) -> Result<T> {
+async fn wait_for_nodes<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) -> Result<T> {
     let deadline = Instant::now() + LOOKUP_RETRY_TIMEOUT;
     loop {
         let result = look_up().await;
@@ -247,7 +262,7 @@ async fn wait_for_index<T>(look_up: impl AsyncFn() -> Result<T, ClientError>) ->
 }
 
 async fn show_transaction(session: &Session, id: TransactionId) -> Result<()> {
-    let status = match wait_for_index(async || session.client.get_transaction(id).await).await? {
+    let status = match wait_for_nodes(async || session.client.get_transaction(id).await).await? {
         TransactionLookup::Confirmed(confirmation) => {
             return print_confirmation(session, &confirmation).map(drop);
         }

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use jonquil_client::{Client, ClientConfig, ClientError, ErrorKind, build_next_window};
+use jonquil_exchange::AssetId;
 use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
 use serde_json::Value;
@@ -18,6 +18,7 @@ use crate::files::read_json_file;
 use crate::launcher::DEFAULT_ENDPOINT;
 use crate::number_store::update_number;
 use crate::output::print_output;
+use crate::parameters::find_asset;
 
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Client")]
@@ -87,8 +88,12 @@ impl Session {
         Ok(Self { changes_path, stored_progress, client, genesis, height_path, is_json: options.json })
     }
 
-    pub fn get_block_interval(&self) -> Duration {
-        self.genesis.block_interval
+    /// `name` is a number or a symbol. Only a symbol needs the network.
+    pub async fn resolve_asset(&self, name: &str) -> Result<AssetId> {
+        match name.parse() {
+            Ok(asset) => Ok(asset),
+            Err(_) => find_asset(&self.client.get_parameters().await?.value, name),
+        }
     }
 
     pub fn derive_key(&self, account_index: u64) -> Result<SigningKey> {

@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::{Args, Subcommand};
 use jonquil_client::{Client, Confirmation, Outcome, TransactionSigner};
 use jonquil_exchange::{
-    AssetId, BatchMode, Delegation, GrantId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce,
+    BatchMode, Delegation, GrantId, MarketId, Operation, OrderId, Receipt, Side, TimeInForce,
 };
 use jonquil_node::read_key_file;
 use jonquil_types::{Address, Timestamp, Transaction, strip_byte_order_mark};
@@ -35,15 +35,29 @@ pub enum TransactionCommand {
         /// Address, or index of a test account
         #[arg(long, value_name = "ACCOUNT")]
         to: AccountName,
-        /// Asset to send
-        #[arg(long, default_value_t = 0)]
-        asset: AssetId,
+        /// Number or symbol of the asset to send
+        #[arg(long, default_value = "0")]
+        asset: String,
         /// Integer amount
         #[arg(long)]
         amount: u64,
         #[command(flatten)]
         options: SigningOptions,
     },
+    /// Create an amount of an asset, as its issuer
+    #[command(
+        after_help = "Example:\n  jonquil tx mint --key issuer.key --asset GOLD --to \"$ALICE\" --amount 100"
+    )]
+    Mint {
+        /// Address, or index of a test account
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountName,
+        #[command(flatten)]
+        arguments: SupplyArguments,
+    },
+    /// Destroy an amount of the issuer's own free balance
+    #[command(after_help = "Example:\n  jonquil tx burn --key issuer.key --asset GOLD --amount 100")]
+    Burn(SupplyArguments),
     /// Place a limit order
     #[command(after_help = "Example:\n  \
         jonquil tx place --account 0 --market 3 --order-id 1 --side buy --price 10050 --quantity 7")]
@@ -173,6 +187,18 @@ pub struct OrderLimit {
 }
 
 #[derive(Debug, Args)]
+pub struct SupplyArguments {
+    /// Number or symbol of the asset
+    #[arg(long)]
+    asset: String,
+    /// Integer amount, whatever the decimals of the asset
+    #[arg(long)]
+    amount: u64,
+    #[command(flatten)]
+    options: SigningOptions,
+}
+
+#[derive(Debug, Args)]
 pub struct TradeKeyArguments {
     /// Address of the key, or index of a test account
     #[arg(long, value_name = "ACCOUNT")]
@@ -209,14 +235,34 @@ pub struct SigningOptions {
 pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
     match command {
         TransactionCommand::Transfer { to, asset, amount, options } => {
-            let build_transfer = |session: &Session| {
-                Ok(Operation::Transfer { to: session.resolve_address(to)?, asset, amount })
+            let build_transfer = async |session: &Session| {
+                Ok(Operation::Transfer {
+                    to: session.resolve_address(to)?,
+                    asset: session.resolve_asset(&asset).await?,
+                    amount,
+                })
             };
             run_operation(options, build_transfer).await
         }
+        TransactionCommand::Mint { to, arguments: SupplyArguments { asset, amount, options } } => {
+            run_operation(options, async |session| {
+                Ok(Operation::Mint {
+                    to: session.resolve_address(to)?,
+                    asset: session.resolve_asset(&asset).await?,
+                    amount,
+                })
+            })
+            .await
+        }
+        TransactionCommand::Burn(SupplyArguments { asset, amount, options }) => {
+            run_operation(options, async |session| {
+                Ok(Operation::Burn { asset: session.resolve_asset(&asset).await?, amount })
+            })
+            .await
+        }
         TransactionCommand::Place { order, side, limit, time_in_force, options } => {
             let (OrderName { market, order_id }, OrderLimit { price, quantity }) = (order, limit);
-            run_operation(options, |_| {
+            run_operation(options, async |_| {
                 Ok(Operation::Place { market, order_id, side, price, quantity, time_in_force })
             })
             .await
@@ -224,23 +270,23 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
         TransactionCommand::Replace { order, new_order_id, limit, post_only, options } => {
             let (OrderName { market, order_id }, OrderLimit { price, quantity }) = (order, limit);
             let new_order_id = new_order_id.unwrap_or(order_id);
-            run_operation(options, |_| {
+            run_operation(options, async |_| {
                 Ok(Operation::Replace { market, order_id, new_order_id, price, quantity, post_only })
             })
             .await
         }
         TransactionCommand::Cancel { order: OrderName { market, order_id }, options } => {
-            run_operation(options, |_| Ok(Operation::Cancel { market, order_id })).await
+            run_operation(options, async |_| Ok(Operation::Cancel { market, order_id })).await
         }
         TransactionCommand::CancelAll { market, from_order_id, options } => {
-            run_operation(options, |_| Ok(Operation::CancelAll { market, from_order_id })).await
+            run_operation(options, async |_| Ok(Operation::CancelAll { market, from_order_id })).await
         }
         TransactionCommand::Reduce { order: OrderName { market, order_id }, quantity, options } => {
-            run_operation(options, |_| Ok(Operation::Reduce { market, order_id, quantity })).await
+            run_operation(options, async |_| Ok(Operation::Reduce { market, order_id, quantity })).await
         }
         TransactionCommand::ScheduleCancel { after, options, .. } => {
             let compute_deadline = |after| Timestamp::read_system_clock() + after;
-            run_operation(options, |_| {
+            run_operation(options, async |_| {
                 Ok(Operation::ScheduleCancel { deadline: after.map(compute_deadline) })
             })
             .await
@@ -248,16 +294,16 @@ pub async fn run_transaction(command: TransactionCommand) -> Result<()> {
         TransactionCommand::Batch { items, mode, options } => {
             let items = read_items(&items)
                 .with_context(|| format!("cannot read the batch in {}", items.display()))?;
-            run_operation(options, |_| Ok(Operation::Batch { mode, items })).await
+            run_operation(options, async |_| Ok(Operation::Batch { mode, items })).await
         }
         TransactionCommand::GrantKey(TradeKeyArguments { trade_key, options }) => {
-            run_operation(options, |session| {
+            run_operation(options, async |session| {
                 Ok(Operation::GrantKey { key: session.resolve_address(trade_key)? })
             })
             .await
         }
         TransactionCommand::RevokeKey(TradeKeyArguments { trade_key, options }) => {
-            run_operation(options, |session| {
+            run_operation(options, async |session| {
                 Ok(Operation::RevokeKey { key: session.resolve_address(trade_key)? })
             })
             .await
@@ -289,7 +335,7 @@ async fn find_delegation(session: &Session, account: Address, key: Address) -> R
 
 async fn run_operation(
     options: SigningOptions,
-    build_operation: impl FnOnce(&Session) -> Result<Operation>,
+    build_operation: impl AsyncFnOnce(&Session) -> Result<Operation>,
 ) -> Result<()> {
     let session = Session::new(&options.session)?;
     let key = match options.key {
@@ -305,7 +351,7 @@ async fn run_operation(
         };
         signer = signer.with_delegation(delegation);
     }
-    let (operation, memo) = (build_operation(&session)?, options.memo.unwrap_or_default());
+    let (operation, memo) = (build_operation(&session).await?, options.memo.unwrap_or_default());
     let transaction = signer.sign_in_window(operation, memo.as_bytes(), session.reserve_window()?)?;
     if options.sign_only {
         let encoded = BASE64_STANDARD.encode(transaction.as_bytes());

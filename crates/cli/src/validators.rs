@@ -1,20 +1,19 @@
 //! The `validators` commands: one operator proposes a change, each signs it offline, and anyone submits it.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use jonquil_node::{load_keyless_home, read_key_file, write_json_file};
+use jonquil_node::{load_keyless_home, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
-use jonquil_types::{Committee, Hash, PublicKey, Signature, SignedChange, ValidatorChange, ValidatorSet};
-use serde::{Deserialize, Serialize};
+use jonquil_types::{Committee, PublicKey, ValidatorChange, ValidatorSet};
 use serde_json::json;
 
+use crate::approvals::{SignArguments, SubmitArguments, describe_change, sign_change, submit_change};
 use crate::files::read_json_file;
 use crate::genesis::read_records;
-use crate::output::{build_row, format_table, print_output};
+use crate::output::{build_row, format_table};
 use crate::record_checks::check_new_records;
 use crate::session::{Session, SessionOptions};
 
@@ -43,15 +42,7 @@ pub enum ValidatorsCommand {
     Sign(SignArguments),
     /// Submit a change that more than 2/3 of the validators have approved, and wait for its proof
     #[command(after_help = "Example:\n  jonquil validators submit change.json *.approval")]
-    Submit {
-        /// The file of `propose`
-        change: PathBuf,
-        /// The files of `sign`
-        #[arg(required = true)]
-        approvals: Vec<PathBuf>,
-        #[command(flatten)]
-        session: SessionOptions,
-    },
+    Submit(SubmitArguments),
     /// Store all change proofs in a stopped node. With --checkpoint, they must lead to that set
     #[command(
         after_help = "Example:\n  jonquil validators import --home epsilon --checkpoint checkpoint.json"
@@ -79,40 +70,6 @@ pub struct ProposeArguments {
     output: PathBuf,
     #[command(flatten)]
     session: SessionOptions,
-}
-
-#[derive(Debug, Args)]
-pub struct SignArguments {
-    /// The file of `propose`
-    change: PathBuf,
-    /// Key file of a current validator
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    /// File for the approval
-    #[arg(long, value_name = "FILE")]
-    output: PathBuf,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Approval {
-    change_hash: Hash,
-    public_key: PublicKey,
-    #[serde(with = "hex")]
-    signature: [u8; 64],
-}
-
-/// The file may come from anyone, so its text is escaped.
-fn describe_change(change: &ValidatorChange) -> String {
-    let removed = change.removed.iter().map(|key| format!("remove {key}\n"));
-    let added = change.added.iter().map(|it| {
-        format!("add {} as {:?} in {:?} at {:?}\n", it.public_key, it.name, it.region, it.peer_address)
-    });
-    let lines: String = removed.chain(added).collect();
-    format!("change {} of epoch {} ({})\n{lines}", change.compute_hash(), change.epoch, change.epoch_id)
 }
 
 fn print_committee(session: &Session, committee: &Committee) -> Result<()> {
@@ -167,54 +124,8 @@ async fn propose_change(session: &Session, arguments: &ProposeArguments) -> Resu
     let approval_count = committee.validators.get_quorum();
     session.print_result(
         &json!({"changeHash": change.compute_hash(), "requiredApprovalCount": approval_count, "nextValidatorCount": count}),
-        format!("{}needs {approval_count} approvals, and leaves {count} validators", describe_change(&change)),
+        format!("{}needs {approval_count} approvals, and leaves {count} validators", describe_change(&change)?),
     )
-}
-
-fn sign_change(arguments: &SignArguments) -> Result<()> {
-    let (change, key): (ValidatorChange, _) =
-        (read_json_file(&arguments.change)?, read_key_file(&arguments.key)?);
-    let (change_hash, public_key) = (change.compute_hash(), key.get_public_key());
-    let signature = change.sign_approval(&key).0;
-    write_json_file(&arguments.output, &Approval { change_hash, public_key, signature })?;
-    let text = format!("{}approved by {public_key}", describe_change(&change));
-    print_output(arguments.json, &json!({"changeHash": change_hash, "publicKey": public_key}), text)
-}
-
-fn assemble_change(
-    change: ValidatorChange,
-    paths: &[PathBuf],
-    committee: &Committee,
-) -> Result<SignedChange> {
-    change.build_next_set(committee)?;
-    let mut approvals = BTreeMap::new();
-    for path in paths {
-        let (Approval { change_hash, public_key, signature }, name) = (read_json_file(path)?, path.display());
-        ensure!(change_hash == change.compute_hash(), "{name} approves another change, {change_hash}");
-        let signer = committee.validators.find_index(public_key);
-        let signer =
-            signer.with_context(|| format!("{name} is signed by {public_key}, which is not a validator"))?;
-        let check = change.build_approval_check(public_key, Signature(signature));
-        ensure!(check.is_valid(), "{name} has an invalid signature");
-        approvals.insert(signer, check.signature);
-    }
-    let signed = SignedChange { change, approvals: approvals.into_iter().collect() };
-    signed.verify_approvals(committee)?;
-    Ok(signed)
-}
-
-async fn submit_change(session: &Session, change_path: &Path, approval_paths: &[PathBuf]) -> Result<()> {
-    let change: ValidatorChange = read_json_file(change_path)?;
-    let history = session.client.get_validator_history().await?;
-    let committee = history.find_committee(change.epoch).unwrap_or(history.get_latest());
-    let signed = assemble_change(change, approval_paths, committee)?;
-    let proof = session.client.submit_validator_change(&signed).await?;
-    let (epoch, height) = (committee.epoch, proof.header.height);
-    ensure!(
-        proof.change == signed.change,
-        "another change ended epoch {epoch} at height {height}; propose again"
-    );
-    print_committee(session, &proof.change.build_next_committee(committee, height)?)
 }
 
 async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<PathBuf>) -> Result<()> {
@@ -249,8 +160,9 @@ pub async fn run_validators(command: ValidatorsCommand) -> Result<()> {
             propose_change(&Session::new(&arguments.session)?, &arguments).await
         }
         ValidatorsCommand::Sign(arguments) => sign_change(&arguments),
-        ValidatorsCommand::Submit { change, approvals, session } => {
-            submit_change(&Session::new(&session)?, &change, &approvals).await
+        ValidatorsCommand::Submit(arguments) => {
+            let (session, committee) = submit_change(&arguments).await?;
+            print_committee(&session, &committee)
         }
         ValidatorsCommand::Import { home, mut session } => {
             // A node needs every proof from the genesis on.

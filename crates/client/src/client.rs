@@ -1,9 +1,11 @@
 //! The client handle, and the state that its clones share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use jonquil_exchange::MarketId;
 use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, Timestamp, hash_value};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -32,7 +34,9 @@ pub struct Client {
 }
 
 pub(crate) struct Context {
+    /// Its timeouts are not scaled to the block interval.
     pub config: ClientConfig,
+    pub genesis_interval: Duration,
     pub chain: Arc<ChainCache>,
     pub endpoints: Vec<EndpointState>,
     pub driver: Driver,
@@ -55,7 +59,7 @@ pub(crate) struct Route {
 pub(crate) struct ChainCache {
     pub verifier: Verifier,
     pub id_lists: IdListCache,
-    pub market_count: OnceLock<u16>,
+    pub markets: Mutex<BTreeSet<MarketId>>,
 }
 
 static CHAIN_CACHES: Mutex<BTreeMap<Hash, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
@@ -69,7 +73,7 @@ fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
         let cache = Arc::new(ChainCache {
             verifier: Verifier::from_checkpoint(trusted),
             id_lists: IdListCache::default(),
-            market_count: OnceLock::new(),
+            markets: Mutex::default(),
         });
         *entry = Arc::downgrade(&cache);
         cache
@@ -97,6 +101,14 @@ impl Route {
 }
 
 impl Context {
+    pub fn get_block_interval(&self) -> Duration {
+        self.chain.verifier.get_history().get_latest().get_block_interval(self.genesis_interval)
+    }
+
+    pub fn get_max_block_age(&self) -> Duration {
+        self.config.max_block_age.saturating_add(self.get_block_interval())
+    }
+
     pub fn get_endpoint(self: &Arc<Self>, index: EndpointIndex) -> Endpoint {
         Endpoint { context: self.clone(), index }
     }
@@ -121,7 +133,8 @@ impl Client {
         let context = Arc::new(Context {
             endpoints: names.iter().map(|name| EndpointState::new(name)).collect::<Result<_, _>>()?,
             driver: Driver::new(Router::new(&names, &config, genesis.block_interval)),
-            config: config.scale_timeouts(genesis.block_interval),
+            config,
+            genesis_interval: genesis.block_interval,
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
             created_at: Timestamp::read_system_clock(),
@@ -158,6 +171,11 @@ impl Client {
 
     pub fn get_chain_id(&self) -> ChainId {
         self.get_verifier().get_chain_id()
+    }
+
+    /// Returns the block interval of the latest epoch that this client has verified.
+    pub fn get_block_interval(&self) -> Duration {
+        self.context.get_block_interval()
     }
 
     pub fn get_verifier(&self) -> &Verifier {

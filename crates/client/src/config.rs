@@ -41,13 +41,8 @@ pub struct ClientConfig {
 
 impl ClientConfig {
     /// A transaction that misses a block or two must not look dropped on a chain with slower blocks.
-    pub(crate) fn scale_timeouts(&self, block_interval: Duration) -> Self {
-        let interval_ratio = block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0);
-        Self {
-            resend_timeout: self.resend_timeout.mul_f64(interval_ratio),
-            max_block_age: self.max_block_age.saturating_add(block_interval),
-            ..self.clone()
-        }
+    pub(crate) fn scale_resend_timeout(&self, block_interval: Duration) -> Duration {
+        self.resend_timeout.mul_f64(block_interval.div_duration_f64(REFERENCE_BLOCK_INTERVAL).max(1.0))
     }
 }
 

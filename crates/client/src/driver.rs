@@ -106,6 +106,9 @@ impl Context {
     }
 
     fn apply_event(self: &Arc<Self>, state: &mut State, event: Event, delivery: Option<Delivery>) {
+        if matches!(event, Event::Certified { .. } | Event::Replied { .. }) {
+            state.router.set_block_interval(&self.config, self.get_block_interval());
+        }
         state.router.handle_event(
             event,
             Now { monotonic: self.driver.read_time(), wall: Timestamp::read_system_clock() },

@@ -26,7 +26,7 @@ pub enum ClientError {
     #[error("the answer of {endpoint} failed verification: {error}")]
     Verification { endpoint: String, error: VerificationError },
     /// Verified against the certified parameters of the chain.
-    #[error("market {market} does not exist: expected a market below {market_count}")]
+    #[error("market {market} does not exist: expected a market below {market_count} that is listed")]
     UnknownMarket { market: MarketId, market_count: u16 },
     #[error("neither inclusion nor expiry could be verified within expiry_timeout")]
     ExpiryTimeout,

@@ -3,29 +3,36 @@
 //! An unknown market has valid proofs of an empty book and of no events, and a node's error proves nothing.
 
 use jonquil_api::{GetParametersParameters, methods};
-use jonquil_exchange::{MarketId, Parameters, ParametersQuery};
+use jonquil_exchange::{ChainParameters, ChainParametersQuery, MarketId, Parameters};
 
 use crate::{Client, ClientError, Verified};
 
 impl Client {
-    /// Returns the counts of assets and markets, and the fee.
-    pub async fn get_parameters(&self) -> Result<Verified<Parameters>, ClientError> {
+    /// Returns the assets with their supplies, the markets, the fee, the state limits and the block interval.
+    pub async fn get_parameters(&self) -> Result<Verified<ChainParameters>, ClientError> {
         let build_parameters = |min_height, known_heights| GetParametersParameters {
             proof_only: true,
             min_height,
             known_heights,
         };
-        self.read_state(methods::GET_PARAMETERS, ParametersQuery, build_parameters).await
+        let query = ChainParametersQuery { genesis_interval: self.context.genesis_interval };
+        self.read_state(methods::GET_PARAMETERS, query, build_parameters).await
     }
 
-    /// Only the first call asks a node, because the markets of a chain never change.
+    /// Asks a node only about a market that it has not seen, because markets are never removed.
     pub(crate) async fn check_market(&self, market: MarketId) -> Result<(), ClientError> {
-        let cache = &self.context.chain.market_count;
-        let market_count = match cache.get() {
-            Some(market_count) => *market_count,
-            None => self.get_parameters().await?.value.market_count,
-        };
-        cache.get_or_init(|| market_count);
-        if market < market_count { Ok(()) } else { Err(ClientError::UnknownMarket { market, market_count }) }
+        let cache = &self.context.chain.markets;
+        if cache.lock().contains(&market) {
+            return Ok(());
+        }
+        let ChainParameters { base: Parameters { market_count, .. }, markets, .. } =
+            self.get_parameters().await?.value;
+        let mut cache = cache.lock();
+        cache.extend(markets.iter().map(|it| it.market));
+        if cache.contains(&market) {
+            Ok(())
+        } else {
+            Err(ClientError::UnknownMarket { market, market_count })
+        }
     }
 }

@@ -32,7 +32,7 @@ impl Client {
     /// Whether `header` is older than `max_block_age` by the local clock. For the result of a read, that means
     /// that the chain has stalled, that every reachable endpoint is behind, or that the clock is ahead.
     pub fn is_outdated(&self, header: &VerifiedHeader) -> bool {
-        Timestamp::read_system_clock() - header.header.time > self.context.config.max_block_age
+        Timestamp::read_system_clock() - header.header.time > self.context.get_max_block_age()
     }
 
     /// Runs `read`, which reads at the latest height. Repeats it if another endpoint proves its answer outdated.
@@ -57,7 +57,7 @@ impl Client {
     }
 
     fn is_superseded(&self, header: &VerifiedHeader, tip: &VerifiedHeader) -> bool {
-        tip.header.time - header.header.time > self.context.config.max_block_age
+        tip.header.time - header.header.time > self.context.get_max_block_age()
     }
 
     /// Returns a poll that began less than `max_block_age` ago, unless `header` needs none. Polls overlap, so that
@@ -66,7 +66,7 @@ impl Client {
         if self.route.order.len() == 1 || !self.is_outdated(header) {
             return None;
         }
-        let (mut polls, max_age) = (self.route.tip_polls.0.lock(), self.context.config.max_block_age);
+        let (mut polls, max_age) = (self.route.tip_polls.0.lock(), self.context.get_max_block_age());
         polls.retain(|(started_at, _)| started_at.elapsed() < max_age);
         if polls.back().is_none_or(|(started_at, _)| started_at.elapsed() >= max_age / 2) {
             let task = tokio::spawn(self.clone().poll_tips());

@@ -198,7 +198,8 @@ impl<T> Stream<T> {
     /// Returns how long a node may send nothing.
     fn get_timeout(&self) -> Duration {
         let round_count = self.outage.as_ref().map_or(0, |outage| outage.round_count);
-        let min_timeout = self.client.context.config.resend_timeout * 2;
+        let min_timeout =
+            self.client.context.config.scale_resend_timeout(self.client.get_block_interval()) * 2;
         let timeout = Backoff::new(min_timeout, min_timeout * MAX_TIMEOUT_FACTOR).compute_delay(round_count);
         if self.topic.is_sparse { timeout + PROGRESS_INTERVAL } else { timeout }
     }

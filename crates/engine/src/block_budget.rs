@@ -56,6 +56,10 @@ impl BlockBudget {
         }
     }
 
+    pub(crate) fn set_time_limit(&mut self, time_limit: Duration) {
+        self.time_limit = time_limit;
+    }
+
     fn advance_to(&mut self, now: MonotonicTime) {
         if self.job_count > 0 {
             self.busy_time += now - self.updated_at;

@@ -53,8 +53,8 @@ impl Chain {
         chain
     }
 
-    pub(crate) fn enter_epoch(&mut self, committee: &Committee) {
-        *self = Self::new(committee, self.height_window, std::mem::take(&mut self.recent_blocks));
+    pub(crate) fn enter_epoch(&mut self, committee: &Committee, height_window: u64) {
+        *self = Self::new(committee, height_window, std::mem::take(&mut self.recent_blocks));
     }
 
     /// After a jump in height, the schedules are right again once a window of blocks is appended.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Certificate, ChangeProof, Committee, Genesis, Height, Now, Topology, ValidatorHistory, ValidatorIndex,
+    Certificate, ChangeProof, Committee, Epoch, Genesis, Height, Now, Topology, ValidatorHistory,
+    ValidatorIndex, compute_height_window,
 };
 
 use crate::metrics::EngineMetrics;
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub(crate) role: Role,
     pub(crate) now: Now,
     pub(crate) config: EngineConfig,
+    /// The interval and the window are those of the latest known epoch.
     pub(crate) block_interval: Duration,
     /// How many heights above the committed one may be in flight.
     pub(crate) height_window: u64,
@@ -34,6 +36,7 @@ pub(crate) struct Context {
     pub(crate) metrics: EngineMetrics,
     pub(crate) actions: Vec<Action>,
     seed: u64,
+    genesis_interval: Duration,
     peer_table: Arc<PeerTable>,
     topology: Arc<Topology>,
     quarantine: Quarantine,
@@ -58,12 +61,15 @@ impl Context {
         seed: u64,
         now: Now,
     ) -> Self {
+        let block_interval = peer_table.get_committee().get_block_interval(genesis.block_interval);
+        let height_window = compute_height_window(block_interval);
         Self {
             role: Role::Validator,
             now,
-            block_interval: genesis.block_interval,
-            height_window: genesis.get_height_window(),
-            peers: build_peers(&peer_table, genesis.get_height_window()),
+            genesis_interval: genesis.block_interval,
+            block_interval,
+            height_window,
+            peers: build_peers(&peer_table, height_window),
             metrics: EngineMetrics::default(),
             seed,
             topology: Arc::new(Topology::new(&peer_table.get_committee().validators)),
@@ -87,6 +93,12 @@ impl Context {
     /// Returns the validators of the latest known epoch.
     pub(crate) fn get_committee(&self) -> &Committee {
         self.peer_table.get_committee()
+    }
+
+    pub(crate) fn find_height_window(&self, epoch: Epoch) -> Option<u64> {
+        Some(compute_height_window(
+            self.get_history().find_committee(epoch)?.get_block_interval(self.genesis_interval),
+        ))
     }
 
     pub(crate) fn get_topology(&self) -> &Arc<Topology> {
@@ -193,6 +205,8 @@ impl Context {
         let own_key = self.peer_table.get_own_peer().public_key;
         let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
         table.quarantined_peers = self.peer_table.quarantined_peers.clone();
+        self.block_interval = table.get_committee().get_block_interval(self.genesis_interval);
+        self.height_window = compute_height_window(self.block_interval);
         if self.role == Role::Validator {
             let connected_peers = std::mem::replace(&mut self.peers, build_peers(&table, self.height_window))
                 .list_all_connected();

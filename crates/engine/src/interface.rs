@@ -73,6 +73,8 @@ pub enum Event {
     },
     /// Answers `Action::CheckFees`.
     FeesChecked(FeeReport),
+    /// The committed state has this fee after a parameter change or a restore. It precedes every later `Executed`.
+    FeeChanged(u64),
     /// Every `Action::WriteVoteLog` up to this sequence number is fsynced.
     VoteLogSynced(u64),
     /// Every `Action::WriteBlockLog` up to this sequence number is fsynced.

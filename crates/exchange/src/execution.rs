@@ -14,8 +14,8 @@ use crate::payload::has_version_2_operation;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key};
 use crate::{
-    FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, StateLimits, TimeInForce,
-    decode_payload,
+    AssetId, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, StateLimits,
+    TimeInForce, decode_payload,
 };
 
 pub struct Exchange;
@@ -72,6 +72,9 @@ impl Application for Exchange {
         }
         if !ledger.is_version_1 {
             ledger.close_cancel_log();
+            if let Some(change) = block.get_metadata().get_parameter_change() {
+                ledger.change_parameters(change);
+            }
         }
         let mut receipts = receipts.encode_receipts();
         receipts.events = ledger.build_events(block.get_height());
@@ -91,6 +94,7 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
     ledger.block_time = block.get_header().time;
     ledger.open_cancel_log(ledger.block_time);
     ledger.initialize_order_counts();
+    ledger.initialize_supplies();
     ledger.cancel_expired_orders();
 }
 
@@ -171,15 +175,23 @@ pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Resul
 impl TransactionContext<'_, '_, '_> {
     pub fn execute_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
         let owner = self.owner;
-        let is_market_known = |market| market < self.parameters.market_count;
+        let is_market_known =
+            |market| market < self.parameters.market_count && self.ledger.load_market(market);
         require_condition(operation.get_market().is_none_or(is_market_known), FailureReason::UnknownMarket)?;
         match *operation {
             Operation::Transfer { to, asset, amount } => {
-                require_condition(asset < self.parameters.asset_count, FailureReason::UnknownAsset)?;
-                require_condition(amount > 0, FailureReason::ZeroAmount)?;
+                self.check_amount(asset, amount)?;
                 require_condition(self.ledger.can_have_balance(to, asset), FailureReason::TooManyKeys)?;
                 self.ledger.transfer_amount(owner, to, asset, amount)?;
                 Ok(Receipt::EMPTY_SUCCESS)
+            }
+            Operation::Mint { to, asset, amount } => {
+                self.check_amount(asset, amount)?;
+                self.ledger.mint_amount(to, asset, amount)
+            }
+            Operation::Burn { asset, amount } => {
+                self.check_amount(asset, amount)?;
+                self.ledger.burn_amount(asset, amount)
             }
             Operation::Place { market, order_id, side, price, quantity, time_in_force } => {
                 let level = LevelId { market, side, price };
@@ -219,9 +231,22 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Reduce { market, order_id, quantity } => {
                 let order = self.get_open_order(market, order_id)?;
                 require_condition(quantity > 0, FailureReason::ZeroAmount)?;
+                self.check_lot_size(market, quantity)?;
                 Ok(self.ledger.limit_order_quantity(owner, order_id, order, quantity))
             }
         }
+    }
+
+    fn check_amount(&self, asset: AssetId, amount: u64) -> Result<(), FailureReason> {
+        require_condition(asset < self.parameters.asset_count, FailureReason::UnknownAsset)?;
+        require_condition(amount > 0, FailureReason::ZeroAmount)
+    }
+
+    fn check_lot_size(&self, market: MarketId, quantity: u64) -> Result<(), FailureReason> {
+        require_condition(
+            quantity.is_multiple_of(self.ledger.get_market(market).lot_size),
+            FailureReason::InvalidQuantity,
+        )
     }
 
     fn place_order(&mut self, order: NewOrder) -> Result<Receipt, FailureReason> {
@@ -269,6 +294,9 @@ impl TransactionContext<'_, '_, '_> {
         let NewOrder { owner, order_id, level, quantity, time_in_force, .. } = order;
         self.ledger.check_deadline()?;
         require_condition(level.price > 0 && quantity > 0, FailureReason::ZeroAmount)?;
+        let tick_size = self.ledger.get_market(level.market).tick_size;
+        require_condition(level.price.is_multiple_of(tick_size), FailureReason::InvalidPrice)?;
+        self.check_lot_size(level.market, quantity)?;
         level.price.checked_mul(quantity).ok_or(FailureReason::Overflow)?;
         let is_id_available = replaced.is_some_and(|(replaced_id, _)| replaced_id == order_id)
             || self.ledger.overlay.get_value(&build_order_key(owner, order_id)).is_none();

@@ -16,7 +16,8 @@ use crate::{
 /// Returns the most that `item`, which is no batch, can take from the free balance of asset 0.
 fn compute_max_debit(item: &Operation) -> u128 {
     match *item {
-        Operation::Transfer { asset: QUOTE_ASSET, amount, .. } => amount.into(),
+        Operation::Transfer { asset: QUOTE_ASSET, amount, .. }
+        | Operation::Burn { asset: QUOTE_ASSET, amount } => amount.into(),
         Operation::Place { side: Side::Buy, price, quantity, .. }
         | Operation::Replace { price, quantity, .. } => price.saturating_mul(quantity).into(),
         _ => 0,
@@ -103,6 +104,7 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
         let operation = payload.map(|payload| &payload.operation);
         let transfer_amount = match operation {
             Some(&Operation::Transfer { asset: QUOTE_ASSET, to, amount }) if to != payer => amount,
+            Some(&Operation::Burn { asset: QUOTE_ASSET, amount }) => amount,
             _ => 0,
         };
         let removed_key = operation.and_then(|operation| ledger.find_removed_key(payer, operation));
@@ -118,7 +120,9 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
 pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
     let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
     let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
-    if !verdicts.contains(&false) {
+    let is_fee_current =
+        ancestors.iter().all(|(item, _)| item.get_metadata().get_parameter_change().is_none());
+    if is_fee_current && !verdicts.contains(&false) {
         return vec![false; verdicts.len()];
     }
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));

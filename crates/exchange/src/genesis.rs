@@ -22,6 +22,7 @@ pub const MAX_ASSET_COUNT: u16 = jonquil_state::MAX_RANGE_ENTRIES as u16;
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct Parameters {
     pub asset_count: u16,
+    /// Every market has a lower number.
     pub market_count: u16,
     /// Charged in asset 0 for each transaction, also for one that fails.
     #[serde_as(as = "DisplayFromStr")]
@@ -111,8 +112,16 @@ pub fn build_limited_genesis_state(
 
 /// Returns the sum of the free and held amounts of each asset, indexed by asset. It reads every balance.
 pub fn compute_asset_totals(state: &State) -> Result<Vec<u128>, DecodeError> {
-    let mut totals = vec![0; ParametersQuery.read_state(state)?.asset_count.into()];
-    for (key, value) in state.iter_from(&[BALANCE_TAG]).take_while(|(key, _)| key[0] == BALANCE_TAG) {
+    let entries = state.iter_from(&[BALANCE_TAG]).take_while(|(key, _)| key[0] == BALANCE_TAG);
+    sum_balances(ParametersQuery.read_state(state)?.asset_count, entries)
+}
+
+pub(crate) fn sum_balances<'a>(
+    asset_count: u16,
+    entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+) -> Result<Vec<u128>, DecodeError> {
+    let mut totals = vec![0; asset_count.into()];
+    for (key, value) in entries {
         let asset = AssetId::from_be_bytes(get_key_suffix(key)?);
         let (Balance { free, held }, _) = Balance::decode_value(value)?;
         *totals.get_mut(usize::from(asset)).ok_or(DecodeError("state key"))? += free + held;

@@ -13,7 +13,7 @@ pub struct LinkedReceipt {
     pub receipt: Receipt,
     /// `None` if the sender has no account, and either could not pay the fee or met a full state.
     pub sender_link: Option<Link>,
-    /// Only a successful transfer to another account has one: a failed one could pass for a payment.
+    /// Only a successful transfer or mint to another account has one: a failed one could pass for a payment.
     pub recipient_link: Option<Link>,
 }
 
@@ -39,7 +39,11 @@ impl Request<'_> {
         let delegation = payload.delegation.filter(|_| !is_rejected);
         let sender = delegation.map_or(self.signer, |delegation| delegation.account);
         match payload.operation {
-            Operation::Transfer { to, .. } if failure.is_none() && to != sender => (sender, Some(to)),
+            Operation::Transfer { to, .. } | Operation::Mint { to, .. }
+                if failure.is_none() && to != sender =>
+            {
+                (sender, Some(to))
+            }
             _ => (sender, None),
         }
     }

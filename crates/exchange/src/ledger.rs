@@ -8,8 +8,10 @@ use jonquil_types::{Address, PublicKey, Timestamp};
 use crate::budget::WorkBudget;
 use crate::cancel_log::CancelLog;
 use crate::deadlines::DeadlineSummary;
-use crate::schema::{Balance, OrderOrigin, build_balance_key, decode_value, encode_inline};
-use crate::{AssetId, FailureReason, MarketId, Side, StateLimits, Trade};
+use crate::schema::{
+    Balance, MARKET_TAG, OrderOrigin, build_balance_key, build_numbered_key, decode_value, encode_inline,
+};
+use crate::{AssetId, FailureReason, Market, MarketId, Side, StateLimits, Trade};
 
 pub const SCHEMA_INVARIANT: &str = "the state follows the exchange schema";
 
@@ -18,6 +20,8 @@ pub struct Ledger<'a, 'state> {
     /// By market and side: no level has a lower price rank. It saves the search for the best level of most
     /// orders, and affects no result.
     min_price_ranks: Vec<[u64; 2]>,
+    /// By number: the listed markets that the block has read.
+    markets: Vec<Option<Market>>,
     /// The index in the block of the transaction that is executing.
     pub transaction_index: u32,
     pub trades: Vec<(MarketId, Trade)>,
@@ -43,6 +47,7 @@ impl<'a, 'state> Ledger<'a, 'state> {
         Self {
             overlay,
             min_price_ranks: Vec::new(),
+            markets: Vec::new(),
             transaction_index: 0,
             trades: Vec::new(),
             budget: WorkBudget::new(None),
@@ -63,6 +68,25 @@ impl<'a, 'state> Ledger<'a, 'state> {
             self.min_price_ranks.resize(usize::from(market) + 1, [0; 2]);
         }
         &mut self.min_price_ranks[usize::from(market)][side as usize]
+    }
+
+    /// Whether `market`, which is below `market_count`, is listed.
+    #[inline]
+    pub fn load_market(&mut self, market: MarketId) -> bool {
+        matches!(self.markets.get(usize::from(market)), Some(Some(_))) || self.read_market(market)
+    }
+
+    #[cold]
+    fn read_market(&mut self, market: MarketId) -> bool {
+        let index = usize::from(market);
+        self.markets.resize(self.markets.len().max(index + 1), None);
+        self.markets[index] =
+            Market::from_entry(market, self.get_entry(&build_numbered_key(MARKET_TAG, market)));
+        self.markets[index].is_some()
+    }
+
+    pub fn get_market(&self, market: MarketId) -> &Market {
+        self.markets[usize::from(market)].as_ref().expect("load_market has found the market")
     }
 
     pub fn get_entry<T: BorshDeserialize>(&self, key: &[u8]) -> Option<T> {

@@ -18,12 +18,15 @@ mod genesis;
 mod history;
 mod ledger;
 mod links;
+mod parameters;
 mod payload;
 mod prefetch;
 mod query;
 mod receipt;
 mod schema;
+mod settings;
 mod state_limits;
+mod supply;
 mod trade_keys;
 
 pub use batch::MAX_BATCH_ITEMS;
@@ -36,9 +39,11 @@ pub use execution::Exchange;
 pub use genesis::*;
 pub use history::*;
 pub use links::*;
+pub use parameters::*;
 pub use payload::*;
 pub use query::*;
 pub use receipt::*;
+pub use settings::*;
 pub use state_limits::*;
 pub use trade_keys::*;
 

@@ -131,6 +131,19 @@ pub enum Operation {
         #[serde_as(as = "DisplayFromStr")]
         quantity: u64,
     },
+    /// Creates `amount` in the free balance of `to`. Only the issuer of `asset` can sign it.
+    Mint {
+        to: Address,
+        asset: AssetId,
+        #[serde_as(as = "DisplayFromStr")]
+        amount: u64,
+    },
+    /// Destroys `amount` of the signer's free balance. Only the issuer of `asset` can sign it.
+    Burn {
+        asset: AssetId,
+        #[serde_as(as = "DisplayFromStr")]
+        amount: u64,
+    },
 }
 
 /// States that the signer is a trade key of `account`, and acts for it.
@@ -197,6 +210,8 @@ impl Operation {
             | Self::Cancel { market, .. } => Some(market),
             Self::CancelAll { market, .. } => market,
             Self::Transfer { .. }
+            | Self::Mint { .. }
+            | Self::Burn { .. }
             | Self::Batch { .. }
             | Self::GrantKey { .. }
             | Self::ScheduleCancel { .. }
@@ -226,7 +241,12 @@ impl Operation {
     }
 
     pub(crate) fn needs_version_2(&self) -> bool {
-        self.get_items().iter().any(|item| matches!(item, Self::Reduce { .. } | Self::ScheduleCancel { .. }))
+        self.get_items().iter().any(|item| {
+            matches!(
+                item,
+                Self::Reduce { .. } | Self::ScheduleCancel { .. } | Self::Mint { .. } | Self::Burn { .. }
+            )
+        })
     }
 
     fn has_high_priority(&self) -> bool {
@@ -301,9 +321,12 @@ pub fn decode_payload(bytes: &[u8]) -> Result<PayloadView<'_>, PayloadError> {
         _ if payload.memo.len() > MAX_MEMO_BYTES => Err(PayloadError::MemoTooLong(payload.memo.len())),
         (Operation::Batch { .. }, Some(index)) => Err(PayloadError::InvalidBatchItem(index)),
         (_, Some(_)) if payload.delegation.is_some() => Err(PayloadError::ForbiddenForTradeKey),
-        (Operation::Transfer { to: key, .. } | Operation::GrantKey { key }, _) if key.is_small_order() => {
-            Err(PayloadError::SmallOrderRecipient)
-        }
+        (
+            Operation::Transfer { to: key, .. }
+            | Operation::Mint { to: key, .. }
+            | Operation::GrantKey { key },
+            _,
+        ) if key.is_small_order() => Err(PayloadError::SmallOrderRecipient),
         _ => Ok(payload),
     }
 }

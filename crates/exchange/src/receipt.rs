@@ -97,7 +97,7 @@ pub enum FailureReason {
     ZeroAmount,
     #[error("price * quantity exceeds 2^64 - 1")]
     Overflow,
-    #[error("the free balance is below the amount to transfer or to hold")]
+    #[error("the free balance is below the amount to transfer, to burn or to hold")]
     InsufficientBalance,
     #[error("the account already has an open order with this order_id")]
     DuplicateOrderId,
@@ -119,6 +119,12 @@ pub enum FailureReason {
         "the account's cancel deadline has passed: the order was signed before it, or its orders are still being removed"
     )]
     DeadlinePassed,
+    #[error("the signer is not the issuer of the asset")]
+    NotIssuer,
+    #[error("the price is not a multiple of the market's tick size")]
+    InvalidPrice,
+    #[error("the quantity is not a multiple of the market's lot size")]
+    InvalidQuantity,
 }
 
 impl Receipt {

@@ -17,6 +17,10 @@
 //! | `12 ‖ address` | The deadline of the account's orders |
 //! | `13 ‖ deadline ‖ address` | Nothing. It is deleted once the deadline has passed and the orders are removed |
 //! | `14` | The greatest deadline whose orders were removed |
+//! | `15 ‖ asset` | [`AssetDefinition`](crate::AssetDefinition), once a change has set it |
+//! | `16 ‖ asset` | The supply as a `u128` |
+//! | `17 ‖ market` | [`Market`](crate::Market), from the first parameter change on |
+//! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
 //! from `7` on.
@@ -44,11 +48,15 @@ pub const FULL_PAGE_TAG: u8 = 11;
 const DEADLINE_TAG: u8 = 12;
 pub const DEADLINE_QUEUE_TAG: u8 = 13;
 pub const LAST_PASSED_DEADLINE_KEY: &[u8] = &[14];
+pub const ASSET_TAG: u8 = 15;
+pub const SUPPLY_TAG: u8 = 16;
+pub const MARKET_TAG: u8 = 17;
+pub const BLOCK_INTERVAL_KEY: &[u8] = &[18];
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
 
-/// Genesis allocations are 64-bit, so an asset's total fits in 128 bits and no credit can overflow.
+/// Genesis allocations and mints are 64-bit, so an asset's total fits in 128 bits and no credit can overflow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
     pub free: u128,
@@ -184,6 +192,11 @@ pub fn build_deadline_key(owner: Address) -> InlineBytes {
 
 pub fn build_deadline_queue_key(deadline: Timestamp, owner: Address) -> InlineBytes {
     concatenate_parts(&[&[DEADLINE_QUEUE_TAG], &deadline.0.to_be_bytes(), &owner.0])
+}
+
+/// Returns the key of an asset or a market.
+pub fn build_numbered_key(tag: u8, number: u16) -> InlineBytes {
+    concatenate_parts(&[&[tag], &number.to_be_bytes()])
 }
 
 pub fn build_level_prefix(market: MarketId, side: Side) -> InlineBytes {

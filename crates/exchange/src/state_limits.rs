@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::{KeyRange, State, VerifiedRange};
 use jonquil_types::{Address, PublicKey};
+use serde::{Deserialize, Serialize};
 
 use crate::cancel_log::CancelLog;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
@@ -16,7 +17,8 @@ use crate::{AssetId, DecodeError, QUOTE_ASSET, Query, RangeRequest};
 pub const BALANCE_RESERVE_DIVISOR: u64 = 4;
 
 /// Parameters of the chain. A state without their entry has the default values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct StateLimits {
     /// At this [`count_state_entries`], no order, trade key or account is created.
     pub max_state_entries: u64,

@@ -25,8 +25,8 @@ fn one_order_sweeps_50000_orders_in_price_time_order() {
         (vec![PriceLevel { price: 1000, quantity: 7, order_count: 1 }], vec![])
     );
     assert_eq!(compute_asset_totals(&chain.state).unwrap(), totals);
-    // Parameters, two balances per account, and the order, queue entry, level and order count of the remainder.
-    assert_eq!(chain.state.get_entry_count(), 1 + 2 * 101 + 4);
+    // Parameters, three supplies, two balances per account, and the order, queue entry, level and order count of the remainder.
+    assert_eq!(chain.state.get_entry_count(), 1 + 3 + 2 * 101 + 4);
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn encodings_are_pinned() {
 #[test]
 fn a_signer_that_cannot_pay_the_fee_adds_nothing_to_the_state() {
     let mut chain = Chain::new(1, [(1, 0, 0)]);
-    let (root, cancel) = (chain.state.get_root(), Operation::Cancel { market: 0, order_id: 1 });
+    let (root, cancel) = (chain.compute_unchanged_root(&[]), Operation::Cancel { market: 0, order_id: 1 });
     chain.commit_operations([(2, cancel.clone())]);
     assert_eq!((chain.state.get_root(), chain.list_linked_receipts()[0].sender_link), (root, None));
     assert_eq!(chain.commit_operations([(1, cancel)]), [FailureReason::InsufficientFee.into()]);

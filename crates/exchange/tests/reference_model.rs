@@ -13,6 +13,8 @@ use proptest::test_runner::{Config, RngSeed, TestRunner};
 use support::{Chain, get_address};
 
 const ACCOUNT_COUNT: u64 = 5;
+/// The genesis has the assets up to 2.
+const MAX_ASSET: AssetId = 4;
 /// The microseconds by which each transaction advances the block time.
 const TIME_STEP: u64 = 200_000;
 
@@ -41,6 +43,10 @@ struct Model {
     /// Every item of every paid transaction of version 2, with its account.
     past_items: Vec<(Address, Origin, Operation)>,
     time: Timestamp,
+    /// By asset, the issuer and the supply.
+    assets: Vec<(Option<Address>, i128)>,
+    /// The tick size and the lot size of each listed market.
+    markets: BTreeMap<MarketId, (u64, u64)>,
     /// By account: the deadline, and whether the start of a block has applied it.
     deadlines: BTreeMap<Address, (Timestamp, bool)>,
 }
@@ -74,13 +80,20 @@ impl Model {
     }
 
     fn execute_transaction(&mut self, signer: Address, fee: u64, payload: Payload) -> Receipt {
-        use Operation::{GrantKey, RevokeKey, Transfer};
-        let is_new =
-            |item: &Operation| matches!(item, Operation::ScheduleCancel { .. } | Operation::Reduce { .. });
+        use Operation::{Burn, GrantKey, Mint, RevokeKey, Transfer};
+        let is_new = |item: &Operation| {
+            matches!(
+                item,
+                Operation::ScheduleCancel { .. } | Operation::Reduce { .. } | Mint { .. } | Burn { .. }
+            )
+        };
         let is_malformed = !self.is_version_2 && payload.operation.get_items().iter().any(is_new);
         let is_forbidden = is_malformed
             || payload.delegation.is_some()
-                && matches!(payload.operation, Transfer { .. } | GrantKey { .. } | RevokeKey { .. });
+                && matches!(
+                    payload.operation,
+                    Transfer { .. } | Mint { .. } | Burn { .. } | GrantKey { .. } | RevokeKey { .. }
+                );
         let owner = payload.delegation.map_or(Some(signer), |Delegation { account, grant_id }| {
             self.list_keys(account).contains(&TradeKey { key: signer, grant_id }).then_some(account)
         });
@@ -89,7 +102,8 @@ impl Model {
         if can_pay {
             self.move_amount(payer, get_address(0), 0, fee.into());
         }
-        let recipient = if let Transfer { to, .. } = payload.operation { Some(to) } else { None };
+        let recipient =
+            if let Transfer { to, .. } | Mint { to, .. } = payload.operation { Some(to) } else { None };
         let receipt = match owner {
             None if !is_forbidden => UnauthorizedKey.into(),
             _ if !can_pay && !is_forbidden && self.is_version_2 => {
@@ -159,6 +173,59 @@ impl Model {
         })
     }
 
+    fn issue_amount(
+        &mut self,
+        signer: Address,
+        to: Address,
+        asset: AssetId,
+        amount: i128,
+    ) -> Result<Receipt, FailureReason> {
+        *self.totals.entry((to, asset)).or_default() += amount;
+        self.assets[usize::from(asset)].1 += amount;
+        match amount {
+            0 => Err(ZeroAmount),
+            _ if self.assets[usize::from(asset)].0 != Some(signer) => Err(NotIssuer),
+            _ if self.get_balance(to, asset).0 < 0 => Err(InsufficientBalance),
+            _ => Ok(Receipt::EMPTY_SUCCESS),
+        }
+    }
+
+    /// Returns the next model and fee, or `None` if a setting is invalid.
+    fn apply_settings(mut self, mut fee: u64, settings: &[Setting]) -> Option<(Self, u64)> {
+        for setting in settings {
+            match *setting {
+                Setting::Asset(asset, AssetDefinition { issuer, .. }) => {
+                    self.assets.extend((usize::from(asset) == self.assets.len()).then_some((None, 0)));
+                    self.assets.get_mut(usize::from(asset))?.0 = issuer;
+                }
+                Setting::Market(Market { market, tick_size, lot_size }) => {
+                    self.assets.get(usize::from(market) + 1)?;
+                    self.markets.insert(market, (tick_size, lot_size));
+                }
+                Setting::Fee(new_fee) => fee = new_fee,
+                Setting::MaxAccountOrders(count) => self.max_account_orders = count,
+                _ => unreachable!("generate_setting has no other setting"),
+            }
+        }
+        Some((self, fee))
+    }
+
+    fn assert_equal_parameters(&self, chain: &Chain) {
+        let supplies = Vec::from_iter(self.assets.iter().map(|asset| asset.1 as u128));
+        assert_eq!(compute_asset_totals(&chain.state).unwrap(), supplies);
+        let ChainParameters { assets, markets, .. } = chain.run_query(ChainParametersQuery::default());
+        let expected =
+            self.assets.iter().map(|asset| (asset.0, self.is_version_2.then_some(asset.1 as u128)));
+        assert!(assets.iter().map(|it| (it.definition.issuer, it.supply)).eq(expected), "{assets:?}");
+        assert_eq!(
+            BTreeMap::from_iter(markets.iter().map(|it| (it.market, (it.tick_size, it.lot_size)))),
+            self.markets
+        );
+        for market in 0..MAX_ASSET {
+            assert_eq!(has_market(&chain.state, market), Ok(self.markets.contains_key(&market)));
+        }
+    }
+
     fn apply_deadlines(&mut self) {
         for (account, (deadline, is_applied)) in &mut self.deadlines {
             if *deadline <= self.time && !std::mem::replace(is_applied, true) {
@@ -194,6 +261,9 @@ impl Model {
             return Err(ZeroAmount);
         }
         let order = &mut self.orders[index].1;
+        if !quantity.is_multiple_of(self.markets[&order.market].1) {
+            return Err(InvalidQuantity);
+        }
         order.quantity = order.quantity.min(quantity);
         Ok(Receipt::Success { fills: vec![], self_trade_order_ids: vec![], resting_quantity: order.quantity })
     }
@@ -275,7 +345,17 @@ impl Model {
 
     fn execute_operation(&mut self, signer: Address, operation: Operation) -> Result<Receipt, FailureReason> {
         match operation {
-            Operation::Transfer { asset: 3.., .. } => Err(UnknownAsset),
+            Operation::Transfer { asset, .. }
+            | Operation::Mint { asset, .. }
+            | Operation::Burn { asset, .. }
+                if usize::from(asset) >= self.assets.len() =>
+            {
+                Err(UnknownAsset)
+            }
+            Operation::Mint { to, asset, amount } => self.issue_amount(signer, to, asset, amount.into()),
+            Operation::Burn { asset, amount } => {
+                self.issue_amount(signer, signer, asset, -i128::from(amount))
+            }
             Operation::Transfer { amount: 0, .. } => Err(ZeroAmount),
             Operation::Transfer { asset, amount, .. }
                 if self.get_balance(signer, asset).0 < amount.into() =>
@@ -286,7 +366,9 @@ impl Model {
                 self.move_amount(signer, to, asset, amount.into());
                 Ok(Receipt::EMPTY_SUCCESS)
             }
-            _ if operation.get_market() >= Some(2) => Err(UnknownMarket),
+            _ if operation.get_market().is_some_and(|market| !self.markets.contains_key(&market)) => {
+                Err(UnknownMarket)
+            }
             Operation::Place { market, order_id, .. } if self.is_voided(signer, market, order_id) => {
                 Err(OrderNotFound)
             }
@@ -390,6 +472,10 @@ impl Model {
             Err(DeadlinePassed)
         } else if order.price == 0 || order.quantity == 0 {
             Err(ZeroAmount)
+        } else if !order.price.is_multiple_of(self.markets[&order.market].0) {
+            Err(InvalidPrice)
+        } else if !order.quantity.is_multiple_of(self.markets[&order.market].1) {
+            Err(InvalidQuantity)
         } else if u128::from(order.price) * u128::from(order.quantity) > u64::MAX.into() {
             Err(Overflow)
         } else if self.orders.iter().any(|(owner, open)| (*owner, open.order_id) == (signer, order.order_id))
@@ -500,7 +586,7 @@ impl Model {
     fn assert_equal_state(&self, chain: &Chain) {
         for address in (0..=ACCOUNT_COUNT).map(get_address) {
             let account = chain.run_query(AccountQuery { address });
-            for asset in 0..3 {
+            for asset in 0..=MAX_ASSET {
                 let AssetBalance { free, held, .. } = account.get_balance(asset);
                 assert_eq!((free as i128, held as i128), self.get_balance(address, asset));
             }
@@ -517,7 +603,7 @@ impl Model {
                 expected
             );
         }
-        for market in 0..2 {
+        for market in 0..MAX_ASSET {
             let book = chain.run_query(OrderBookQuery { market, depth: 100 });
             assert_eq!(book.bids, self.list_levels(market, Side::Buy));
             assert_eq!(book.asks, self.list_levels(market, Side::Sell));
@@ -531,7 +617,7 @@ fn generate_amount(typical: std::ops::Range<u64>) -> impl Strategy<Value = u64> 
 }
 
 fn generate_order_operation() -> impl Strategy<Value = Operation> {
-    let market = prop::sample::select(vec![0, 0, 0, 0, 0, 0, 0, 1, 1, 2, MarketId::MAX]);
+    let market = prop::sample::select(vec![0, 0, 0, 0, 0, 0, 0, 1, 1, 2, 3, MarketId::MAX]);
     let order_id = prop_oneof![9 => 0..8u64, 1 => Just(u64::MAX)];
     let side = prop::sample::select(vec![Side::Buy, Side::Sell]);
     let time_in_force = prop::sample::select(vec![
@@ -565,6 +651,9 @@ fn generate_payload() -> impl Strategy<Value = Payload> {
             .prop_map(|(mode, items)| Operation::Batch { mode, items }),
         2 => (0..=ACCOUNT_COUNT, 0..4u16, generate_amount(1..300))
             .prop_map(|(to, asset, amount)| Operation::Transfer { to: get_address(to), asset, amount }),
+        1 => (0..=ACCOUNT_COUNT, 0..=MAX_ASSET, generate_amount(1..300))
+            .prop_map(|(to, asset, amount)| Operation::Mint { to: get_address(to), asset, amount }),
+        1 => (0..=MAX_ASSET, generate_amount(1..300)).prop_map(|(asset, amount)| Operation::Burn { asset, amount }),
         2 => (0..3u64).prop_map(|key| Operation::GrantKey { key: get_address(key) }),
         1 => (0..3u64).prop_map(|key| Operation::RevokeKey { key: get_address(key) }),
     ];
@@ -572,6 +661,19 @@ fn generate_payload() -> impl Strategy<Value = Payload> {
         .prop_map(|(account, grant_id)| Delegation { account: get_address(account), grant_id });
     (prop::option::weighted(0.2, delegation), operation)
         .prop_map(|(delegation, operation)| Payload { delegation, ..operation.into() })
+}
+
+fn generate_setting() -> impl Strategy<Value = Setting> {
+    prop_oneof![
+        4 => (0..=MAX_ASSET, prop::option::weighted(0.9, 0..ACCOUNT_COUNT)).prop_map(|(asset, issuer)| {
+            let (symbol, issuer) = (format!("A{asset}"), issuer.map(get_address));
+            Setting::Asset(asset, AssetDefinition { symbol, decimals: 2, issuer })
+        }),
+        2 => (0..MAX_ASSET, 1..3u64, 1..3u64)
+            .prop_map(|(market, tick_size, lot_size)| Setting::Market(Market { market, tick_size, lot_size })),
+        1 => (0..3u64).prop_map(Setting::Fee),
+        1 => (2..20u32).prop_map(Setting::MaxAccountOrders),
+    ]
 }
 
 fn describe_case(receipt: &Receipt, payload: &Payload) -> String {
@@ -586,6 +688,13 @@ fn describe_case(receipt: &Receipt, payload: &Payload) -> String {
         }
         Receipt::Failure { reason } => format!("{reason:?}"),
         _ if payload.delegation.is_some() => "trade key".to_owned(),
+        _ if matches!(
+            payload.operation,
+            Operation::Mint { .. } | Operation::Burn { .. } | Operation::Reduce { .. }
+        ) =>
+        {
+            format!("operation {:?}", std::mem::discriminant(&payload.operation))
+        }
         Receipt::Success { fills, self_trade_order_ids, .. } => {
             format!("sweep {}, self-trade {}", fills.len() > 3, !self_trade_order_ids.is_empty())
         }
@@ -602,58 +711,65 @@ fn receipts_and_state_match_the_reference_model() {
     );
     // A transaction's `valid_from` is its position in the chain plus this offset less 60, so that it overtakes some others.
     let transaction = (0..=ACCOUNT_COUNT, 0..100u64, generate_payload());
-    let blocks = prop::collection::vec(prop::collection::vec(transaction, 0..50), 1..12);
+    let settings = prop::option::weighted(0.4, prop::collection::vec(generate_setting(), 1..4));
+    let blocks = prop::collection::vec((prop::collection::vec(transaction, 0..50), settings), 1..12);
     let rules =
         (prop::sample::select(vec![0, 0, 0, 2, 4, u64::MAX]), prop::sample::select(vec![3, 100, 100]));
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    let result =
-        TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |(fee, amounts, blocks, rules)| {
-            let (upgrade_height, max_account_orders) = rules;
-            let allocations =
-                (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
-            let mut chain = Chain::with_limits(
-                fee,
-                StateLimits { max_account_orders, ..StateLimits::DEFAULT },
-                allocations.clone(),
-            );
-            let totals =
-                allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
-            let mut model = Model { totals: totals.collect(), max_account_orders, ..Model::default() };
-            let asset_totals = compute_asset_totals(&chain.state).unwrap();
-            let mut positions = 0..;
-            for mut operations in blocks {
-                operations.iter_mut().zip(&mut positions).for_each(|(operation, position)| {
-                    operation.1 = (operation.1 + position).saturating_sub(60) * TIME_STEP
-                });
-                chain.time = Timestamp(positions.start * TIME_STEP);
-                model.time = chain.time;
-                model.is_version_2 = model.height.0 >= upgrade_height;
-                chain.rules_version = if model.is_version_2 { RulesVersion::V2 } else { RulesVersion::V1 };
-                (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
-                let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
-                model.apply_deadlines();
-                for (receipt, (account, valid_from, payload)) in
-                    chain.commit_block(&block).iter().zip(operations)
-                {
-                    covered_cases.borrow_mut().insert(describe_case(receipt, &payload));
-                    model.origin = (payload.delegation, valid_from);
-                    assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
-                    model.transaction_index += 1;
-                }
-                model.add_fill_entries();
-                model.assert_equal_links(&chain, &block);
-                model.assert_equal_state(&chain);
-                (0..3).for_each(|market| {
-                    assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
-                });
-                assert_eq!(compute_asset_totals(&chain.state).unwrap(), asset_totals);
+    let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
+        let (mut fee, amounts, blocks, rules) = case;
+        let (upgrade_height, max_account_orders) = rules;
+        let allocations = (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
+        let mut chain = Chain::with_limits(
+            fee,
+            StateLimits { max_account_orders, ..StateLimits::DEFAULT },
+            allocations.clone(),
+        );
+        let totals =
+            allocations.map(|(account, asset, amount)| ((get_address(account), asset), amount.into()));
+        let mut model = Model { totals: totals.collect(), max_account_orders, ..Model::default() };
+        let asset_totals = compute_asset_totals(&chain.state).unwrap();
+        model.assets = asset_totals.into_iter().map(|total| (None, total as i128)).collect();
+        model.markets = [(0, (1, 1)), (1, (1, 1))].into();
+        let mut positions = 0..;
+        for (mut operations, settings) in blocks {
+            chain.settings.clone_from(&settings);
+            operations.iter_mut().zip(&mut positions).for_each(|(operation, position)| {
+                operation.1 = (operation.1 + position).saturating_sub(60) * TIME_STEP
+            });
+            chain.time = Timestamp(positions.start * TIME_STEP);
+            model.time = chain.time;
+            model.is_version_2 = model.height.0 >= upgrade_height;
+            chain.rules_version = if model.is_version_2 { RulesVersion::V2 } else { RulesVersion::V1 };
+            (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
+            let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
+            model.apply_deadlines();
+            for (receipt, (account, valid_from, payload)) in chain.commit_block(&block).iter().zip(operations)
+            {
+                covered_cases.borrow_mut().insert(describe_case(receipt, &payload));
+                model.origin = (payload.delegation, valid_from);
+                assert_eq!(*receipt, model.execute_transaction(get_address(account), fee, payload));
+                model.transaction_index += 1;
             }
-            Ok(())
-        });
+            model.add_fill_entries();
+            model.assert_equal_links(&chain, &block);
+            model.assert_equal_state(&chain);
+            (0..MAX_ASSET).for_each(|market| {
+                assert_eq!(chain.verify_events(market), model.list_events(&parent, market))
+            });
+            if let Some(next) =
+                settings.filter(|_| model.is_version_2).and_then(|it| model.clone().apply_settings(fee, &it))
+            {
+                (model, fee) = next;
+            }
+            model.assert_equal_parameters(&chain);
+        }
+        Ok(())
+    });
     result.unwrap();
     // Failure reasons; successes with and without a sweep and a self-trade; aborts with and without a
-    // rollback; the four other kinds of receipt; a trade key; and the two voided operations.
-    assert_eq!(covered_cases.borrow().len(), 15 + 4 + 2 + 4 + 1 + 2, "{covered_cases:?}");
+    // rollback; the four other kinds of receipt; a trade key; the two voided operations; a mint, a burn and a reduction.
+    assert_eq!(covered_cases.borrow().len(), 18 + 4 + 2 + 4 + 1 + 2 + 3, "{covered_cases:?}");
 }

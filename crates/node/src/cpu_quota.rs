@@ -32,18 +32,19 @@ struct Bucket {
 #[derive(Clone)]
 pub(crate) struct CpuQuota {
     table: Arc<PeerTable>,
-    block_interval: Duration,
+    genesis_interval: Duration,
     burst_cost: Duration,
     /// By index in `table`.
     buckets: Vec<Bucket>,
 }
 
 impl CpuQuota {
-    pub(crate) fn new(table: Arc<PeerTable>, block_interval: Duration, now: Instant) -> Self {
+    pub(crate) fn new(table: Arc<PeerTable>, genesis_interval: Duration, now: Instant) -> Self {
         let (validators, own_index) = (&table.get_committee().validators, table.get_own_index());
         let (topology, count) = (Topology::new(validators), validators.get_count());
         let group = if table.is_validator(own_index) { topology.get_group(own_index) } else { &[] };
         let certificate_cost = NEW_SIGNATURE_COST * count as u32;
+        let block_interval = table.get_committee().get_block_interval(genesis_interval);
         let vote_fraction = (certificate_cost * 2).div_duration_f64(block_interval.max(MIN_BLOCK_INTERVAL));
         let bucket =
             Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, tokens: TokenBucket::new(now) };
@@ -52,14 +53,14 @@ impl CpuQuota {
             buckets[member.to_usize()].core_fraction +=
                 vote_fraction * RELAY_SHARE_MULTIPLIER / group.len() as f64;
         }
-        Self { table, block_interval, burst_cost: certificate_cost * BURST_CERTIFICATE_COUNT, buckets }
+        Self { table, genesis_interval, burst_cost: certificate_cost * BURST_CERTIFICATE_COUNT, buckets }
     }
 
     /// Starts again with the shares of the latest set, if it has changed.
     pub(crate) fn follow_history(&mut self, history: Arc<ValidatorHistory>, now: Instant) {
         if history.get_epoch() > self.table.get_committee().epoch {
             let table = PeerTable::new(history, self.table.get_own_peer().public_key, Height(0));
-            *self = Self::new(Arc::new(table), self.block_interval, now);
+            *self = Self::new(Arc::new(table), self.genesis_interval, now);
         }
     }
 

@@ -181,6 +181,11 @@ impl NativeClient {
         self.start_call(py, async move |client| client.get_cancel_deadline(address).await)
     }
 
+    /// Return the verified assets with their supplies, the markets, the fee, the limits and the block interval.
+    fn get_parameters(&self, py: Python<'_>) -> PyResult<Call> {
+        self.start_call(py, async move |client| client.get_parameters().await)
+    }
+
     /// Return the verified block at `height`, or else the latest block.
     #[pyo3(signature = (height=None, *, include_transaction_ids=false))]
     fn get_block(

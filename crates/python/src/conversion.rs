@@ -113,7 +113,7 @@ macro_rules! convert_through {
     )*};
 }
 
-convert_integers!(u16, u32, u64, usize);
+convert_integers!(u8, u16, u32, u64, usize);
 convert_as_text!(Address, BlockId, ChainId, Hash, TransactionId);
 convert_as_text!(BatchMode, FailureReason, NodePhase, Side, TimeInForce);
 convert_as_text!(Position, RetryHint);

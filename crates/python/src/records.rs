@@ -5,8 +5,8 @@ use jonquil_client::{
     Verified, VerifiedBlock,
 };
 use jonquil_exchange::{
-    Account, AssetBalance, CancelDeadline, Delegation, Fill, LevelChange, OpenOrder, OpenOrders, Operation,
-    OrderBook, PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
+    Account, Asset, AssetBalance, CancelDeadline, ChainParameters, Delegation, Fill, LevelChange, Market,
+    OpenOrder, OpenOrders, Operation, OrderBook, PriceLevel, Receipt, Trade, TradeKey, TradeKeys,
 };
 use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
@@ -111,6 +111,8 @@ convert_operations! {
     RevokeKey { key }
     ScheduleCancel { deadline: deadline_us }
     Reduce { market, order_id, quantity }
+    Mint { to, asset, amount }
+    Burn { asset, amount }
 }
 
 /// The items of a batch. A nested batch is refused before its conversion, which bounds the recursion.
@@ -149,6 +151,7 @@ convert_structs! {
     AccountFill { market, trade }
     Delegation { account, grant_id }
     TradeKey { key, grant_id }
+    Market { market, tick_size, lot_size }
     LevelChange { side, price, quantity, order_count }
     Trade { transaction_index, taker, taker_order_id, maker, maker_order_id, maker_side, price, quantity, maker_remaining_quantity }
     OpenOrder { order_id, market, side, price, quantity, time_in_force }
@@ -194,6 +197,24 @@ convert_records! {
         time_us: header.header.time,
         address: value.address,
         deadline_us: value.deadline,
+    }
+    Asset: Asset { asset, definition, supply } => Asset {
+        asset,
+        symbol: definition.symbol,
+        decimals: definition.decimals,
+        issuer: definition.issuer,
+        supply,
+    }
+    Verified<ChainParameters>: Verified { header, value } => Parameters {
+        height: header.header.height,
+        time_us: header.header.time,
+        assets: value.assets,
+        markets: value.markets,
+        fee: value.base.fee,
+        fee_account: value.base.fee_account,
+        max_state_entries: value.limits.max_state_entries,
+        max_account_orders: value.limits.max_account_orders,
+        block_interval_us: value.block_interval.as_micros(),
     }
     VerifiedBlock: VerifiedBlock { header, transaction_ids, .. } => Block {
         height: header.header.height,

@@ -33,7 +33,7 @@ impl Feed {
     /// Starts the dispatch thread, which ends with the last clone of the feed.
     pub(crate) fn start_dispatch(service: &Arc<Service>) -> std::io::Result<Self> {
         let (blocks, receiver) =
-            bounded(scale_block_count(MAX_QUEUED_BLOCKS, service.block_interval) as usize);
+            bounded(scale_block_count(MAX_QUEUED_BLOCKS, service.get_block_interval()) as usize);
         let feed = Self { blocks, runtime: Handle::current(), service: Arc::downgrade(service) };
         let service = feed.service.clone();
         std::thread::Builder::new()
@@ -72,6 +72,11 @@ impl Feed {
     /// Returns the result of `getStatus`, or `None` once the server has stopped.
     pub fn get_status(&self) -> Option<jonquil_api::NodeStatus> {
         Some(self.service.upgrade()?.get_status())
+    }
+
+    /// Returns the block interval of the latest epoch, or `None` once the server has stopped.
+    pub fn get_block_interval(&self) -> Option<Duration> {
+        Some(self.service.upgrade()?.get_block_interval())
     }
 
     pub fn publish_timeline(&self, timeline: BlockTimeline) {

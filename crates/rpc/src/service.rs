@@ -20,7 +20,7 @@ use crate::{Backend, RpcConfig};
 
 pub struct Service {
     pub backend: Arc<dyn Backend>,
-    pub block_interval: Duration,
+    genesis_interval: Duration,
     pub tip: Arc<ChainTip>,
     pub blocks: Arc<BlockStore>,
     pub state: StateReader,
@@ -41,7 +41,7 @@ impl Service {
         let blocks = Arc::new(BlockStore::new(backend.clone(), index));
         let memory = MemoryPool::new(config.limits.max_buffered_bytes.get());
         Self {
-            state: StateReader::new(backend.clone(), tip.clone()),
+            state: StateReader::new(backend.clone(), tip.clone(), config.block_interval),
             submissions: Submissions::new(
                 backend.clone(),
                 tip.clone(),
@@ -51,12 +51,16 @@ impl Service {
             notifications: Arc::new(NotificationSource::new(blocks.clone(), memory.clone())),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),
             quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
-            block_interval: config.block_interval,
+            genesis_interval: config.block_interval,
             backend,
             tip,
             blocks,
             memory,
         }
+    }
+
+    pub fn get_block_interval(&self) -> Duration {
+        self.backend.get_validator_history().get_latest().get_block_interval(self.genesis_interval)
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -1,6 +1,7 @@
 //! The methods that read and prove the committed state.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_api::limits::MAX_KNOWN_HEIGHTS;
 use jonquil_api::{
@@ -8,9 +9,9 @@ use jonquil_api::{
     GetParametersParameters, RpcError, StateResult,
 };
 use jonquil_exchange::{
-    Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, ListHeads,
-    ListHeadsQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook, OrderBookQuery, Parameters,
-    ParametersQuery, Query, TradeKeys, TradeKeysQuery,
+    Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, ChainParameters,
+    ChainParametersQuery, ListHeads, ListHeadsQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook,
+    OrderBookQuery, Parameters, ParametersQuery, Query, TradeKeys, TradeKeysQuery, has_market,
 };
 use jonquil_types::{Address, Height};
 
@@ -22,12 +23,12 @@ pub struct StateReader {
     backend: Arc<dyn Backend>,
     tip: Arc<ChainTip>,
     shedder: ReadShedder,
-    market_count: OnceLock<u16>,
+    genesis_interval: Duration,
 }
 
 impl StateReader {
-    pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>) -> Self {
-        Self { backend, tip, shedder: ReadShedder::default(), market_count: OnceLock::new() }
+    pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>, genesis_interval: Duration) -> Self {
+        Self { backend, tip, shedder: ReadShedder::default(), genesis_interval }
     }
 
     pub fn get_shedder(&self) -> &ReadShedder {
@@ -76,18 +77,17 @@ impl StateReader {
     }
 
     pub fn check_market(&self, market: MarketId) -> Result<(), RpcError> {
-        if self.market_count.get().is_none() {
-            self.backend.visit_state(&mut |state, _| {
-                if let Ok(parameters) = ParametersQuery.read_state(state) {
-                    self.market_count.get_or_init(|| parameters.market_count);
-                }
-            });
-        }
-        match self.market_count.get() {
-            Some(&market_count) if market < market_count => Ok(()),
-            Some(market_count) => Err(ErrorKind::InvalidParams.with_message(format!(
-                "market {market} does not exist: expected a market below {market_count}"
-            ))),
+        let mut answer = None;
+        self.backend.visit_state(&mut |state, _| {
+            answer = has_market(state, market).ok().zip(ParametersQuery.read_state(state).ok())
+        });
+        match answer {
+            Some((true, _)) => Ok(()),
+            Some((false, Parameters { market_count, .. })) => {
+                Err(ErrorKind::InvalidParams.with_message(format!(
+                    "market {market} does not exist: expected a market below {market_count} that is listed"
+                )))
+            }
             None => Err(ErrorKind::NodeBehind.with_message("this node has no certified state")),
         }
     }
@@ -119,8 +119,9 @@ impl StateReader {
     pub async fn get_parameters(
         &self,
         GetParametersParameters { proof_only, min_height, known_heights }: GetParametersParameters,
-    ) -> Result<StateResult<Parameters>, RpcError> {
-        self.answer_query(ParametersQuery, min_height, &known_heights, proof_only).await
+    ) -> Result<StateResult<ChainParameters>, RpcError> {
+        let query = ChainParametersQuery { genesis_interval: self.genesis_interval };
+        self.answer_query(query, min_height, &known_heights, proof_only).await
     }
 
     pub async fn get_order_book(

@@ -128,7 +128,7 @@ impl Stream {
         self.min_lag = self.min_lag.min(dispatched_height.borrow().0.saturating_sub(self.next_height.0));
         let max_height = self.next_height
             + self.min_lag
-            + scale_block_count(MAX_STREAM_LAG_GROWTH, self.service.block_interval);
+            + scale_block_count(MAX_STREAM_LAG_GROWTH, self.service.get_block_interval());
         let has_capacity = tokio::select! {
             biased;
             () = self.connection.outbox.wait_for_capacity() => true,

@@ -6,7 +6,8 @@ use jonquil_api::{
     Encoded, ErrorKind, GetValidatorChangesParameters, RpcError, SendValidatorChangeParameters,
     ValidatorChangesResult,
 };
-use jonquil_types::{Epoch, SignedChange, ValidatorHistory};
+use jonquil_exchange::{ChainParametersQuery, Query};
+use jonquil_types::{Epoch, Height, ParameterChange, SignedChange, ValidatorHistory};
 
 use crate::Backend;
 use crate::service::Service;
@@ -35,6 +36,24 @@ pub async fn send_validator_change(
     service.blocks.read_disk(move |_| submit_change(&*backend, signed)).await
 }
 
+/// Refuses settings that execution would ignore. The state must include the previous change, at `min_height`.
+fn check_settings(
+    backend: &dyn Backend,
+    change: &ParameterChange,
+    min_height: Height,
+) -> Result<(), RpcError> {
+    let mut parameters = None;
+    backend.visit_state(&mut |state, _| {
+        parameters = ChainParametersQuery::default()
+            .read_state(state)
+            .ok()
+            .filter(|_| state.get_height() >= min_height);
+    });
+    let parameters = parameters
+        .ok_or_else(|| ErrorKind::NodeBehind.with_message("this node lacks the current parameters"))?;
+    parameters.apply_change(change).map(drop).map_err(|error| ErrorKind::InvalidParams.with_message(error))
+}
+
 /// A change that is already committed succeeds, with its proof.
 fn submit_change(backend: &dyn Backend, signed: SignedChange) -> Result<ValidatorChangesResult, RpcError> {
     let (history, epoch) = (backend.get_validator_history(), signed.change.epoch);
@@ -44,6 +63,9 @@ fn submit_change(backend: &dyn Backend, signed: SignedChange) -> Result<Validato
         if backend.get_validator_index().is_none() {
             let message = "this node is not a validator; send the change to one";
             return Err(ErrorKind::InvalidParams.with_message(message));
+        }
+        if let Some(change) = &signed.change.parameters {
+            check_settings(backend, change, history.get_decided_height())?;
         }
         backend.submit_validator_change(Arc::new(signed));
     }

@@ -32,7 +32,7 @@ pub trait Application {
     /// Executes `block` deterministically and returns one receipt per transaction, in order, and the events.
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts;
 
-    /// Returns the fee of each transaction, which never changes. If it is 0, the methods below are not called.
+    /// Returns the fee of each transaction. Only a parameter change alters it.
     fn get_fee(_state: &State) -> u64 {
         0
     }

@@ -11,7 +11,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::validator_change::hash_change_metadata;
-use crate::{Certificate, Hash, Height, SignedChange, ValidatorIndex, hash_value};
+use crate::{Certificate, Hash, Height, ParameterChange, SignedChange, ValidatorIndex, hash_value};
 
 /// The reserved index of the entry that holds the rules version.
 const RULES_VERSION_INDEX: ValidatorIndex = ValidatorIndex(u16::MAX);
@@ -79,6 +79,10 @@ impl BlockMetadata {
         let remainder_hash = self.compute_remainder_hash();
         let signed = self.validator_change.as_ref();
         signed.map_or(remainder_hash, |signed| hash_change_metadata(&signed.change, remainder_hash))
+    }
+
+    pub fn get_parameter_change(&self) -> Option<&ParameterChange> {
+        self.validator_change.as_ref()?.change.parameters.as_ref()
     }
 
     /// Covers all that a change proof omits.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_HEIGHT_WINDOW;
 use crate::{BlockId, ChainId, Epoch, Hash, Height, ValidatorSet, hash_value};
 
-const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 /// About twice the time from a proposal to its commit across the longest links.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// The block interval for which the lags, queue lengths and periods that count blocks are stated.
@@ -23,11 +23,17 @@ pub fn scale_block_count(block_count: u64, block_interval: Duration) -> u64 {
     (block_count * BLOCK_COUNT_INTERVAL.as_micros() as u64).div_ceil(interval.as_micros() as u64)
 }
 
+/// Returns how many heights above the committed one may be in flight. It decides validity.
+pub fn compute_height_window(block_interval: Duration) -> u64 {
+    (WINDOW_DURATION.as_micros().div_ceil(block_interval.as_micros().max(1)) as u64)
+        .clamp(2, MAX_HEIGHT_WINDOW)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub chain_name: String,
-    /// Target time between proposals.
+    /// Target time between proposals, until a parameter change sets another.
     #[serde(with = "humantime_serde")]
     pub block_interval: Duration,
     /// Root of the state at height 0, which holds the balances and the application's parameters.
@@ -46,6 +52,10 @@ pub struct Committee {
     pub epoch_id: ChainId,
     pub first_height: Height,
     pub validators: ValidatorSet,
+    /// `None` while the interval is that of the genesis. `epoch_id` covers it.
+    #[borsh(skip)]
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub block_interval: Option<Duration>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,10 +90,9 @@ impl Genesis {
             .map_err(|error| error.to_string())
     }
 
-    /// Returns how many heights above the committed one may be in flight. It decides validity.
+    /// Returns the height window of epoch 0.
     pub fn get_height_window(&self) -> u64 {
-        (WINDOW_DURATION.as_micros().div_ceil(self.block_interval.as_micros().max(1)) as u64)
-            .clamp(2, MAX_HEIGHT_WINDOW)
+        compute_height_window(self.block_interval)
     }
 
     pub fn compute_chain_id(&self) -> ChainId {
@@ -93,7 +102,20 @@ impl Genesis {
 
     pub fn to_committee(&self) -> Committee {
         let (chain_id, validators) = (self.compute_chain_id(), self.validators.clone());
-        Committee { chain_id, epoch: Epoch(0), epoch_id: chain_id, first_height: Height(1), validators }
+        Committee {
+            chain_id,
+            epoch: Epoch(0),
+            epoch_id: chain_id,
+            first_height: Height(1),
+            validators,
+            block_interval: None,
+        }
+    }
+}
+
+impl Committee {
+    pub fn get_block_interval(&self, genesis_interval: Duration) -> Duration {
+        self.block_interval.unwrap_or(genesis_interval)
     }
 }
 

@@ -24,5 +24,9 @@ pub const MAX_GROUP_SIZE: usize = 25;
 pub const MAX_CHANGED_VALIDATORS: usize = 16;
 /// Validator set changes of one chain. All keys that a chain ever has then fit a `ValidatorIndex`.
 pub const MAX_EPOCH: u32 = 4000;
+/// Parameter changes end here, so that they cannot use up the validator set changes.
+pub const MAX_PARAMETER_EPOCH: u32 = 3000;
+/// Limit on the application's settings in one parameter change.
+pub const MAX_PARAMETER_BYTES: usize = 4096;
 /// Change proofs in one peer message or RPC answer.
 pub const MAX_PROOFS_PER_PAGE: usize = 16;

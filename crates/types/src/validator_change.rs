@@ -1,4 +1,6 @@
-//! A change of the validator set, its approval by the operators, and the proof that it was committed.
+//! A change of the validator set or of the parameters, its approval by the operators, and the proof that it was committed.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -6,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_CHANGED_VALIDATORS, MAX_EPOCH};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, ChainId, Committee, Epoch, Hash, Header, Height,
-    PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Validator, ValidatorIndex,
-    ValidatorRecord, ValidatorSet, ValidatorSetError, build_signed_bytes, check_label, check_peer_address,
-    encode_value, hash_value, verify_signatures,
+    ParameterChange, PublicKey, Signature, SignatureCheck, SignatureDomain, SigningKey, Validator,
+    ValidatorIndex, ValidatorRecord, ValidatorSet, ValidatorSetError, build_signed_bytes, check_label,
+    check_peer_address, encode_value, hash_value, verify_signatures,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -22,7 +24,7 @@ pub struct AddedValidator {
 }
 
 /// A key rotation removes one key and adds another. A key in both lists gets a new name, region or address.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorChange {
     /// The epoch that this change ends.
@@ -32,6 +34,10 @@ pub struct ValidatorChange {
     pub removed: Vec<PublicKey>,
     /// These follow the remaining validators in the next set.
     pub added: Vec<AddedValidator>,
+    /// A change has either keys or parameters. They are encoded only after two empty lists, so the encoding of a
+    /// change with keys does not mention them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parameters: Option<ParameterChange>,
 }
 
 /// A change with the signatures that are claimed to authorize it.
@@ -62,6 +68,8 @@ pub enum ChangeError {
     EpochLimit,
     #[error("expected 1 to {MAX_CHANGED_VALIDATORS} added and removed keys in total, found {0}")]
     InvalidKeyCount(usize),
+    #[error("invalid parameter change: {0}")]
+    InvalidParameters(String),
     #[error("the removed key {0} is listed twice or is not a validator")]
     UnknownKey(PublicKey),
     #[error("added validator {0}: {1}")]
@@ -100,9 +108,35 @@ impl AddedValidator {
     }
 }
 
+impl BorshSerialize for ValidatorChange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.epoch, self.epoch_id, &self.removed, &self.added), writer)?;
+        if self.count_keys() == 0 { BorshSerialize::serialize(&self.parameters, writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for ValidatorChange {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, epoch_id, removed, added) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut change = Self { epoch, epoch_id, removed, added, parameters: None };
+        if change.count_keys() == 0 {
+            change.parameters = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(change)
+    }
+}
+
 impl ValidatorChange {
     pub fn new(committee: &Committee, removed: Vec<PublicKey>, added: Vec<AddedValidator>) -> Self {
-        Self { epoch: committee.epoch, epoch_id: committee.epoch_id, removed, added }
+        Self { epoch: committee.epoch, epoch_id: committee.epoch_id, removed, added, parameters: None }
+    }
+
+    pub fn from_parameters(committee: &Committee, parameters: ParameterChange) -> Self {
+        Self { parameters: Some(parameters), ..Self::new(committee, Vec::new(), Vec::new()) }
+    }
+
+    fn count_keys(&self) -> usize {
+        self.removed.len() + self.added.len()
     }
 
     pub fn compute_hash(&self) -> Hash {
@@ -130,9 +164,13 @@ impl ValidatorChange {
         if self.epoch.0 >= MAX_EPOCH {
             return Err(ChangeError::EpochLimit);
         }
-        let key_count = self.removed.len() + self.added.len();
-        if !(1..=MAX_CHANGED_VALIDATORS).contains(&key_count) {
-            return Err(ChangeError::InvalidKeyCount(key_count));
+        match (&self.parameters, self.count_keys()) {
+            (None, 1..=MAX_CHANGED_VALIDATORS) => {}
+            (None, key_count) => return Err(ChangeError::InvalidKeyCount(key_count)),
+            (Some(parameters), 0) => parameters.check_limits(self.epoch)?,
+            (Some(_), _) => {
+                return Err(ChangeError::InvalidParameters("it also adds or removes keys".into()));
+            }
         }
         let mut validators = committee.validators.as_slice().to_vec();
         for public_key in &self.removed {
@@ -151,12 +189,14 @@ impl ValidatorChange {
         committee: &Committee,
         height: Height,
     ) -> Result<Committee, ChangeError> {
+        let block_interval = self.parameters.as_ref().and_then(ParameterChange::get_block_interval);
         Ok(Committee {
             chain_id: committee.chain_id,
             epoch: self.epoch + 1,
             epoch_id: ChainId(hash_value("epoch", &(self, height)).0),
             first_height: height + 1,
             validators: self.build_next_set(committee)?,
+            block_interval: block_interval.or(committee.block_interval),
         })
     }
 }

@@ -147,3 +147,31 @@ fn pages_of_proofs_lead_to_the_latest_set() {
     }
     assert_eq!(history.get_committees(), source.get_committees());
 }
+
+#[test]
+fn parameter_change_keeps_the_set_and_its_interval_outlasts_later_changes() {
+    let committee = build_committee();
+    let parameters = ParameterChange { block_interval_us: Some(40_000), settings: vec![7] };
+    let change = ValidatorChange::from_parameters(&committee, parameters.clone());
+    assert_eq!(borsh::from_slice::<ValidatorChange>(&encode_value(&change)).unwrap(), change);
+    let next = change.build_next_committee(&committee, Height(5)).unwrap();
+    assert_eq!(next.validators, committee.validators);
+    let last = build_change(&next, &[], &[4]).build_next_committee(&next, Height(9)).unwrap();
+    let checkpoint: Committee = serde_json::from_str(&serde_json::to_string(&last).unwrap()).unwrap();
+    assert_eq!(checkpoint.get_block_interval(Duration::ZERO), Duration::from_millis(40));
+
+    let mut signed = approve_change(0, &committee, change);
+    assert_eq!(signed.verify_approvals(&committee), Ok(()));
+    for (block_interval_us, byte_count, expected) in
+        [(Some(40_000), 2, "an approval"), (Some(10_000_001), 1, "exceeds 10s"), (None, 4097, "4097 bytes")]
+    {
+        signed.change.parameters = Some(ParameterChange { block_interval_us, settings: vec![7; byte_count] });
+        assert!(
+            signed.verify_approvals(&committee).unwrap_err().to_string().contains(expected),
+            "{expected}"
+        );
+    }
+    // The approvals of a change with keys would not cover its parameters.
+    let mixed = ValidatorChange { parameters: Some(parameters), ..build_change(&committee, &[], &[4]) };
+    assert!(matches!(mixed.build_next_set(&committee), Err(ChangeError::InvalidParameters(_))));
+}

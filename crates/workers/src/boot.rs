@@ -168,8 +168,9 @@ pub fn boot_workers<A: Application>(
         None => start_from_genesis::<A>(&parameters, load_genesis_state()?)?,
     };
     let (checkpoint_height, checkpoint_ms) = (committed.state.get_height(), end_stage());
-    let mut execution =
-        ExecutionWorker::new(committed, config.get_checkpoint_interval(parameters.genesis.block_interval));
+    let block_interval =
+        change_proofs.get_history().get_latest().get_block_interval(parameters.genesis.block_interval);
+    let mut execution = ExecutionWorker::new(committed, config.get_checkpoint_interval(block_interval));
     replay_blocks(&mut execution, &mut cursor, &block_reader)?;
     change_proofs.insert_proofs(&cursor.change_proofs)?;
     let (height, history) = (cursor.next_height - 1, change_proofs.get_history());

@@ -114,7 +114,9 @@ impl<A: Application> ExecutionWorker<A> {
             ExecutionJob::Commit(certified) => {
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
+                let has_new_parameters = committed.block.get_metadata().get_parameter_change().is_some();
                 outcomes.push(ExecutionOutcome::Committed(committed));
+                outcomes.extend(has_new_parameters.then(|| self.report_fee()));
                 if self.is_checkpoint_due(certified.header.height) {
                     self.checkpoint_height = certified.header.height;
                     let snapshot = self.committed.read_committed().state.begin_snapshot();
@@ -145,7 +147,8 @@ impl<A: Application> ExecutionWorker<A> {
             }
             ExecutionJob::AbortRestore => self.restore = None,
             ExecutionJob::FinishRestore => {
-                let job = self.finish_restore()?;
+                let (old_fee, job) = (self.get_fee(), self.finish_restore()?);
+                outcomes.extend((self.get_fee() != old_fee).then(|| self.report_fee()));
                 outcomes.extend([
                     ExecutionOutcome::Restored(job.certified.clone()),
                     ExecutionOutcome::Checkpoint(job),
@@ -158,6 +161,14 @@ impl<A: Application> ExecutionWorker<A> {
     /// Shortens the next execution, and affects no result. Call it once the outcomes of a job have been delivered.
     pub fn prepare_next_block(&mut self) {
         self.overlays.prepare_next_block(&self.committed.read_committed().state);
+    }
+
+    fn get_fee(&self) -> u64 {
+        A::get_fee(&self.committed.read_committed().state)
+    }
+
+    fn report_fee(&self) -> ExecutionOutcome {
+        ExecutionOutcome::Event(Event::FeeChanged(self.get_fee()))
     }
 
     fn is_checkpoint_due(&self, height: Height) -> bool {

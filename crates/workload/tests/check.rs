@@ -250,7 +250,7 @@ fn differences_from_the_replay_are_reported() {
         records.replay.as_mut().unwrap().results.get_mut(&TIP).unwrap().state_root.0[0] ^= 1;
     });
     assert_violations(&[AssetTotalChanged], |_, records| {
-        records.replay.as_mut().unwrap().asset_totals.get_mut(&TIP).unwrap()[0] += 1;
+        records.replay.as_mut().unwrap().asset_totals.get_mut(&TIP).unwrap()[0].balance_sum += 1;
     });
 }
 

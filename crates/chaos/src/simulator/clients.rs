@@ -95,7 +95,7 @@ fn draw_operation(rng: &mut ChaCha8Rng) -> Operation {
 }
 
 impl Clients {
-    pub fn new(genesis: &Genesis, fee: u64) -> Self {
+    pub fn new(genesis: &Genesis, may_have_fee: bool) -> Self {
         Self {
             verifier: Verifier::new(genesis),
             verdicts: BTreeMap::new(),
@@ -105,7 +105,7 @@ impl Clients {
             shown_height: Height(0),
             recovery_transactions: Vec::new(),
             // An account that was used during the faults also shows that its queue is not blocked.
-            first_recovery_account: if fee == 0 { 0 } else { ACCOUNT_COUNT },
+            first_recovery_account: if may_have_fee { ACCOUNT_COUNT } else { 0 },
         }
     }
 

@@ -294,7 +294,7 @@ impl Simulation<'_> {
 
     fn check_new_vote(&mut self, node: NodeIndex, signed: &SignedVote) -> Checked {
         let vote = signed.vote;
-        let height_window = self.genesis.get_height_window();
+        let height_window = self.get_height_window(vote.height);
         let durable = &self.get_process_mut(node).durable;
         let is_logged = is_recorded_position(&durable.signing_state, vote.get_position());
         require!(is_logged, NotDurable, "node {node} sent {vote:?} before the fsync of its vote log");

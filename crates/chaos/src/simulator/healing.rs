@@ -134,7 +134,7 @@ impl Simulation<'_> {
         let healed_height = healing.height;
         let target_height = self.clients.get_recovery_height(&self.checker);
         let target_height = target_height.map(|height| {
-            height.max(healed_height + REQUIRED_HEIGHT_COUNT + self.genesis.get_height_window())
+            height.max(healed_height + REQUIRED_HEIGHT_COUNT + self.get_height_window(healed_height + 1))
         });
         let has_recovered = |node: &Node| {
             node.get_running_process().is_some_and(|process| {

@@ -6,10 +6,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jonquil_engine::{Event, Message, PeerTable, Verifier};
+use jonquil_exchange::{Setting, encode_settings};
 use jonquil_storage::ChangeProofStore;
 use jonquil_types::testing::{approve_change, build_added_validator};
-use jonquil_types::{Epoch, Height, ValidatorChange, ValidatorIndex, ValidatorSet};
+use jonquil_types::{
+    Epoch, Height, ParameterChange, ValidatorChange, ValidatorIndex, ValidatorSet, compute_height_window,
+};
 use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
 
 use super::Fault;
 use super::plan::Role;
@@ -18,7 +22,21 @@ use super::simulation::Simulation;
 
 const MIN_VALIDATOR_COUNT: usize = 4;
 
+/// The intervals give height windows from the largest to the smallest.
+fn draw_parameter_change(rng: &mut ChaCha8Rng) -> ParameterChange {
+    ParameterChange {
+        block_interval_us: choose_item(rng, &[None, Some(40_000), Some(100_000), Some(400_000)]),
+        settings: encode_settings(&[Setting::Fee(choose_item(rng, &[0, 1, 20]))]),
+    }
+}
+
 impl Simulation<'_> {
+    pub fn get_height_window(&self, height: Height) -> u64 {
+        let history = self.verifier.get_history();
+        let committee = history.get_committee(height).expect("the history starts at the genesis");
+        compute_height_window(committee.get_block_interval(self.genesis.block_interval))
+    }
+
     pub fn is_member(&self, node: NodeIndex, set: &ValidatorSet) -> bool {
         set.find_index(self.nodes[node].key.get_public_key()).is_some()
     }
@@ -56,7 +74,7 @@ impl Simulation<'_> {
             || history.get_epoch() > Epoch(0) && self.checker.get_height() < history.get_latest().first_height
     }
 
-    /// Submits an addition, a removal, or the replacement of one or several validators to `nodes`.
+    /// Submits a parameter change, an addition, a removal, or the replacement of one or several validators to `nodes`.
     pub fn submit_validator_change(&mut self, nodes: &[NodeIndex]) {
         let (history, seed) = (self.verifier.get_history(), self.options.seed);
         let committee = history.get_latest();
@@ -77,7 +95,11 @@ impl Simulation<'_> {
             added.map(|node| build_added_validator(seed, node as u16, "simulated:1".into())).collect();
         let removed =
             committee.validators.as_slice().iter().map(|it| it.public_key).sample(rng, removed_count);
-        let change = ValidatorChange::new(committee, removed, added);
+        let change = if self.plan.has_fault(Fault::ParameterChange) && choose_item(rng, &[false, true]) {
+            ValidatorChange::from_parameters(committee, draw_parameter_change(rng))
+        } else {
+            ValidatorChange::new(committee, removed, added)
+        };
         let Ok(next) = change.build_next_set(committee) else { return };
         if next.get_count() < MIN_VALIDATOR_COUNT
             || self.count_members(&self.list_impaired(), &next) > next.get_fault_tolerance()
@@ -100,7 +122,9 @@ impl Simulation<'_> {
         let old_epoch = self.verifier.get_history().get_epoch();
         self.verifier.update_history(table.get_history());
         if table.get_committee().epoch > old_epoch {
-            self.count_fault(Fault::ValidatorChange);
+            let has_parameters =
+                table.get_history().get_proofs().last().is_some_and(|it| it.change.parameters.is_some());
+            self.count_fault(if has_parameters { Fault::ParameterChange } else { Fault::ValidatorChange });
         }
         let process = self.get_process_mut(node);
         if table.get_committee().epoch > process.peer_table.get_committee().epoch {

@@ -227,13 +227,13 @@ impl Simulation<'_> {
                 return Ok(());
             }
         }
-        let height_window = self.genesis.get_height_window();
+        let first_height = self.get_process_mut(node).peer_table.get_committee().first_height;
+        let height_window = self.get_height_window(first_height);
         let Process { peer_table, received_votes, .. } = self.get_process_mut(node);
         if let Event::Message { from, message } = &*event
             && message.is_verified_under(peer_table.get_history())
         {
-            let (sender, first_height) =
-                (peer_table.find_index(*from), peer_table.get_committee().first_height);
+            let sender = peer_table.find_index(*from);
             let votes = message.as_message().get_votes().iter();
             let own_votes = votes.filter(|it| Some(it.signer) == sender && it.vote.height >= first_height);
             let positions = &mut received_votes[from.to_usize()];

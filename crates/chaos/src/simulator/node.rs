@@ -287,7 +287,7 @@ impl Simulation<'_> {
         } else {
             let lost_vote = signing_state.as_ref().map(|it| self.checker.find_unrecorded_vote(validator, it));
             require!(lost_vote == Some(None), NotDurable, "node {index} lost its vote log or {lost_vote:?}");
-            let height_window = self.genesis.get_height_window();
+            let height_window = self.get_height_window(height + 1).max(self.get_height_window(height));
             require!(
                 height + height_window >= vote_height,
                 NotDurable,
@@ -296,7 +296,9 @@ impl Simulation<'_> {
             // `DurableRecords::bodies` trusts what a start reads, so a later power loss must not remove it.
             // The history of a restore supersedes it, also if the start discarded that unfinished history.
             // Its last certificate proves only that a quorum has stored the commits a window below that height.
-            let decided_height = height.max(self.nodes[index].history_height - height_window);
+            let decided_height = height.max(
+                self.nodes[index].history_height - self.get_height_window(self.nodes[index].history_height),
+            );
             let is_stored = |id| boot_state.undecided_blocks.iter().any(|block| block.get_id() == id);
             let locks = signing_state.iter().flat_map(|state| &state.locks);
             for locked_id in
@@ -333,7 +335,7 @@ impl Simulation<'_> {
         let is_hidden =
             witness_count.is_some_and(|count| count + validators.get_quorum() <= validators.get_count());
         // The lost messages may include an early proposal, a window above the last vote.
-        let is_beyond_loss = height > damage.vote_height + self.genesis.get_height_window();
+        let is_beyond_loss = height > damage.vote_height + self.get_height_window(damage.vote_height);
         if is_hidden && !is_beyond_loss {
             self.checker.faulty.insert(*validator);
         } else if is_beyond_loss && is_vote && damage.has_booted && !self.checker.faulty.contains(validator) {

@@ -79,6 +79,8 @@ pub enum Fault {
     ValidatorChange,
     // This one replaces the ordinary healing.
     LockedRestart,
+    // This one replaces half of the injections of `ValidatorChange`, which it implies.
+    ParameterChange,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +144,11 @@ impl Plan {
         let inclusion_probability =
             if options.faults.len() <= MAX_UNSAMPLED_FAULTS { 1.0 } else { rng.random_range(0.1..0.5) };
         let mut faults = options.faults.clone();
+        let has_parameter_changes =
+            faults.extract_if(.., |fault| *fault == Fault::ParameterChange).count() > 0;
+        if has_parameter_changes && !faults.contains(&Fault::ValidatorChange) {
+            faults.push(Fault::ValidatorChange);
+        }
         faults.retain(|_| rng.random_bool(inclusion_probability));
         let has_retention = faults.contains(&Fault::Retention);
         if has_retention {
@@ -162,6 +169,7 @@ impl Plan {
         if faults.contains(&Fault::ValidatorChange) {
             // Several changes in a run leave a node more than one epoch behind.
             faults.extend([Fault::ValidatorChange; 2]);
+            faults.extend(has_parameter_changes.then_some(Fault::ParameterChange));
             roles.extend([Role::Honest; SPARE_VALIDATOR_COUNT]);
         }
         let node_count = roles.len() + roles.iter().filter(|role| **role == Role::Twins).count();

@@ -127,7 +127,7 @@ impl<'a> Simulation<'a> {
             possible_sets: vec![(Epoch(0), genesis.validators.clone())],
             verifier: Verifier::new(genesis.to_committee()),
             network: Network::new(&plan, &genesis, &nodes, &mut rng),
-            clients: Clients::new(&genesis, fee),
+            clients: Clients::new(&genesis, fee > 0 || plan.has_fault(Fault::ParameterChange)),
             checker: Checker::new(&genesis, genesis_state.clone(), plan.roles.len(), faulty),
             scheduler: Scheduler::new(rng),
             healing: None,

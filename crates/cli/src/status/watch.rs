@@ -53,7 +53,6 @@ struct Line {
 struct Watcher<'a> {
     client: &'a Client,
     endpoints: &'a [String],
-    stall_time: Duration,
     endpoint_index: usize,
     /// The height that earlier commands have verified.
     stored_height: Height,
@@ -66,6 +65,10 @@ struct Watcher<'a> {
 }
 
 impl Watcher<'_> {
+    fn get_stall_time(&self) -> Duration {
+        MIN_STALL_TIME.max(self.client.get_block_interval().saturating_mul(STALL_BLOCK_COUNT))
+    }
+
     async fn poll_endpoint(&self, endpoint_index: usize) -> Result<Observation> {
         let client = self.client.with_endpoint_order(&[endpoint_index]);
         let fetch_observation = async {
@@ -138,7 +141,7 @@ impl Watcher<'_> {
         let mut longest_gap = Duration::ZERO;
         for (last_height, gap) in closed_gaps.chain([(height, open_gap)]) {
             longest_gap = longest_gap.max(gap);
-            if gap > self.stall_time && Some(last_height) > self.stalled_height {
+            if gap > self.get_stall_time() && Some(last_height) > self.stalled_height {
                 self.stall_count += u64::from(!is_halted || last_height < height);
                 self.stalled_height = Some(last_height);
             }
@@ -158,7 +161,7 @@ impl Watcher<'_> {
             pending_transaction_count: status.engine.pending_transaction_count,
             stall_count: self.stall_count,
             halt_height: status.engine.halt_height,
-            phase: if open_gap > self.stall_time && !is_halted {
+            phase: if open_gap > self.get_stall_time() && !is_halted {
                 NodePhase::Stalled
             } else {
                 status.engine.phase
@@ -200,7 +203,6 @@ async fn print_lines(session: &Session, arguments: &StatusArguments) -> Result<(
     let mut watcher = Watcher {
         client: &session.client,
         endpoints: &arguments.session.endpoints,
-        stall_time: MIN_STALL_TIME.max(session.get_block_interval().saturating_mul(STALL_BLOCK_COUNT)),
         endpoint_index: 0,
         stored_height: session.client.get_highest_height(),
         progress: None,

@@ -3,6 +3,7 @@
 mod cluster;
 mod epochs;
 mod fees;
+mod parameters;
 mod proxy;
 #[path = "../support/mod.rs"]
 mod support;

@@ -152,7 +152,8 @@ pub struct Router<C = Confirmation> {
 impl<C> Router<C> {
     /// `endpoint_names` appear in errors. `block_interval` is that of the genesis.
     pub fn new(endpoint_names: &[String], config: &ClientConfig, block_interval: Duration) -> Self {
-        let config = config.scale_timeouts(block_interval);
+        let config =
+            ClientConfig { resend_timeout: config.scale_resend_timeout(block_interval), ..config.clone() };
         Self {
             routes: Routes::new(endpoint_names.len(), block_interval),
             streams: Streams::new(endpoint_names, &config),
@@ -162,6 +163,14 @@ impl<C> Router<C> {
             actions: VecDeque::new(),
             next_tick_at: None,
         }
+    }
+
+    /// Follows a parameter change. `config` is that of [`Self::new`].
+    pub fn set_block_interval(&mut self, config: &ClientConfig, block_interval: Duration) {
+        self.routes.set_block_interval(block_interval);
+        let resend_timeout = config.scale_resend_timeout(block_interval);
+        self.streams.set_resend_timeout(resend_timeout);
+        self.checks.set_timing(resend_timeout, block_interval);
     }
 
     /// Returns the route with `order` as its preference. `order` must not be empty.

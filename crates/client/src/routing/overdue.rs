@@ -51,6 +51,13 @@ impl OverdueChecks {
         Self { resend_timeout, max_confirmation_lag, records: vec![Record::default(); endpoint_count] }
     }
 
+    pub fn set_timing(&mut self, resend_timeout: Duration, block_interval: Duration) {
+        *self = Self {
+            records: std::mem::take(&mut self.records),
+            ..Self::new(0, resend_timeout, block_interval)
+        };
+    }
+
     pub fn record_confirmations(&mut self, endpoint: EndpointIndex, count: usize) {
         let score = &mut self.records[endpoint].loss_score;
         *score = score.saturating_sub(count);

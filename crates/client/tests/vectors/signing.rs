@@ -54,6 +54,11 @@ fn list_payloads() -> Vec<(&'static str, Value)> {
             "reduce",
             json!({"operation": {"op": "reduce", "market": 1, "orderId": "8", "quantity": "2"}, "memo": ""}),
         ),
+        (
+            "mint",
+            json!({"operation": {"op": "mint", "to": account, "asset": 2, "amount": "500"}, "memo": ""}),
+        ),
+        ("burn", json!({"operation": {"op": "burn", "asset": 2, "amount": "500"}, "memo": ""})),
     ];
     payloads.into_iter().chain(others).collect()
 }

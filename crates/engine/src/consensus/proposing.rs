@@ -162,7 +162,11 @@ impl Consensus {
             ProposalDraft::Missing => {}
         }
         let draft = Arc::new(self.build_block(slot, parts)?);
-        if !parts.mempool.has_fee() || draft.get_transactions().is_empty() {
+        // The pool learns of a new fee only after the commit of its block.
+        let tip = parts.pipeline.get_chain().get_tip();
+        let may_have_fee = parts.mempool.has_fee()
+            || tip.is_some_and(|tip| tip.get_metadata().get_parameter_change().is_some());
+        if !may_have_fee || draft.get_transactions().is_empty() {
             return Some(draft);
         }
         let ancestors = list_fee_ancestors(&slot.branch, parts.pipeline);

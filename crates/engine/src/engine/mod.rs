@@ -160,6 +160,7 @@ impl Engine {
                 it.handle_submission(token, transactions, conditions, context)
             }),
             Event::FeesChecked(report) => self.route_fee_report(report),
+            Event::FeeChanged(fee) => self.ingress.get_mempool_mut().set_fee(fee),
             Event::SubmitChange(signed) => self.submit_change(signed),
             Event::TransactionsVerified { source: TransactionSource::Submission, results } => self
                 .call_ingress(|it, conditions, context| {

@@ -179,7 +179,7 @@ impl Follower {
         if !self.accepts_push(block.get_height()) {
             return;
         }
-        if self.pushed_keys.len() == MAX_BODIES_PER_HEIGHT * self.context.height_window as usize {
+        if self.pushed_keys.len() >= MAX_BODIES_PER_HEIGHT * self.context.height_window as usize {
             self.pushed_keys.pop_front();
             self.discard_unneeded_blocks();
         }

@@ -21,6 +21,10 @@ impl BlockLogProgress {
         Self { written_sequence: 0, synced_sequence: 0, commit_sequence: 0, max_unsynced_count }
     }
 
+    pub(super) fn enter_epoch(&mut self, context: &Context) {
+        self.max_unsynced_count = Self::new(context).max_unsynced_count;
+    }
+
     /// Returns the sequence number of the write.
     pub(super) fn write_record(&mut self, record: BlockRecord, context: &mut Context) -> u64 {
         self.written_sequence += 1;

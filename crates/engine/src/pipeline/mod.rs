@@ -9,6 +9,7 @@ mod validation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_consensus::BlockStatus;
 use jonquil_mempool::CheckedBlock;
@@ -88,6 +89,10 @@ impl Candidate {
     }
 }
 
+fn compute_time_limit(context: &Context) -> Duration {
+    context.config.consensus.block_work_limit.max(context.block_interval * 3 / 4)
+}
+
 fn build_propagator(context: &Context) -> Propagator {
     let (config, topology) = (context.config.propagation.clone(), context.get_topology().clone());
     Propagator::new(config, topology, context.get_topology_index(), context.get_seed())
@@ -98,7 +103,6 @@ impl BlockPipeline {
         let mut propagator = build_propagator(context);
         recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
         let chain = Chain::new(context.get_committee(), context.height_window, recent_blocks);
-        let work_limit = context.config.consensus.block_work_limit.max(context.block_interval * 3 / 4);
         Self {
             executed_height: chain.get_committed_height(),
             chain,
@@ -107,13 +111,15 @@ impl BlockPipeline {
             decisions: BTreeMap::new(),
             changed_keys: VecDeque::new(),
             block_log: BlockLogProgress::new(context),
-            budget: BlockBudget::new(work_limit),
+            budget: BlockBudget::new(compute_time_limit(context)),
             propagator,
         }
     }
 
     pub(crate) fn enter_epoch(&mut self, context: &Context) {
-        self.chain.enter_epoch(context.get_committee());
+        self.chain.enter_epoch(context.get_committee(), context.height_window);
+        self.budget.set_time_limit(compute_time_limit(context));
+        self.block_log.enter_epoch(context);
         self.propagator = build_propagator(context);
         // The candidates of earlier heights stay: one of them may be the last copy of the last block.
         self.candidates.retain(|key, _| !context.is_in_epoch(key.height));

@@ -43,8 +43,8 @@ impl Handshake {
     pub(super) fn covers_next_epoch(&self, epoch: Epoch, context: &Context) -> bool {
         let ending_proof = context.get_history().get_proofs_from(epoch).first();
         self.revealed_height
-            .zip(ending_proof)
-            .is_some_and(|(height, proof)| height + 2 * context.height_window <= proof.header.height)
+            .zip(ending_proof.zip(context.find_height_window(epoch)))
+            .is_some_and(|(height, (proof, height_window))| height + 2 * height_window <= proof.header.height)
     }
 
     pub(super) fn send_challenge(&self, mut to: Vec<ValidatorIndex>, context: &mut Context) {

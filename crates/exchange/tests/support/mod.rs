@@ -13,6 +13,8 @@ pub struct Chain {
     pub rules_version: RulesVersion,
     /// The time of the next block.
     pub time: Timestamp,
+    /// The settings of the next block's parameter change, if it has one.
+    pub settings: Option<Vec<Setting>>,
     block_id: BlockId,
     last_output: Option<Arc<ExecutionOutput>>,
 }
@@ -47,6 +49,10 @@ pub fn build_batch(mode: BatchMode, items: &[Operation]) -> Operation {
     Operation::Batch { mode, items: items.to_vec() }
 }
 
+pub fn build_parameter_change(settings: &[Setting]) -> ParameterChange {
+    ParameterChange { block_interval_us: None, settings: encode_settings(settings) }
+}
+
 /// Three assets and two markets; account 0 receives the fees.
 pub fn build_parameters(fee: u64) -> Parameters {
     Parameters { asset_count: 3, market_count: 2, fee, fee_account: get_address(0) }
@@ -71,7 +77,7 @@ impl Chain {
         let state =
             build_limited_genesis_state(build_parameters(fee), limits, allocations.collect()).unwrap();
         let (rules_version, time) = (RulesVersion::V2, Timestamp(0));
-        Self { state, rules_version, time, block_id: BlockId::default(), last_output: None }
+        Self { state, rules_version, time, settings: None, block_id: BlockId::default(), last_output: None }
     }
 
     pub fn build_block(&self, operations: impl IntoIterator<Item = (u64, impl Into<Payload>)>) -> Block {
@@ -96,9 +102,14 @@ impl Chain {
         let height = self.state.get_height() + 1;
         let position =
             BlockPosition { height, parent_id: self.block_id, time: self.time, ..Default::default() };
+        let validator_change = self.settings.as_deref().map(|settings| {
+            let committee = testing::build_genesis(0, 1, Default::default(), Hash::default()).to_committee();
+            let change = ValidatorChange::from_parameters(&committee, build_parameter_change(settings));
+            Arc::new(SignedChange { change, approvals: Vec::new() })
+        });
         Block::new(
             position,
-            BlockMetadata { rules_version: self.rules_version, ..Default::default() },
+            BlockMetadata { rules_version: self.rules_version, validator_change, ..Default::default() },
             transactions,
         )
     }
@@ -108,7 +119,7 @@ impl Chain {
         let ballot = Ballot::Precommit(Some(overlay.get_decision()));
         let vote = Vote { height: block.get_height(), round: Round(0), ballot };
         self.state.apply_overlay(overlay, &Certificate { vote, signatures: Vec::new() }).unwrap();
-        self.block_id = block.get_id();
+        (self.block_id, self.settings) = (block.get_id(), None);
         self.last_output = Some(output.clone());
         output.receipts.iter_receipts().map(|bytes| Receipt::from_bytes(bytes).unwrap()).collect()
     }

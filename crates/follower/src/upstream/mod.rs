@@ -31,7 +31,7 @@ pub struct Upstreams {
     /// The validators of the genesis, or of a later checkpoint.
     trusted: Committee,
     verifier: Arc<Verifier>,
-    max_active_lag: u64,
+    genesis_interval: Duration,
     events: mpsc::Sender<FollowerEvent>,
     invalid_message_count: AtomicU64,
     suspension_count: AtomicU64,
@@ -81,7 +81,7 @@ impl Upstreams {
         addresses: &[String],
         trusted: Committee,
         verifier: Arc<Verifier>,
-        block_interval: Duration,
+        genesis_interval: Duration,
         runtime: &tokio::runtime::Handle,
     ) -> (Arc<Self>, mpsc::Receiver<FollowerEvent>) {
         let (events, receiver) = mpsc::channel(MAX_QUEUED_PUSHES);
@@ -90,7 +90,7 @@ impl Upstreams {
             members: addresses.iter().map(build_member).collect(),
             trusted,
             verifier,
-            max_active_lag: compute_max_active_lag(block_interval),
+            genesis_interval,
             events,
             invalid_message_count: 0.into(),
             suspension_count: 0.into(),
@@ -126,7 +126,9 @@ impl Upstreams {
     /// Returns the connected upstreams, first those that are active, up to date and not suspended.
     pub(crate) fn list_preferred(&self) -> Vec<usize> {
         // An upstream below this height is used only as the last resort.
-        let min_height = self.get_highest_height() - self.max_active_lag;
+        let block_interval =
+            self.verifier.get_history().get_latest().get_block_interval(self.genesis_interval);
+        let min_height = self.get_highest_height() - compute_max_active_lag(block_interval);
         self.rank_upstreams(|state| {
             (state.phase != NodePhase::Active || state.height < min_height, state.get_suspension())
         })

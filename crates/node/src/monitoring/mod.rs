@@ -60,7 +60,6 @@ pub(crate) struct Monitor {
     heartbeat_at: Mutex<Option<Instant>>,
     clock_check: Mutex<ClockOffsetCheck>,
     is_stopping: AtomicBool,
-    max_vote_lag: u64,
     role: NodeRole,
     data_directory: PathBuf,
 }
@@ -79,7 +78,11 @@ impl Monitor {
 
     /// The thread that determines the phase calls this at least once a second.
     pub(crate) fn record_heartbeat(&self, phase: NodePhase) {
-        self.clock_check.lock().record_offset(self.metrics.block_time_offset_seconds.get(), phase);
+        self.clock_check.lock().record_offset(
+            self.metrics.block_time_offset_seconds.get(),
+            phase,
+            self.get_block_interval(),
+        );
         *self.heartbeat_at.lock() = Some(Instant::now());
     }
 
@@ -88,13 +91,18 @@ impl Monitor {
         Arc::new(TimedDisk { disk, fsync_seconds: self.metrics.fsync_seconds.clone() })
     }
 
+    /// It is zero until the chain is recovered, when no check needs it.
+    fn get_block_interval(&self) -> Duration {
+        self.feed.get().and_then(Feed::get_block_interval).unwrap_or_default()
+    }
+
     fn read_health(&self) -> Health {
         Health {
             status: self.feed.get().and_then(Feed::get_status),
             heartbeat_age: self.heartbeat_at.lock().map(|time| time.elapsed()).unwrap_or_default(),
             clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
-            max_vote_lag: self.max_vote_lag,
+            max_vote_lag: compute_max_active_lag(self.get_block_interval()),
             role: self.role,
         }
     }
@@ -108,9 +116,8 @@ impl MonitoringServer {
             started_at: Instant::now(),
             feed: OnceLock::new(),
             heartbeat_at: Mutex::default(),
-            clock_check: Mutex::new(ClockOffsetCheck::new(home.genesis.block_interval)),
+            clock_check: Mutex::default(),
             is_stopping: AtomicBool::new(false),
-            max_vote_lag: compute_max_active_lag(home.genesis.block_interval),
             role: match &home.config.follower {
                 None => NodeRole::Validator,
                 Some(follower) if follower.archive => NodeRole::ArchiveFollower,

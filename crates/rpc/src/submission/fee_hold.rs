@@ -54,7 +54,9 @@ impl<'a> FeeHold<'a> {
             let receipts = self.submissions.blocks.get_cached_block(self.submission_height);
             receipts.is_some_and(|receipts| receipts.block.get_header().time >= self.started_at)
         };
-        self.submission_height > self.start_height + compute_max_active_lag(self.submissions.block_interval)
+        let history = self.submissions.backend.get_validator_history();
+        let block_interval = history.get_latest().get_block_interval(self.submissions.genesis_interval);
+        self.submission_height > self.start_height + compute_max_active_lag(block_interval)
             || (self.submission_height > self.start_height && is_later_block())
     }
 

@@ -44,7 +44,7 @@ pub struct Submissions {
     pub commit_signals: CommitSignals,
     pub certificates: CertificateSender,
     hold_capacity: HoldCapacity,
-    block_interval: Duration,
+    genesis_interval: Duration,
 }
 
 /// A well-formed transaction of a call.
@@ -136,7 +136,7 @@ impl Submissions {
         backend: Arc<dyn Backend>,
         tip: Arc<ChainTip>,
         blocks: Arc<BlockStore>,
-        block_interval: Duration,
+        genesis_interval: Duration,
     ) -> Self {
         Self {
             backend,
@@ -145,7 +145,7 @@ impl Submissions {
             blocks,
             tracker: Tracker::default(),
             commit_signals: CommitSignals::default(),
-            block_interval,
+            genesis_interval,
             hold_capacity: HoldCapacity::default(),
         }
     }

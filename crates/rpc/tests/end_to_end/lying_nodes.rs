@@ -118,9 +118,12 @@ async fn valid_proofs_of_other_queries_are_rejected() {
     let error = detect_lie(&chain, liar, &honest, read_account).await;
     assert!(matches!(error, VerificationError::InvalidStateProof(_)), "{error}");
 
+    // The leaves of a proof of depth 1 can hold a small book whole, which would make it a true answer.
+    let sign_order = |id| chain.build_signer(2).sign_operation(build_sell_order(id, 100 + id), &[]).unwrap();
+    chain.commit_block((4..=10).map(sign_order).collect());
     let omit_level = |request: &mut Value| replace_member(request, "/params/depth", json!(1));
     let liar = start_proxy(honest.get_endpoint(), omit_level, |_| ()).await;
-    let read_book = async |client: Client| client.with_min_height(Height(2)).get_order_book(0, 10).await;
+    let read_book = async |client: Client| client.with_min_height(Height(3)).get_order_book(0, 10).await;
     let error = detect_lie(&chain, liar, &honest, read_book).await;
     assert!(matches!(error, VerificationError::InvalidStateProof(_)), "{error}");
 }

@@ -1,6 +1,11 @@
 //! A market that does not exist is an error, and the library takes no node's word on which exist.
 
+use std::time::Duration;
+
 use jonquil_client::ClientError;
+use jonquil_exchange::{AssetDefinition, Market, Setting, encode_settings};
+use jonquil_types::testing::approve_change;
+use jonquil_types::{ParameterChange, ValidatorChange};
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
@@ -20,7 +25,10 @@ async fn an_unknown_market_is_an_error_in_every_method() {
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
     for method in ["getOrderBook", "subscribeBook", "subscribeFills"] {
         let error = connection.call_method(method, json!({"market": 2})).await["error"].take();
-        assert_eq!(error["message"], "market 2 does not exist: expected a market below 2", "{method}");
+        assert_eq!(
+            error["message"], "market 2 does not exist: expected a market below 2 that is listed",
+            "{method}"
+        );
     }
     let response = connection.call_method("subscribeBook", json!({"market": 2, "fromHeight": 1})).await;
     assert_eq!(response["error"]["data"]["name"], "InvalidParams");
@@ -45,4 +53,31 @@ async fn the_library_verifies_whether_a_market_exists() {
     let result = chain.build_client(&endpoints[..1]).get_order_book(1, 10).await;
     assert!(matches!(result, Err(ClientError::Rpc { .. })), "{result:?}");
     assert_eq!(chain.build_client(&endpoints).get_order_book(1, 10).await.unwrap().value.market, 1);
+}
+
+#[tokio::test]
+async fn a_running_client_follows_a_parameter_change_and_the_node_refuses_an_invalid_one() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    chain.start_producing(Duration::from_millis(50));
+    let client = chain.build_client(&[node.get_endpoint()]);
+    assert!(client.get_order_book(2, 10).await.is_err());
+    let committee = client.get_validator_history().await.unwrap().get_latest().clone();
+    let sign_settings = |settings: &[Setting]| {
+        let parameters =
+            ParameterChange { block_interval_us: Some(50_000), settings: encode_settings(settings) };
+        approve_change(chain.seed, &committee, ValidatorChange::from_parameters(&committee, parameters))
+    };
+    let settings = [
+        Setting::Asset(3, AssetDefinition { symbol: "GOLD".into(), ..Default::default() }),
+        Setting::Market(Market { market: 2, tick_size: 1, lot_size: 1 }),
+    ];
+    let error = client.submit_validator_change(&sign_settings(&settings[1..])).await.unwrap_err();
+    assert!(error.to_string().contains("market 2 would trade an asset that does not exist"), "{error}");
+    client.submit_validator_change(&sign_settings(&settings)).await.unwrap();
+    assert_eq!(client.get_order_book(2, 10).await.unwrap().value.market, 2);
+    let intervals =
+        [client.get_block_interval(), client.get_parameters().await.unwrap().value.block_interval];
+    assert_eq!(intervals, [Duration::from_millis(50); 2]);
 }

@@ -55,6 +55,8 @@ fn list_operations() -> Vec<Operation> {
         Operation::Reduce { market: 0, order_id: 4, quantity: 1 },
         Operation::ScheduleCancel { deadline: None },
         Operation::ScheduleCancel { deadline: Some(Timestamp(1 << 52)) },
+        Operation::Mint { to: key, asset: 1, amount: 1 },
+        Operation::Burn { asset: 1, amount: 1 },
         Operation::RevokeKey { key },
         Operation::GrantKey { key },
         build_transfer(1),

@@ -199,23 +199,22 @@ pub(super) fn check_replay(replay: Option<&Replay>, chain: &ReferenceChain<'_>, 
     if compared_count < chain.len() {
         findings.unchecked.push(format!("{} heights were not replayed", chain.len() - compared_count));
     }
-    let Some(genesis_totals) = asset_totals.get(&Height(0)).filter(|_| asset_totals.len() > 1) else {
+    let Some(last_totals) = asset_totals.values().next_back().filter(|_| asset_totals.len() > 1) else {
         return findings.unchecked.push("asset totals: no totals to compare with the genesis".into());
     };
     for (height, totals) in asset_totals {
-        for asset in 0..totals.len().max(genesis_totals.len()) {
-            let [total, expected] = [totals, genesis_totals].map(|totals| totals.get(asset).unwrap_or(&0));
-            if total == expected {
-                continue;
+        for (asset, total) in totals.iter().enumerate() {
+            if total.balance_sum != total.issued
+                || total.certified_supply.is_some_and(|supply| supply != total.issued)
+            {
+                let detail = format_args!("asset {asset} at height {height}: {total:?}");
+                findings.log.add_violation(ViolationKind::AssetTotalChanged, detail);
             }
-            let detail =
-                format_args!("asset {asset} totals {total} at height {height}, {expected} at genesis");
-            findings.log.add_violation(ViolationKind::AssetTotalChanged, detail);
         }
     }
     findings.checked.push(format!(
-        "constant totals of {} assets: at {} heights from 0 to {}",
-        genesis_totals.len(),
+        "totals and supplies of {} assets: at {} heights from 0 to {}",
+        last_totals.len(),
         asset_totals.len(),
         asset_totals.keys().next_back().copied().unwrap_or_default()
     ));

@@ -1,20 +1,23 @@
 //! Reads the records of stopped nodes from their home directories, and replays their chain.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use jonquil_exchange::{Exchange, compute_asset_totals};
+use jonquil_exchange::{
+    AssetId, ChainParametersQuery, Exchange, Operation, Query, Receipt, compute_asset_totals, decode_payload,
+};
 use jonquil_node::{DATA_DIRECTORY_NAME, KeylessHome, load_home, load_keyless_home};
 use jonquil_state::{State, execute_block};
 use jonquil_storage::{
     BlockLog, BlockReader, ChangeProofStore, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk,
 };
-use jonquil_types::{CertifiedBlock, Genesis, Height};
+use jonquil_types::{Block, CertifiedBlock, Genesis, Height, Receipts};
 use jonquil_workers::read_genesis_state;
 use rayon::prelude::*;
 
-use super::{BlockBody, NodeChain, Records, Replay};
+use super::{AssetTotal, BlockBody, NodeChain, Records, Replay};
 
 /// Computing the totals reads every balance, so it is done once in this many heights, and at the last.
 const ASSET_TOTALS_INTERVAL: u64 = 100;
@@ -110,6 +113,31 @@ fn read_body(nodes: &[StoredNode], height: Height) -> Option<BlockBody> {
     body.or_else(|| Some(BlockBody::new(&*nodes.iter().find_map(read_block)?, None)))
 }
 
+fn add_issuance(issued: &mut BTreeMap<AssetId, u128>, block: &Block, receipts: &Receipts) {
+    for (transaction, receipt) in block.get_transactions().iter().zip(receipts.iter_receipts()) {
+        let (asset, change) = match decode_payload(transaction.get_payload()).map(|payload| payload.operation)
+        {
+            Ok(Operation::Mint { asset, amount, .. }) => (asset, i128::from(amount)),
+            Ok(Operation::Burn { asset, amount }) => (asset, -i128::from(amount)),
+            _ => continue,
+        };
+        if Receipt::from_bytes(receipt) == Ok(Receipt::EMPTY_SUCCESS) {
+            let total = issued.entry(asset).or_default();
+            *total = total.wrapping_add_signed(change);
+        }
+    }
+}
+
+fn read_asset_totals(state: &State, issued: &BTreeMap<AssetId, u128>) -> Result<Vec<AssetTotal>> {
+    let assets = ChainParametersQuery::default().read_state(state)?.assets;
+    let totals = assets.iter().zip(compute_asset_totals(state)?).map(|(asset, balance_sum)| AssetTotal {
+        balance_sum,
+        issued: issued.get(&asset.asset).copied().unwrap_or(0),
+        certified_supply: asset.supply,
+    });
+    Ok(totals.collect())
+}
+
 /// Executes the committed blocks one after the other on the genesis `state`. It stops at the first block
 /// that is missing or does not extend the state, or after the first result that is not the certified one.
 pub fn replay_chain(
@@ -117,10 +145,11 @@ pub fn replay_chain(
     mut read_block: impl FnMut(Height) -> Option<CertifiedBlock>,
 ) -> Result<Replay> {
     let mut replay = Replay::default();
+    let mut issued = BTreeMap::from_iter((0..).zip(compute_asset_totals(&state)?));
     loop {
         let height = state.get_height();
         if height.0.is_multiple_of(ASSET_TOTALS_INTERVAL) {
-            replay.asset_totals.insert(height, compute_asset_totals(&state)?);
+            replay.asset_totals.insert(height, read_asset_totals(&state, &issued)?);
         }
         let Some(CertifiedBlock { block, certificate }) = read_block(height + 1) else { break };
         let Ok((overlay, output)) = execute_block::<Exchange>(&state, &block) else { break };
@@ -128,7 +157,8 @@ pub fn replay_chain(
         if state.apply_overlay(overlay, &certificate).is_err() {
             break;
         }
+        add_issuance(&mut issued, &block, &output.receipts);
     }
-    replay.asset_totals.insert(state.get_height(), compute_asset_totals(&state)?);
+    replay.asset_totals.insert(state.get_height(), read_asset_totals(&state, &issued)?);
     Ok(replay)
 }

@@ -70,7 +70,17 @@ pub struct IncludedTransaction {
 pub struct Replay {
     pub results: BTreeMap<Height, ExecutionResult>,
     /// The totals, indexed by asset, at height 0 and at one or more later heights.
-    pub asset_totals: BTreeMap<Height, Vec<u128>>,
+    pub asset_totals: BTreeMap<Height, Vec<AssetTotal>>,
+}
+
+/// Three values that must be equal.
+#[derive(Clone, Copy, Debug)]
+pub struct AssetTotal {
+    pub balance_sum: u128,
+    /// The total of the genesis, plus the successful mints, less the successful burns.
+    pub issued: u128,
+    /// `None` before the first block of rules version 2.
+    pub certified_supply: Option<u128>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -88,6 +88,11 @@ impl Routes {
         }
     }
 
+    pub fn set_block_interval(&mut self, block_interval: Duration) {
+        Self { height_spread: self.height_spread, probe_delay: self.probe_delay, .. } =
+            Self::new(0, block_interval);
+    }
+
     pub fn add_route(&mut self, order: &[EndpointIndex]) -> RouteId {
         let id = *self.route_ids.entry(order.to_vec()).or_insert(RouteId(self.routes.len()));
         if id.0 == self.routes.len() {

@@ -175,6 +175,10 @@ impl<C> Streams<C> {
         }
     }
 
+    pub fn set_resend_timeout(&mut self, resend_timeout: Duration) {
+        self.config.resend_timeout = resend_timeout;
+    }
+
     pub fn poll_resolution(&mut self) -> Option<Action<C>> {
         self.resolutions.pop_front()
     }

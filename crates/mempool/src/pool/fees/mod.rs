@@ -7,7 +7,6 @@ mod audit_schedule;
 mod draft;
 mod reservations;
 
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use jonquil_types::{
@@ -87,9 +86,13 @@ impl FeeState {
 }
 
 impl Mempool {
-    /// Sets the fee of each transaction. The pool must be empty.
+    /// Sets the fee of each transaction. Audits apply it to the pending ones. A pool that has had a fee keeps
+    /// asking for jobs at a fee of 0, so that no submission overtakes one whose job is running.
     pub fn set_fee(&mut self, fee: u64) {
-        self.fees = NonZeroU64::new(fee).map(|fee| FeeState {
+        if let Some(fees) = &mut self.fees {
+            return fees.reservations.set_fee(fee);
+        }
+        self.fees = (fee > 0).then(|| FeeState {
             reservations: Reservations::new(fee, self.seed),
             schedule: AuditSchedule::new(self.seed),
             audited_ids: Vec::new(),

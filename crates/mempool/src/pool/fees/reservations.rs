@@ -15,7 +15,7 @@ pub struct Reservation {
 }
 
 pub struct Reservations {
-    fee: NonZeroU64,
+    fee: u64,
     sums: SumTable,
     /// The reservations of transactions that have left the pool, each with the committed height at that time. A
     /// balance that was read at a lower height lacks their debit, so they still count against it.
@@ -23,8 +23,12 @@ pub struct Reservations {
 }
 
 impl Reservations {
-    pub fn new(fee: NonZeroU64, seed: u64) -> Self {
+    pub fn new(fee: u64, seed: u64) -> Self {
         Self { fee, sums: SumTable::new(seed), settled: VecDeque::new() }
+    }
+
+    pub fn set_fee(&mut self, fee: u64) {
+        self.fee = fee;
     }
 
     /// Returns `None` if the payer cannot pay the fee, and the transaction has no unclaimed removal.
@@ -32,14 +36,18 @@ impl Reservations {
     /// Post-dated transactions have their own keys, so that they take nothing from those that are valid now.
     pub fn reserve_fee(&mut self, funding: &Funding, is_post_dated: bool) -> Option<Reservation> {
         let key = self.sums.hash_key((funding.payer, is_post_dated));
+        let Some(fee) = NonZeroU64::new(self.fee) else {
+            self.sums.add_amount(key, 1);
+            return Some(Reservation { key, amount: NonZeroU64::MIN });
+        };
         let mut reserved = self.sums.get_sum(key);
         if is_post_dated {
             reserved += self.sums.get_sum(self.sums.hash_key((funding.payer, false)));
         }
-        let reservation = match funding.balance.checked_sub(reserved + u128::from(self.fee.get())) {
+        let reservation = match funding.balance.checked_sub(reserved + u128::from(fee.get())) {
             // An overdraft fails, and costs only its fee.
-            Some(rest) if rest < funding.transfer_amount.into() => Reservation { key, amount: self.fee },
-            Some(_) => Reservation { key, amount: self.fee.saturating_add(funding.transfer_amount) },
+            Some(rest) if rest < funding.transfer_amount.into() => Reservation { key, amount: fee },
+            Some(_) => Reservation { key, amount: fee.saturating_add(funding.transfer_amount) },
             None => {
                 let key = self.sums.hash_key((funding.payer, funding.removal?, is_post_dated));
                 (self.sums.get_sum(key) == 0).then_some(Reservation { key, amount: NonZeroU64::MIN })?

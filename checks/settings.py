@@ -1,0 +1,47 @@
+"""The encoding of the parameter changes of docs/formats.md, as far as the checks use them."""
+
+import struct
+from dataclasses import dataclass
+
+from formats import Reader, decode_address, encode_address, encode_string, require_valid
+
+ASSET_TAG, MARKET_TAG = 0, 1
+
+
+@dataclass(frozen=True)
+class Settings:
+    block_interval_us: int | None = None
+    assets: tuple[tuple[int, str, int, str | None], ...] = ()
+    """The number, the symbol, the decimals and the issuer."""
+    markets: tuple[tuple[int, int, int], ...] = ()
+    """The number, the tick size and the lot size."""
+
+
+def encode_settings(settings: Settings) -> bytes:
+    """Returns what follows the two empty lists of a change."""
+    items = b""
+    for asset, symbol, decimals, issuer in settings.assets:
+        items += struct.pack("<BH", ASSET_TAG, asset) + encode_string(symbol) + bytes([decimals])
+        items += b"\1" + decode_address(issuer) if issuer else b"\0"
+    items += b"".join(struct.pack("<BHQQ", MARKET_TAG, *market) for market in settings.markets)
+    interval = (
+        b"\0" if settings.block_interval_us is None else struct.pack("<BQ", 1, settings.block_interval_us)
+    )
+    return b"\1" + interval + struct.pack("<I", len(items)) + items
+
+
+def read_settings(reader: Reader) -> Settings:
+    require_valid(reader.read_integer("B") == 1, "the change has neither keys nor parameters")
+    interval = reader.read_fields("<Q")[0] if reader.read_integer("B") else None
+    items, assets, markets = Reader(reader.read(reader.read_integer())), [], []
+    while tag := items.read(1):
+        require_valid(
+            tag[0] in (ASSET_TAG, MARKET_TAG), f"no scenario approves a setting with the tag {tag[0]}"
+        )
+        if tag[0] == MARKET_TAG:
+            markets.append(items.read_fields("<HQQ"))
+            continue
+        asset, symbol = items.read_fields("<H")[0], items.read(items.read_integer()).decode()
+        decimals, has_issuer = items.read_fields("<BB")
+        assets.append((asset, symbol, decimals, encode_address(items.read(32)) if has_issuer else None))
+    return Settings(interval, tuple(assets), tuple(markets))

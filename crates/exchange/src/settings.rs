@@ -1,0 +1,168 @@
+//! The exchange's part of a parameter change.
+//!
+//! Any other change voids the approvals of a pending one. So settings that are valid for the parameters of their
+//! epoch are still valid when they execute.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jonquil_state::VerifiedRange;
+use jonquil_types::{Address, ParameterChange};
+
+use crate::ledger::{Ledger, SCHEMA_INVARIANT};
+use crate::schema::{
+    ASSET_TAG, BLOCK_INTERVAL_KEY, MARKET_TAG, PARAMETERS_KEY, STATE_LIMITS_KEY, SUPPLY_TAG,
+    build_numbered_key,
+};
+use crate::{
+    Asset, AssetDefinition, AssetId, ChainParameters, ChainParametersQuery, MAX_ASSET_COUNT, Market,
+    MarketId, Query, RangeRequest,
+};
+
+pub const MAX_SYMBOL_LENGTH: usize = 12;
+/// One whole unit then still fits the 64 bits of an amount.
+pub const MAX_DECIMALS: u8 = 18;
+
+/// [`ParameterChange::settings`] is a sequence of these, without a count.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Setting {
+    /// Adds the asset if its number is `asset_count`, and otherwise replaces its definition.
+    Asset(AssetId, AssetDefinition),
+    /// Lists the market, or changes its sizes. Open orders stay as they are.
+    Market(Market),
+    Fee(u64),
+    FeeAccount(Address),
+    MaxStateEntries(u64),
+    MaxAccountOrders(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettingError {
+    #[error("the settings of the parameter change do not decode")]
+    Malformed,
+    #[error(
+        "expected a symbol of 1 to {MAX_SYMBOL_LENGTH} ASCII letters and digits with a letter, found {0:?}"
+    )]
+    InvalidSymbol(String),
+    #[error("asset {0} already has the symbol {1}")]
+    DuplicateSymbol(AssetId, String),
+    #[error("expected at most {MAX_DECIMALS} decimals, found {0}")]
+    TooManyDecimals(u8),
+    #[error("asset {0} is neither an existing asset, nor the next one of at most {MAX_ASSET_COUNT}")]
+    InvalidAsset(AssetId),
+    #[error("market {0} would trade an asset that does not exist")]
+    InvalidMarket(MarketId),
+    #[error("{0} must be at least 1")]
+    ZeroValue(&'static str),
+    #[error("the {0} {1} is a small-order key, for which anyone can sign")]
+    SmallOrderAddress(&'static str, Address),
+}
+
+pub fn encode_settings(settings: &[Setting]) -> Vec<u8> {
+    settings.iter().flat_map(jonquil_types::encode_value).collect()
+}
+
+pub fn decode_settings(mut bytes: &[u8]) -> Result<Vec<Setting>, SettingError> {
+    let settings = std::iter::from_fn(|| (!bytes.is_empty()).then(|| Setting::deserialize(&mut bytes)));
+    settings.collect::<Result<_, _>>().map_err(|_| SettingError::Malformed)
+}
+
+impl ChainParameters {
+    /// Returns the parameters after `change`, whose settings apply in order.
+    pub fn apply_change(mut self, change: &ParameterChange) -> Result<Self, SettingError> {
+        for setting in decode_settings(&change.settings)? {
+            match setting {
+                Setting::Asset(asset, definition) => self.set_asset(asset, definition)?,
+                Setting::Market(market) => self.set_market(market)?,
+                Setting::Fee(fee) => self.base.fee = fee,
+                Setting::FeeAccount(address) => self.base.fee_account = address,
+                Setting::MaxStateEntries(0) => return Err(SettingError::ZeroValue("max_state_entries")),
+                Setting::MaxStateEntries(count) => self.limits.max_state_entries = count,
+                Setting::MaxAccountOrders(0) => return Err(SettingError::ZeroValue("max_account_orders")),
+                Setting::MaxAccountOrders(count) => self.limits.max_account_orders = count,
+            }
+        }
+        if self.base.fee > 0 && self.base.fee_account.is_small_order() {
+            return Err(SettingError::SmallOrderAddress("fee account", self.base.fee_account));
+        }
+        Ok(Self { block_interval: change.get_block_interval().unwrap_or(self.block_interval), ..self })
+    }
+
+    fn set_asset(&mut self, asset: AssetId, definition: AssetDefinition) -> Result<(), SettingError> {
+        let AssetDefinition { ref symbol, decimals, issuer } = definition;
+        let is_valid_symbol = symbol.len() <= MAX_SYMBOL_LENGTH
+            && symbol.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && symbol.bytes().any(|byte| byte.is_ascii_alphabetic());
+        if !is_valid_symbol {
+            return Err(SettingError::InvalidSymbol(definition.symbol));
+        } else if let Some(other) = self.find_asset(symbol).filter(|other| other.asset != asset) {
+            return Err(SettingError::DuplicateSymbol(other.asset, other.definition.symbol.clone()));
+        } else if decimals > MAX_DECIMALS {
+            return Err(SettingError::TooManyDecimals(decimals));
+        } else if let Some(issuer) = issuer.filter(|issuer| issuer.is_small_order()) {
+            return Err(SettingError::SmallOrderAddress("issuer", issuer));
+        }
+        if asset == self.base.asset_count && asset < MAX_ASSET_COUNT {
+            self.base.asset_count += 1;
+            self.assets.push(Asset { asset, definition, supply: Some(0) });
+        } else {
+            self.assets.get_mut(usize::from(asset)).ok_or(SettingError::InvalidAsset(asset))?.definition =
+                definition;
+        }
+        Ok(())
+    }
+
+    fn set_market(&mut self, market: Market) -> Result<(), SettingError> {
+        if market.market >= self.base.asset_count - 1 {
+            return Err(SettingError::InvalidMarket(market.market));
+        } else if market.tick_size == 0 || market.lot_size == 0 {
+            return Err(SettingError::ZeroValue("the tick size and the lot size"));
+        }
+        self.base.market_count = self.base.market_count.max(market.market + 1);
+        match self.markets.binary_search_by_key(&market.market, |it| it.market) {
+            Ok(index) => self.markets[index] = market,
+            Err(index) => self.markets.insert(index, market),
+        }
+        Ok(())
+    }
+}
+
+impl Ledger<'_, '_> {
+    /// Invalid settings, which only a quorum can have approved, are ignored as a whole. The block interval applies
+    /// regardless, because consensus follows it.
+    pub(crate) fn change_parameters(&mut self, change: &ParameterChange) {
+        if let Some(interval_us) = change.block_interval_us {
+            self.put_entry(BLOCK_INTERVAL_KEY, &interval_us);
+        }
+        let old = self.read_chain_parameters();
+        let Ok(new) = old.clone().apply_change(change) else { return };
+        self.put_entry(PARAMETERS_KEY, &new.base);
+        self.put_entry(STATE_LIMITS_KEY, &new.limits);
+        for asset in new.assets.iter().filter(|it| old.assets.get(usize::from(it.asset)) != Some(it)) {
+            self.put_entry(&build_numbered_key(ASSET_TAG, asset.asset), &asset.definition);
+            self.put_entry(
+                &build_numbered_key(SUPPLY_TAG, asset.asset),
+                &asset.supply.expect(SCHEMA_INVARIANT),
+            );
+        }
+        // The listed markets overwrite their numbers among the new ones.
+        let new_numbers = old.base.market_count..new.base.market_count;
+        for market in
+            new_numbers.map(|market| Market { market, tick_size: 0, lot_size: 0 }).chain(new.markets)
+        {
+            self.put_entry(&build_numbered_key(MARKET_TAG, market.market), &market);
+        }
+    }
+
+    fn read_chain_parameters(&mut self) -> ChainParameters {
+        let query = ChainParametersQuery::default();
+        let read_prefix = |RangeRequest { range, .. }| {
+            let entries = self.overlay.iter_prefix(&range.start, &range.start);
+            VerifiedRange {
+                entries: entries.map(|(key, value)| (key.into(), value.into())).collect(),
+                is_complete: true,
+            }
+        };
+        query
+            .decode_ranges(&Vec::from_iter(query.get_ranges().into_iter().map(read_prefix)))
+            .expect(SCHEMA_INVARIANT)
+    }
+}
