@@ -13,6 +13,8 @@ use super::{Mempool, PREFETCH_COUNT, compute_base_work};
 
 /// One commit expires at most this many transactions.
 const MAX_EXPIRY_COUNT: usize = 4096;
+/// About 1% of the failing lookups pass a filter of this density.
+const NONCES_PER_FILTER_WORD: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockValidityError {
@@ -32,6 +34,8 @@ pub struct CheckedBlock {
     pub(super) id: BlockId,
     /// Each nonce with its `expires_at`, under [`Mempool::hash_nonce`], so that one hash serves all ancestors.
     nonces: HashTable<(NonceKey, Timestamp)>,
+    /// A Bloom filter of `nonces`. Nearly every lookup fails, and in the table one in ten of those would read an entry.
+    filter: Vec<u64>,
     work: u64,
 }
 
@@ -41,7 +45,18 @@ impl CheckedBlock {
         self.work
     }
 
+    /// Returns the index of a word of `filter`, and the three bits of `hash` in it.
+    fn locate_hash(&self, hash: u64) -> (usize, u64) {
+        let index = ((hash >> 32) * self.filter.len() as u64) >> 32;
+        (index as usize, 1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64))
+    }
+
+    #[inline]
     pub(super) fn find_expiry(&self, hash: u64, key: NonceKey) -> Option<Timestamp> {
+        let (index, bits) = self.locate_hash(hash);
+        if self.filter[index] & bits != bits {
+            return None;
+        }
         self.nonces.find(hash, |item| item.0 == key).map(|item| item.1)
     }
 }
@@ -67,6 +82,7 @@ impl Mempool {
         let mut checked = CheckedBlock {
             id: block.get_id(),
             nonces: HashTable::with_capacity(transactions.len()),
+            filter: vec![0; transactions.len() / NONCES_PER_FILTER_WORD + 1],
             work: 0,
         };
         let is_used = |key: NonceKey| {
@@ -89,6 +105,8 @@ impl Mempool {
                 if checked.find_expiry(hash, key).is_some() {
                     return Err(BlockValidityError::DuplicateNonce(transaction.get_id()));
                 }
+                let (index, bits) = checked.locate_hash(hash);
+                checked.filter[index] |= bits;
                 checked.nonces.insert_unique(hash, (key, expires_at), |item| self.hash_nonce(item.0));
             }
             if let Some(item) = chunk.iter().find(|item| is_used(item.get_nonce_key())) {
