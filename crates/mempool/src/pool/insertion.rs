@@ -45,6 +45,7 @@ impl Mempool {
         self.store_entry(Entry {
             origin,
             priority: Priority::Normal,
+            cost: 0,
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
             valid_from: transaction.get_window().valid_from,
@@ -122,6 +123,7 @@ impl Mempool {
     fn classify_entry(&mut self, slot: Slot) {
         let entry = &mut self.queues.entries[slot];
         entry.priority = (self.classify)(entry.transaction.get_payload());
+        entry.cost = (self.cost_function)(entry.transaction.get_payload());
     }
 
     pub(super) fn enqueue_slot(&mut self, slot: Slot) {

@@ -37,6 +37,8 @@ pub struct Entry {
     pub origin: ValidatorIndex,
     /// Computed when the entry enters its queue or the `PostDatedSet`.
     pub priority: Priority,
+    /// Computed with `priority`, so that selection reads no payload.
+    pub cost: u32,
     pub arrived_at: MonotonicTime,
     /// Position in the order of arrival.
     pub arrival_index: u64,

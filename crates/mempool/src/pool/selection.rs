@@ -109,7 +109,7 @@ impl Mempool {
     fn prefetch_entries(&self, slots: impl Iterator<Item = Slot>) -> impl Iterator<Item = Slot> {
         let entries = &self.queues.entries;
         let slots = read_ahead(slots.inspect(|slot| entries.prefetch_value(*slot)));
-        read_ahead(slots.inspect(|slot| entries[*slot].transaction.prefetch_header()))
+        read_ahead(slots.inspect(|slot| entries[*slot].transaction.prefetch_envelope()))
     }
 
     /// Returns the first entry of each account, in the order in which the accounts are served.
@@ -186,7 +186,7 @@ impl<'a> Selection<'a> {
             });
             let Some(cursor) = new_cursor.or_else(|| cursors.pop_front()) else { break };
             if let Some(upcoming) = cursors.get(READ_AHEAD_COUNT) {
-                entries[upcoming.slot].transaction.prefetch_header();
+                entries[upcoming.slot].transaction.prefetch_envelope();
             }
             cursors.extend(self.take_turn(cursor).inspect(|cursor| entries.prefetch_value(cursor.slot)));
         }
@@ -219,7 +219,7 @@ impl<'a> Selection<'a> {
             // The size of the ancestors bounds how often this happens.
             return Offer::Skipped;
         }
-        let (size, cost) = (entry.transaction.get_size(), self.mempool.compute_cost(&entry.transaction));
+        let (size, cost) = (entry.transaction.get_size(), entry.cost);
         if !entry.transaction.get_window().contains_time(self.request.block_time) {
             self.skipped_count += 1;
             Offer::Skipped
