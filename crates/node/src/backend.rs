@@ -101,7 +101,10 @@ impl Backend for NodeBackend {
     }
 
     fn get_earliest_output_height(&self) -> Height {
-        self.block_reader.find_missing_height(self.block_reader.get_last_height().unwrap_or_default()) + 1
+        // During a restore, the log ends with blocks that are above the state and cannot be read yet.
+        let state_height = self.committed_state.read_committed().state.get_height();
+        let last_height = self.block_reader.get_last_height().unwrap_or_default().min(state_height);
+        self.block_reader.find_missing_height(last_height) + 1
     }
 
     fn get_lowest_height(&self) -> Height {
