@@ -83,7 +83,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("jonquil", type=Path, nargs="?", help="path of the jonquil binary")
     parser.add_argument("chaos", type=Path, nargs="?", help="path of the jonquil-chaos binary")
-    parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all, concurrently")
+    parser.add_argument("--scenario", choices=SCENARIOS, action="append", help="default: all")
+    parser.add_argument("--jobs", type=int, default=len(SCENARIOS), help="scenarios that run at a time")
     parser.add_argument("--block-interval", default="80ms", help="default: %(default)s")
     parser.add_argument("--record", type=Path, help=f"start no process; judge this {RECORD_FILE_NAME} again")
     arguments = parser.parse_args()
@@ -93,7 +94,7 @@ def main() -> int:
         parser.error("expected the paths of the jonquil and jonquil-chaos binaries")
     binaries = Binaries(arguments.jonquil.resolve(), arguments.chaos.resolve())
     output_directory = Path(tempfile.mkdtemp(prefix="jonquil-checks-"))
-    with ProcessPoolExecutor(len(SCENARIOS)) as executor:
+    with ProcessPoolExecutor(arguments.jobs) as executor:
         futures = [
             executor.submit(run_scenario, name, binaries, output_directory, arguments.block_interval)
             for name in dict.fromkeys(arguments.scenario or SCENARIOS)

@@ -1,0 +1,34 @@
+# Concurrent CI, and tests on a slow machine
+
+**Problem.** `.ci/run` took 15 minutes on 32 cores and ran everything in sequence. About 9 minutes were test binaries, one after another;
+the longest two take 127 and 83 s. It did not run `checks/`, and compiled neither `fuzz/` nor `peers/commonware`.
+
+| Option | Verdict |
+|---|---|
+| `cargo nextest` | One more tool, and a process per test would void the lock that lets one scenario cluster run at a time |
+| Several `cargo test -p` | Each selection resolves other features, and so builds the dependencies again |
+| The binaries of one build, in a pool | Chosen. Lints run beside it in their own target directory, because Cargo locks one |
+| `checks/` beside the tests | Rejected: its verdicts have deadlines, and the simulator tests use every core. It runs last |
+
+Concurrent binaries need ports that no other process takes. Five allocators probed for a free port and released it. One now reserves a
+range by holding the UDP port of the same number, which the kernel releases at exit.
+
+## Tests that failed under load
+
+- `openrpc` validates schemas on the thread of its own server, which therefore shed reads. It now obeys `retryAfterMs`.
+- `set_changes_under_load_without_a_halt` first failed because no endpoint could answer a read just after a change. With a wait for that,
+  it failed with 31 of 2,400 transactions refused. The report showed two stalls of over 2 s. A change within `2W` heights of a node's start
+  repeats its handshake, and with one of four validators down that takes the 2 s until the node counts itself. The test had passed whenever
+  the client's retries outlasted this. It is now two tests: one waits after each start and allows no refusal, and one keeps the schedule and
+  allows only the refusals of a stall.
+
+## `cargo install --git`
+
+It ignores `.cargo/config.toml`, which enables the AVX-512 backend of `curve25519-dalek`. That crate has no feature for it, and stable
+Cargo has no per-profile flags, so the flag is documented. Microseconds per `ed25519-zebra` signature on a busy machine with AVX-512 IFMA,
+the best of 1,500 in each of three alternating runs:
+
+| Batch | 1 | 8 | 67 |
+|---|---|---|---|
+| Without the flag | 41-47 | 25-27 | 21-23 |
+| With it | 25-27 | 17-20 | 16-18 |
