@@ -12,8 +12,10 @@ use support::{Cluster, TIMEOUT, start_cluster};
 #[test]
 fn watch_fails_over_shows_a_stall_and_exits_with_its_reader() {
     let Cluster { workspace, localnet } = &mut start_cluster();
-    let text =
-        String::from_utf8(workspace.run_command("status --watch --interval 50ms --count 2").stdout).unwrap();
+    // With more endpoints, an interval without a block may add a line that names another one.
+    let arguments =
+        format!("status --watch --interval 50ms --count 2 --endpoints {}", localnet.get_endpoints()[0]);
+    let text = String::from_utf8(workspace.run_command(&arguments).stdout).unwrap();
     assert!(text.starts_with("UTC") && text.lines().count() == 3 && !text.contains('\x1b'), "{text}");
 
     let mut blocks = workspace.build_command("watch blocks").stdout(Stdio::piped()).spawn().unwrap();

@@ -6,9 +6,10 @@ mod ports;
 use std::path::Path;
 use std::time::Duration;
 
+use jonquil_client::{Client, ClientConfig};
 use jonquil_node::{Home, Node, NodeConfig, load_home, write_home};
-use jonquil_types::Timestamp;
 use jonquil_types::testing::{build_genesis, derive_validator_key};
+use jonquil_types::{Genesis, Height, Timestamp};
 use jonquil_workload::{Allocations, CheckArguments, LoadOptions, Shard, run_check, run_load};
 
 const NETWORK_SEED: u64 = 7;
@@ -34,6 +35,20 @@ fn create_homes(directory: &Path) -> Vec<Home> {
     genesis.validators.iter_indexes().map(create_home).collect()
 }
 
+async fn wait_for_transactions(genesis: &Genesis, endpoints: &[String], min_count: u32) {
+    let client = Client::new(genesis, endpoints, ClientConfig::default()).unwrap();
+    let count_transactions = async || {
+        let timelines = client.get_block_timelines(Height(0)).await.unwrap_or_default();
+        timelines.iter().map(|timeline| timeline.transaction_count).sum::<u32>()
+    };
+    let poll_chain = async {
+        while count_transactions().await < min_count {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll_chain).await.expect("the load commits within 60 s");
+}
+
 #[test]
 fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
     let directory = tempfile::tempdir().unwrap();
@@ -55,9 +70,9 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
         let (genesis, endpoints) = (genesis.clone(), endpoints.clone());
         runtime.spawn(async move { run_load(&options, &genesis, &endpoints).await.unwrap() })
     });
-    std::thread::sleep(Duration::from_secs(3));
+    runtime.block_on(wait_for_transactions(genesis, &endpoints[..1], 400));
     nodes.pop();
-    std::thread::sleep(Duration::from_secs(1));
+    runtime.block_on(wait_for_transactions(genesis, &endpoints[..1], 800));
     nodes.push(start_node(&homes[3]));
     let [first, second] = runs.map(|run| runtime.block_on(run).unwrap());
     assert_eq!((first.nodes.observed_nodes, second.nodes.observed_nodes), (4, 0));
