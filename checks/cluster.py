@@ -222,7 +222,7 @@ class Cluster(Network):
             self.run_command("recover", "vote-log", home_option, "--from", *map(str, exports.values()))
 
     def corrupt_files(self, node: int, pattern: str) -> None:
-        """Inverts the middle byte of each file that matches `pattern`, without its trailing zeros or padding."""
+        """Inverts the middle byte of each file that matches `pattern`, without its padding."""
         paths = [path for path in self.get_data_directory(node).glob(pattern) if path.is_file()]
         self.record_expectation(f"node {node} has files to corrupt at {pattern}", bool(paths))
         for path in paths:

@@ -17,14 +17,16 @@ fn start_network() -> Network {
     network
 }
 
-/// Stops validator `index`, deletes its home, and recreates it from the backup of its key.
+/// Stops validator `index`, deletes its home, and recreates it from the backups of its key and its configuration.
 fn replace_disk(network: &mut Network, index: usize) {
     let (operator, workspace) = (&mut network.operators[index], &network.workspace);
     operator.stop_node();
     let home = workspace.get_path(&operator.home);
     fs::rename(home.join("validator.key"), workspace.get_path("backup.key")).unwrap();
+    let config = fs::read_to_string(home.join("config.toml")).unwrap();
     fs::remove_dir_all(home).unwrap();
     operator.run_init(workspace, &format!("--import-key backup.key {}", operator.format_record_options()));
+    operator.edit_config(workspace, |_| config);
     workspace.run_json(&format!("genesis install --home {} --from net", operator.home));
 }
 
