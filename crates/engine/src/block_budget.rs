@@ -4,6 +4,7 @@
 //! Without a limit a backlog yields a block that takes longer, which yields a larger backlog, until rounds fail.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, Round};
@@ -21,9 +22,15 @@ const MIN_SAMPLED_BLOCK_WORK: u64 = 256 * TYPICAL_WORK;
 const SAMPLE_COUNT: usize = 12;
 const INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
 /// The rate that may be admitted before any commit justifies it, like TCP's initial window.
-const INITIAL_WORK_RATE: f64 = 36_000.0 * TYPICAL_WORK as f64;
+const INITIAL_WORK_RATE_PER_CORE: f64 = 25_000.0 * TYPICAL_WORK as f64;
+/// The core counts for which that holds. Beyond them, single threads limit a node.
+const CORE_COUNTS: RangeInclusive<usize> = 2..=4;
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
 const GROWTH_FACTOR: f64 = 1.2;
+
+/// A block holds at most what is admitted in this part of `time_limit`. Execution alone could take more, but
+/// a burst occupies the cores with its gossip too, and in smaller blocks its stages overlap.
+const ADMISSION_TIME_FRACTION: f64 = 0.8;
 
 pub(crate) struct BlockBudget {
     time_limit: Duration,
@@ -33,7 +40,9 @@ pub(crate) struct BlockBudget {
     capacity: f64,
     sample_work: u64,
     sample_time: Duration,
-    executed_work: DecayingSum,
+    initial_rate: f64,
+    /// It spans several windows. Otherwise the blocks that follow a gap would widen the window, and cause the next gap.
+    executed_work: DecayingSum<1500>,
     /// The time since the last block during which any block had a verification or execution job. It excludes
     /// the round trips of repair, which a smaller block would not shorten.
     busy_time: Duration,
@@ -42,9 +51,11 @@ pub(crate) struct BlockBudget {
 }
 
 impl BlockBudget {
-    pub(crate) fn new(time_limit: Duration) -> Self {
+    pub(crate) fn new(time_limit: Duration, core_count: usize) -> Self {
         Self {
             time_limit,
+            initial_rate: INITIAL_WORK_RATE_PER_CORE
+                * core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) as f64,
             capacities: VecDeque::from([INITIAL_CAPACITY; 2]),
             capacity: INITIAL_CAPACITY,
             sample_work: 0,
@@ -97,21 +108,25 @@ impl BlockBudget {
 
     /// A second failed round suggests that the estimate is too high, and each further one halves it.
     pub(crate) fn get_work_limit(&self, failed_round_count: Round) -> u64 {
-        let limit = (self.capacity * self.time_limit.as_secs_f64()) as u32;
+        let rate = self.capacity.min(self.get_max_work_rate(self.updated_at) * ADMISSION_TIME_FRACTION);
+        let limit = (rate * self.time_limit.as_secs_f64()) as u32;
         u64::from(limit.unbounded_shr((failed_round_count - 1).0)).max(MIN_WORK_LIMIT)
     }
 
-    /// Returns the work per second that the recent blocks justify, whatever the speed of this machine.
+    fn get_justified_rate(&self, now: MonotonicTime) -> f64 {
+        self.executed_work.get_rate(now) * GROWTH_FACTOR
+    }
+
+    /// Returns the work per second that may be admitted, whatever the speed of this machine.
     pub(crate) fn get_max_work_rate(&self, now: MonotonicTime) -> f64 {
-        INITIAL_WORK_RATE.max(self.executed_work.get_rate(now) * GROWTH_FACTOR)
+        self.initial_rate.max(self.get_justified_rate(now))
     }
 
     /// Returns the work per second that all origins together should admit at most.
     pub(crate) fn get_admission_rate(&self, now: MonotonicTime) -> f64 {
         let min_rate = MIN_WORK_LIMIT as f64 / self.time_limit.as_secs_f64();
         // The capacity is measured in wall time, so a contended machine underrates what the chain can commit.
-        let initial_rate = INITIAL_WORK_RATE.min(min_rate.max(2.0 * self.capacity));
-        initial_rate.max(self.executed_work.get_rate(now) * GROWTH_FACTOR)
+        self.initial_rate.min(min_rate.max(2.0 * self.capacity)).max(self.get_justified_rate(now))
     }
 }
 
@@ -130,7 +145,7 @@ mod tests {
 
     #[test]
     fn limit_follows_the_busy_time_of_most_recent_blocks() {
-        let mut budget = BlockBudget::new(Duration::from_secs(1));
+        let mut budget = BlockBudget::new(Duration::from_secs(1), 2);
         for index in 0..SAMPLE_COUNT {
             run_block(&mut budget, 40_000, if index % 3 == 0 { 8_000 } else { 250 });
             run_block(&mut budget, 10, 1000);
@@ -141,8 +156,8 @@ mod tests {
         let get_idle_rate =
             |budget: &BlockBudget| budget.get_admission_rate(budget.updated_at + Duration::from_secs(10));
         assert_eq!((budget.get_work_limit(Round(0)), get_idle_rate(&budget)), (20_000, 40_000.0));
-        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 120.0);
+        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 42.0);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 10_000, 0));
-        assert_eq!(budget.get_admission_rate(budget.updated_at), INITIAL_WORK_RATE);
+        assert_eq!(budget.get_admission_rate(budget.updated_at), 2.0 * INITIAL_WORK_RATE_PER_CORE);
     }
 }

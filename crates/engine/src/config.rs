@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 pub struct EngineConfig {
     /// For a coordinated upgrade: nothing is signed or committed above this height.
     pub halt_height: Option<Height>,
+    /// The cores of the host, which the driver sets.
+    #[serde(skip)]
+    pub core_count: usize,
     pub consensus: ConsensusConfig,
     pub sync: SyncConfig,
     /// For the caller that builds `BootState::mempool`.

@@ -4,18 +4,17 @@ use std::time::Duration;
 
 use jonquil_types::MonotonicTime;
 
-/// A few blocks, so that a rate follows the load within that time.
-const TIME_CONSTANT: Duration = Duration::from_millis(400);
-
 #[derive(Clone, Copy, Default)]
-pub(crate) struct DecayingSum {
+pub(crate) struct DecayingSum<const TIME_CONSTANT_MS: u64> {
     value: f64,
     updated_at: MonotonicTime,
 }
 
-impl DecayingSum {
+impl<const TIME_CONSTANT_MS: u64> DecayingSum<TIME_CONSTANT_MS> {
+    const TIME_CONSTANT: Duration = Duration::from_millis(TIME_CONSTANT_MS);
+
     fn get_value(&self, now: MonotonicTime) -> f64 {
-        self.value * (-(now - self.updated_at).div_duration_f64(TIME_CONSTANT)).exp()
+        self.value * (-(now - self.updated_at).div_duration_f64(Self::TIME_CONSTANT)).exp()
     }
 
     pub(crate) fn add_amount(&mut self, amount: u64, now: MonotonicTime) {
@@ -24,11 +23,6 @@ impl DecayingSum {
 
     /// Returns the recent amount per second.
     pub(crate) fn get_rate(&self, now: MonotonicTime) -> f64 {
-        Self::convert_to_rate(self.get_value(now))
-    }
-
-    /// Returns what adding `amount` now would add to the rate.
-    pub(crate) fn convert_to_rate(amount: f64) -> f64 {
-        amount / TIME_CONSTANT.as_secs_f64()
+        self.get_value(now) / Self::TIME_CONSTANT.as_secs_f64()
     }
 }

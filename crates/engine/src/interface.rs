@@ -184,7 +184,11 @@ pub enum TransactionSource {
     /// A client waits for it. There is one such job at a time.
     Submission,
     /// Background work. A few of these jobs may run at once.
-    Gossip { job_number: u64 },
+    Gossip {
+        job_number: u64,
+        /// Whether an own proposal is about to need the result.
+        is_urgent: bool,
+    },
     /// On the critical path of the prevote, and never dropped.
     Repair { block_id: BlockId },
 }

@@ -35,6 +35,12 @@ pub enum Message {
     CatchingUp,
     /// No relay of the sender's group has returned the sender's own vote.
     RelayFailure,
+    /// Votes of the sender's group, for the receiver to forward to its own.
+    GroupVotes(Vec<SignedVote>),
+    /// The sender's recent time from a complete block to its result.
+    ProcessingTime {
+        micros: u32,
+    },
 }
 
 /// An unproven claim about the sender. It only selects the peers to ask for certificates.
@@ -141,7 +147,7 @@ impl Message {
     /// Returns the votes that are the whole content of this message, if any.
     pub fn get_votes(&self) -> &[SignedVote] {
         match self {
-            Self::Votes(votes) => votes,
+            Self::Votes(votes) | Self::GroupVotes(votes) => votes,
             Self::RelayVote(vote) => std::slice::from_ref(vote),
             _ => &[],
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use jonquil_types::limits::{
-    MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW,
+    MAX_GROUP_SIZE, MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE, MAX_VALIDATOR_COUNT, MAX_VALIDITY_WINDOW,
 };
 use jonquil_types::{
     Certificate, ChangeError, ChangeProof, Committee, Epoch, Header, Height, SignatureCheck, SignedChange,
@@ -270,7 +270,8 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
     let mut certificates = Vec::new();
     match message {
         Message::Votes(votes) if !is_plausible_batch(votes, history) => return None,
-        Message::Votes(_) | Message::RelayVote(_) => {
+        Message::GroupVotes(votes) if votes.len() > MAX_GROUP_SIZE => return None,
+        Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_) => {
             statements.extend(message.get_votes().iter().copied().map(Signed::Vote))
         }
         Message::Certificate(certificate) => certificates.push(certificate),
@@ -306,6 +307,7 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         | Message::CatchUpRequest(_)
         | Message::CatchingUp
         | Message::RelayFailure
+        | Message::ProcessingTime { .. }
         | Message::Challenge(_)
         | Message::SyncRequest(_)
         | Message::SyncResponse(_)

@@ -3,7 +3,7 @@
 //!
 //! A frame costs far more than its bytes, and direct votes take two frames per pair and height. A
 //! relay collects the votes for its group and forwards them together, at once when they form a
-//! quorum. Votes stay individually signed, so a relay can only withhold them; the engine then falls
+//! quorum. In a large set, a relay also combines the votes of its group for the other relays. Votes stay individually signed, so a relay can only withhold them; the engine then falls
 //! back to direct votes.
 
 use std::collections::BTreeMap;
@@ -23,6 +23,12 @@ const MAX_VOTES_PER_STEP: u8 = 3;
 /// third lying, two relays both lie in one of 9 groups, and six in one of 729.
 const EXTRA_RELAY_WINDOWS: u64 = 64;
 const MAX_RELAY_SET_COUNT: usize = 3;
+/// Up to this many groups, the hop that combining adds costs more time than the frames that it saves.
+pub const MAX_UNCOMBINED_GROUP_COUNT: usize = 6;
+/// Longest wait for the votes of two thirds of the own group.
+const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(25);
+/// The later votes of a group share a message for this long per receiving group, doubling with each message.
+const LATE_VOTE_DELAY_PER_GROUP: Duration = Duration::from_micros(400);
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct VoteRoute {
@@ -31,7 +37,35 @@ pub(crate) struct VoteRoute {
     pub(crate) relays: Vec<ValidatorIndex>,
 }
 
+/// The newest round and the number of the accepted votes.
 type SignerRecord = (Option<Round>, u8);
+
+/// Holds a record per step and signer.
+#[derive(Default)]
+struct StepFilter(BTreeMap<(Height, VoteKind), Vec<SignerRecord>>);
+
+/// The votes of the own group for one subject.
+#[derive(Default)]
+struct Collection {
+    vote_count: usize,
+    sent_message_count: u32,
+    queue: Vec<SignedVote>,
+    deadline: Option<MonotonicTime>,
+}
+
+impl StepFilter {
+    /// Returns whether `signed` is new, and within the limit of its signer.
+    fn try_insert(&mut self, signed: &SignedVote, validator_count: usize) -> bool {
+        let step = (signed.vote.height, signed.vote.ballot.get_kind());
+        let signers = self.0.entry(step).or_insert_with(|| vec![(None, 0); validator_count]);
+        let (newest_round, vote_count) = &mut signers[signed.signer.to_usize()];
+        let is_new = *newest_round < Some(signed.vote.round) && *vote_count < MAX_VOTES_PER_STEP;
+        if is_new {
+            (*newest_round, *vote_count) = (Some(signed.vote.round), *vote_count + 1);
+        }
+        is_new
+    }
+}
 
 pub(crate) struct VoteRelay {
     topology: Arc<Topology>,
@@ -43,8 +77,10 @@ pub(crate) struct VoteRelay {
     extra_set_end_heights: [Height; MAX_RELAY_SET_COUNT - 1],
     /// When each validator last reported a failure.
     failure_heights: Vec<Option<Height>>,
-    /// The newest round and the number of the relayed votes, by step and signer.
-    steps: BTreeMap<(Height, VoteKind), Vec<SignerRecord>>,
+    relayed: StepFilter,
+    /// Separate from `relayed`, so that another relay's copy cannot stop this one from passing a vote on.
+    collected: StepFilter,
+    collections: BTreeMap<Vote, Collection>,
     vote_counts: BTreeMap<Vote, usize>,
     queue: Vec<SignedVote>,
     deadline: Option<MonotonicTime>,
@@ -59,14 +95,16 @@ impl VoteRelay {
         height_window: u64,
     ) -> Self {
         let failure_heights = vec![None; topology.get_validator_count()];
-        let (steps, vote_counts, queue) = Default::default();
+        let (relayed, collected, collections, vote_counts, queue) = Default::default();
         Self {
             topology,
             own_index,
             relay_count,
             quorum,
             height_window,
-            steps,
+            relayed,
+            collected,
+            collections,
             extra_set_end_heights: Default::default(),
             failure_heights,
             vote_counts,
@@ -92,7 +130,13 @@ impl VoteRelay {
 
     /// Relays differ by height and kind, and are spread over the group. Senders that disagree about
     /// who is reachable choose different ones, which costs only time.
-    pub(crate) fn route_vote(&self, vote: &Vote, is_common_case: bool, reachable: &[bool]) -> VoteRoute {
+    pub(crate) fn route_vote(
+        &self,
+        vote: &Vote,
+        is_common_case: bool,
+        reachable: &[bool],
+        is_avoided: &[bool],
+    ) -> VoteRoute {
         let mut route = VoteRoute::default();
         let set_count = 1 + self.extra_set_end_heights.iter().filter(|end| vote.height < **end).count();
         for group in self.topology.get_groups() {
@@ -108,36 +152,80 @@ impl VoteRelay {
             let slot_count = self.relay_count * MAX_RELAY_SET_COUNT;
             for slot in (0..slot_count).filter(|slot| slot % MAX_RELAY_SET_COUNT < set_count) {
                 let start = (step_number % group.len() as u64) as usize + slot * group.len() / slot_count;
-                let mut candidates = group.iter().cycle().skip(start).take(group.len());
-                let relay =
-                    candidates.find(|member| reachable[member.to_usize()] && !route.relays.contains(member));
+                let candidates = group.iter().cycle().skip(start).take(group.len());
+                let relay = candidates
+                    .filter(|member| reachable[member.to_usize()] && !route.relays.contains(member))
+                    .min_by_key(|member| is_avoided[member.to_usize()]);
                 route.relays.extend(relay.copied());
             }
         }
         route
     }
 
-    /// Queues a vote that its signer sent to this validator as a relay.
+    /// Whether a validator sends its votes only to the relays of its own group, if that has any.
+    pub(crate) fn combines_votes(&self) -> bool {
+        self.topology.get_groups().len() > MAX_UNCOMBINED_GROUP_COUNT
+    }
+
+    /// Drops the state of old heights, and returns whether `vote` may be relayed. The limit on the heights bounds
+    /// the share of a Byzantine signer.
+    fn admit_step(&mut self, vote: &Vote, certified_height: Height) -> bool {
+        let heights = certified_height - self.height_window..=certified_height + 2 * self.height_window;
+        if self.relayed.0.first_key_value().is_some_and(|((height, _), _)| !heights.contains(height)) {
+            self.relayed.0.retain(|(height, _), _| heights.contains(height));
+            self.collected.0.retain(|(height, _), _| heights.contains(height));
+            self.vote_counts.retain(|counted, _| heights.contains(&counted.height));
+            self.collections.retain(|counted, _| heights.contains(&counted.height));
+        }
+        vote.ballot.get_block_id().is_some() && heights.contains(&vote.height)
+    }
+
+    /// Queues for the other relays a vote that a member of the own group sent to this validator.
+    pub(crate) fn collect_vote(
+        &mut self,
+        signed: SignedVote,
+        certified_height: Height,
+        reachable: &[bool],
+        now: MonotonicTime,
+    ) {
+        if !self.admit_step(&signed.vote, certified_height)
+            || !self.collected.try_insert(&signed, self.topology.get_validator_count())
+        {
+            return;
+        }
+        let (group, collection) =
+            (self.topology.get_group(self.own_index), self.collections.entry(signed.vote).or_default());
+        let (threshold, member_count) =
+            (group.len() * 2 / 3 + 1, group.iter().filter(|member| reachable[member.to_usize()]).count());
+        collection.vote_count += 1;
+        collection.queue.push(signed);
+        let delay = match collection.vote_count {
+            count if count == threshold || count == member_count => Duration::ZERO,
+            count if count < threshold && collection.sent_message_count == 0 => MAX_COLLECTION_DELAY,
+            _ => {
+                let factor =
+                    (self.topology.get_groups().len() as u32) << collection.sent_message_count.min(8);
+                (LATE_VOTE_DELAY_PER_GROUP * factor).min(MAX_VOTE_DELAY)
+            }
+        };
+        collection.deadline = collection.deadline.into_iter().chain([now + delay]).min();
+    }
+
+    /// Returns the due votes of the own group for one subject.
+    pub(crate) fn take_due_collection(&mut self, now: MonotonicTime) -> Option<Vec<SignedVote>> {
+        self.collections.values_mut().find_map(|collection| {
+            collection.deadline.take_if(|deadline| *deadline <= now)?;
+            collection.sent_message_count += 1;
+            Some(std::mem::take(&mut collection.queue))
+        })
+    }
+
+    /// Queues for the own group a vote that was sent to this validator as a relay.
     pub(crate) fn enqueue_vote(&mut self, signed: SignedVote, certified_height: Height, now: MonotonicTime) {
         let (vote, validator_count) = (signed.vote, self.topology.get_validator_count());
-        // The limit on the heights bounds the share of a Byzantine signer.
-        let heights = certified_height - self.height_window..=certified_height + 2 * self.height_window;
-        if vote.ballot.get_block_id().is_none() || !heights.contains(&vote.height) {
+        if !self.admit_step(&vote, certified_height) || !self.relayed.try_insert(&signed, validator_count) {
             return;
         }
-        if self.steps.first_key_value().is_some_and(|((height, _), _)| !heights.contains(height)) {
-            self.steps.retain(|(height, _), _| heights.contains(height));
-            self.vote_counts.retain(|counted, _| heights.contains(&counted.height));
-        }
-        let signers = self
-            .steps
-            .entry((vote.height, vote.ballot.get_kind()))
-            .or_insert_with(|| vec![(None, 0); validator_count]);
-        let (newest_round, relayed_count) = &mut signers[signed.signer.to_usize()];
-        if *newest_round >= Some(vote.round) || *relayed_count == MAX_VOTES_PER_STEP {
-            return;
-        }
-        (*newest_round, *relayed_count) = (Some(vote.round), *relayed_count + 1);
         let count = self.vote_counts.entry(vote).or_default();
         *count += 1;
         // A prevote beyond the quorum would cost each member a signature check, and decide nothing.
@@ -150,7 +238,7 @@ impl VoteRelay {
     }
 
     pub(crate) fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.deadline
+        self.collections.values().filter_map(|collection| collection.deadline).chain(self.deadline).min()
     }
 
     /// Returns the other members of the group and the votes for them, once those are due.
@@ -165,63 +253,4 @@ impl VoteRelay {
 }
 
 #[cfg(test)]
-mod tests {
-    use jonquil_types::testing::build_genesis;
-    use jonquil_types::{Ballot, BlockId, Hash, Signature};
-
-    use super::*;
-
-    const NOW: MonotonicTime = MonotonicTime(0);
-    const PREVOTE: Vote =
-        Vote { height: Height(5), round: Round(0), ballot: Ballot::Prevote(Some(BlockId([1; 32]))) };
-
-    fn build_relay(validator_count: usize) -> VoteRelay {
-        let validators = build_genesis(0, validator_count, Duration::ZERO, Hash::default()).validators;
-        VoteRelay::new(Arc::new(Topology::new(&validators)), ValidatorIndex(0), 2, validators.get_quorum(), 2)
-    }
-
-    fn enqueue_from(relay: &mut VoteRelay, signer: u16, vote: Vote) {
-        let signed = SignedVote { vote, signer: ValidatorIndex(signer), signature: Signature([0; 64]) };
-        relay.enqueue_vote(signed, Height(4), NOW);
-    }
-
-    #[test]
-    fn only_common_votes_for_large_groups_use_reachable_relays() {
-        let reachable: Vec<_> = (0..100).map(|index| index != 10 && index < 80).collect();
-        let route = build_relay(100).route_vote(&PREVOTE, true, &reachable);
-        assert_eq!(route.relays, [11, 22, 35, 47, 60, 72].map(ValidatorIndex));
-        assert_eq!(route.direct, Vec::from_iter((75..100).map(ValidatorIndex)));
-        assert_eq!(build_relay(100).route_vote(&PREVOTE, false, &reachable).direct.len(), 99);
-    }
-
-    #[test]
-    fn fallbacks_add_relays_to_the_usual_ones_for_a_while() {
-        let (mut relay, reachable) = (build_relay(100), [true; 100]);
-        let usual_relays = relay.route_vote(&PREVOTE, true, &reachable).relays;
-        (17..33).for_each(|reporter| relay.record_failure(ValidatorIndex(reporter), Height(1)));
-        assert_eq!(relay.route_vote(&PREVOTE, true, &reachable).relays, usual_relays);
-        for expected_count in [16, 24, 24] {
-            (0..9).for_each(|reporter| relay.record_failure(ValidatorIndex(reporter), PREVOTE.height));
-            let relays = relay.route_vote(&PREVOTE, true, &reachable).relays;
-            assert_eq!(relays.len(), expected_count);
-            assert!(usual_relays.iter().all(|usual| relays.contains(usual)));
-        }
-        let later_vote = Vote { height: PREVOTE.height + EXTRA_RELAY_WINDOWS * 2, ..PREVOTE };
-        assert_eq!(relay.route_vote(&later_vote, true, &reachable).relays.len(), 8);
-    }
-
-    #[test]
-    fn quorum_is_forwarded_at_once_and_other_votes_after_a_delay() {
-        let mut relay = build_relay(100);
-        (0..66).chain(0..66).for_each(|signer| enqueue_from(&mut relay, signer, PREVOTE));
-        enqueue_from(&mut relay, 70, Vote { height: Height(9), ..PREVOTE });
-        assert_eq!(relay.take_due_votes(NOW), None);
-        enqueue_from(&mut relay, 66, PREVOTE);
-        let (members, votes) = relay.take_due_votes(NOW).unwrap();
-        assert_eq!((members.len(), votes.len()), (24, 67));
-        enqueue_from(&mut relay, 67, PREVOTE);
-        assert_eq!(relay.get_deadline(), None);
-        enqueue_from(&mut relay, 67, Vote { height: Height(6), ..PREVOTE });
-        assert_eq!(relay.get_deadline(), Some(NOW + MAX_VOTE_DELAY));
-    }
-}
+mod tests;

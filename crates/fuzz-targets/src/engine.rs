@@ -97,7 +97,7 @@ fn forge_message(message: &Message, edits: Edits, signer: ValidatorIndex) -> Opt
         *signed = signed.vote.sign_as(signer, &derive_validator_key(0, signer), GENESIS.compute_chain_id());
     };
     match &mut message {
-        Message::Votes(votes) => votes.iter_mut().for_each(sign_vote),
+        Message::Votes(votes) | Message::GroupVotes(votes) => votes.iter_mut().for_each(sign_vote),
         Message::RelayVote(vote) => sign_vote(vote),
         Message::Propagation(
             PropagationMessage::Shards { proposal: signed, .. }

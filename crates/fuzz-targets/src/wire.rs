@@ -56,7 +56,7 @@ pub fn run_message(input: &[u8]) -> bool {
     let committee = GENESIS.to_committee();
     let mut checks = Vec::new();
     match message.as_message() {
-        Message::Votes(_) | Message::RelayVote(_) => checks.extend(
+        Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_) => checks.extend(
             message.as_message().get_votes().iter().map(|vote| vote.build_signature_check(&committee)),
         ),
         Message::Certificate(certificate) => certificate.verify_quorum(&committee).unwrap(),

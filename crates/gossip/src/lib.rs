@@ -27,6 +27,7 @@ use self::stream::Stream;
 
 const MIN_TICK: Duration = Duration::from_millis(1);
 const MAX_TICK: Duration = Duration::from_secs(10);
+const MAX_UNSCALED_VALIDATOR_COUNT: f64 = 100.0;
 /// The signature of one random batch is verified per this many relayed bytes, so a relay spends about this much
 /// of other origins' shares before it is convicted.
 const SAMPLING_INTERVAL_BYTES: usize = 128 << 10;
@@ -42,6 +43,14 @@ pub struct GossipConfig {
 impl Default for GossipConfig {
     fn default() -> Self {
         Self { tick: Duration::from_millis(40) }
+    }
+}
+
+impl GossipConfig {
+    /// The cost of a tick grows with the number of origins and groups, and its benefit does not.
+    pub fn scale_tick(&self, validator_count: usize) -> Self {
+        let scale = (validator_count as f64 / MAX_UNSCALED_VALIDATOR_COUNT).max(1.0).sqrt();
+        Self { tick: self.tick.min(MAX_TICK).mul_f64(scale) }
     }
 }
 
@@ -118,8 +127,8 @@ pub struct Gossip {
 impl Gossip {
     /// `key` signs only batches. `seed` selects the batches whose signature is verified, so it must be secret.
     pub fn new(config: GossipConfig, membership: Membership, key: SigningKey, seed: u64) -> Self {
-        let (tick, validator_count) =
-            (config.tick.clamp(MIN_TICK, MAX_TICK), membership.topology.get_validator_count());
+        let validator_count = membership.topology.get_validator_count();
+        let tick = config.tick.clamp(MIN_TICK, MAX_TICK);
         Self {
             publisher: Publisher::new(tick, key, validator_count),
             relay: Relay::new(&membership, tick),
@@ -141,6 +150,11 @@ impl Gossip {
     /// `is_avoided` is indexed by validator. Such a validator relays only if its group has no other.
     pub fn avoid_relays(&mut self, is_avoided: &[bool]) {
         is_avoided.clone_into(&mut self.publisher.is_avoided);
+    }
+
+    /// A relay serves `proposers` before the other members of its group.
+    pub fn set_upcoming_proposers(&mut self, proposers: Vec<ValidatorIndex>) {
+        self.relay.upcoming_proposers = proposers;
     }
 
     /// `from` is the authenticated sender. `reachable` is indexed by validator.
@@ -180,6 +194,7 @@ impl Gossip {
             {
                 return context.report_forgery(from);
             }
+            publisher.record_received_batch(batch, membership);
             stream.handle_batch(digest, Delivery { sender: from, batch: batch.clone() }, context);
             stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, batch.origin)));
         }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
 use jonquil_types::{
-    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, SigningKey, Transaction, ValidatorIndex,
+    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, SigningKey, Topology, Transaction,
+    ValidatorIndex,
 };
 
-use crate::message::{Batch, Digest, GossipMessage, MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
+use crate::message::{Batch, Digest, GossipMessage, MAX_MESSAGE_ITEMS};
 use crate::relay::Relay;
 use crate::{Context, Membership};
 
@@ -28,6 +29,11 @@ const REPLY_LIMIT: PeerRateLimit = PeerRateLimit {
 };
 /// The groups form this many zones, one per region if there are four. The origins of a zone share their relays.
 const ZONE_COUNT: usize = 4;
+/// A relay uploads what it gets once per member, so a zone uses one relay per group for this many bytes of a tick.
+const MAX_RELAY_BYTES: usize = 192 << 10;
+/// Each further batch of an origin and tick goes to the next relay.
+const MAX_OWN_BATCH_BYTES: usize = 64 << 10;
+const MAX_RELAYS_PER_GROUP: usize = 6;
 
 /// A relay that has withheld a batch is avoided for this long, and longer each time.
 const SUSPENSION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), MAX_SUSPENSION);
@@ -59,10 +65,17 @@ pub(crate) struct Publisher {
     pub(crate) is_avoided: Vec<bool>,
     reply_limiter: PeerRateLimiter,
     empty_batch_count: u8,
+    /// The bytes that the own zone has published since `published_at`.
+    zone_bytes: usize,
+    published_at: MonotonicTime,
     /// The wall-clock tick that ends at `deadline`. Origins with equal ticks choose equal relays.
     tick_index: u64,
     /// When the next batch is due.
     pub(crate) deadline: Option<MonotonicTime>,
+}
+
+fn find_zone(validator: ValidatorIndex, topology: &Topology) -> usize {
+    topology.get_group_index(validator) * ZONE_COUNT / topology.get_groups().len()
 }
 
 impl Publisher {
@@ -81,6 +94,8 @@ impl Publisher {
             is_avoided: Vec::new(),
             reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
             empty_batch_count: 0,
+            zone_bytes: 0,
+            published_at: MonotonicTime(0),
             tick_index: 0,
             deadline: None,
         }
@@ -106,11 +121,17 @@ impl Publisher {
             return;
         }
         self.empty_batch_count = if self.queue.is_empty() { self.empty_batch_count + 1 } else { 0 };
-        let groups = context.membership.topology.get_groups().iter();
-        let relays: Vec<_> = groups.filter_map(|group| self.choose_relay(group, context)).collect();
-        self.send_batch(&relays, own_relay, context);
-        while !self.queue.is_empty() {
+        let mut rank = context.membership.own_index.to_usize() % self.count_relays(context.now);
+        loop {
+            let groups = context.membership.topology.get_groups().iter();
+            let relays: Vec<_> = groups
+                .filter_map(|group| self.choose_relay(group, rank % MAX_RELAYS_PER_GROUP, context))
+                .collect();
             self.send_batch(&relays, own_relay, context);
+            rank += 1;
+            if self.queue.is_empty() {
+                break;
+            }
         }
         self.deadline = None;
         if self.empty_batch_count < TRAILING_BATCH_COUNT {
@@ -123,10 +144,30 @@ impl Publisher {
         }
     }
 
+    pub(crate) fn record_received_batch(&mut self, batch: &Batch, membership: &Membership) {
+        if find_zone(batch.origin, &membership.topology)
+            == find_zone(membership.own_index, &membership.topology)
+        {
+            self.zone_bytes += batch.get_size();
+        }
+    }
+
+    /// Returns the relays per group that the zone needs in this tick, and starts the next measurement. Origins
+    /// whose estimates differ still share the first relays.
+    fn count_relays(&mut self, now: MonotonicTime) -> usize {
+        let tick_count = (now - std::mem::replace(&mut self.published_at, now))
+            .div_duration_f64(self.tick)
+            .round()
+            .max(1.0);
+        let previous_bytes = std::mem::take(&mut self.zone_bytes) / tick_count as usize;
+        let expected_bytes = previous_bytes.max(self.queue.iter().map(Transaction::get_size).sum());
+        expected_bytes.div_ceil(MAX_RELAY_BYTES).clamp(1, MAX_RELAYS_PER_GROUP)
+    }
+
     /// Sends as much of the queue as one batch holds.
     fn send_batch(&mut self, relays: &[ValidatorIndex], own_relay: &mut Relay, context: &mut Context) {
         let (mut transactions, mut byte_count) = (Vec::new(), 0);
-        while byte_count < MAX_BATCH_BYTES - 2 * MAX_TRANSACTION_BYTES
+        while byte_count < MAX_OWN_BATCH_BYTES - MAX_TRANSACTION_BYTES
             && let Some(transaction) = self.queue.pop_front()
         {
             byte_count += transaction.get_size();
@@ -148,6 +189,7 @@ impl Publisher {
         let relays = relays.to_vec();
         context.statistics.gossip_published_batches += 1;
         self.history_bytes += batch.get_size();
+        self.zone_bytes += batch.get_size();
         self.history.push_back(SentBatch {
             batch,
             digest,
@@ -159,10 +201,17 @@ impl Publisher {
 
     /// Returns the scheduled member of `group` or the next usable one, and a suspended one as a last resort.
     /// The role rotates with each tick, because a relay uploads all that it gets once per member.
-    fn choose_relay(&self, group: &[ValidatorIndex], context: &Context) -> Option<ValidatorIndex> {
+    fn choose_relay(
+        &self,
+        group: &[ValidatorIndex],
+        rank: usize,
+        context: &Context,
+    ) -> Option<ValidatorIndex> {
         let Membership { topology, own_index, .. } = context.membership;
-        let zone = topology.get_group_index(*own_index) * ZONE_COUNT / topology.get_groups().len();
-        let start = (self.tick_index % group.len() as u64) as usize + zone * (group.len() / ZONE_COUNT + 1);
+        let zone = find_zone(*own_index, topology);
+        let start = (self.tick_index % group.len() as u64) as usize
+            + zone * (group.len() / ZONE_COUNT + 1)
+            + rank * (group.len() / MAX_RELAYS_PER_GROUP).max(1);
         let members = group.iter().copied().cycle().skip(start).take(group.len());
         let candidates = members.filter(|member| context.reachable[member.to_usize()]);
         candidates

@@ -10,6 +10,8 @@ use crate::{Context, Membership};
 
 /// How long a relay waits for the other batches of the same tick.
 const COMBINE_DELAY: Duration = Duration::from_millis(5);
+/// The batches that missed it follow after this long.
+const LATE_COMBINE_DELAY: Duration = Duration::from_millis(8);
 /// Limit on a relay's mean rate, just below one message per tick to a full group.
 const MAX_FRAMES_PER_TICK: u32 = 21;
 /// Messages that a relay may send in a burst before `MAX_FRAMES_PER_TICK` applies.
@@ -27,13 +29,15 @@ pub(crate) struct Relay {
     /// Mean interval between messages when origins disagree about the relay, as skewed clocks make them.
     message_interval: Duration,
     message_limiter: TokenBucket,
-    /// The late batches of a tick share one more message, after this interval.
+    /// Within this interval of a message, the batches of the same group count as late.
     late_interval: Duration,
     /// By the origin's group, because a substitute relay also serves a region whose batches are not late.
-    forward_times: Vec<Option<MonotonicTime>>,
+    /// Each entry has the time of the last message, and whether its batches were late.
+    forward_times: Vec<Option<(MonotonicTime, bool)>>,
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
+    pub(crate) upcoming_proposers: Vec<ValidatorIndex>,
     pub(crate) deadline: Option<MonotonicTime>,
 }
 
@@ -48,6 +52,7 @@ impl Relay {
             origin_limiters: vec![TokenBucket::default(); topology.get_validator_count()],
             queue: Vec::new(),
             queue_bytes: 0,
+            upcoming_proposers: Vec::new(),
             deadline: None,
         }
     }
@@ -66,7 +71,9 @@ impl Relay {
         self.queue_bytes += size;
         let debt =
             self.message_limiter.get_debt(now).saturating_sub(self.message_interval * BURST_MESSAGE_COUNT);
-        let earliest_time = forwarded_at.map_or(now, |time| time + self.late_interval);
+        let earliest_time = forwarded_at.map_or(now, |(time, was_late)| {
+            time + if was_late { self.late_interval } else { LATE_COMBINE_DELAY }
+        });
         let deadline = earliest_time.max(now + debt.min(self.message_interval).max(COMBINE_DELAY));
         self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
         if self.queue_bytes >= MAX_QUEUE_BYTES || self.queue.len() == MAX_MESSAGE_ITEMS {
@@ -87,12 +94,19 @@ impl Relay {
         let checks: Vec<_> = self.queue.iter().map(|batch| batch.build_signature_check(committee)).collect();
         let mut batches = Vec::new();
         for (batch, is_valid) in self.queue.drain(..).zip(verify_signatures(&checks)) {
-            self.forward_times[topology.get_group_index(batch.origin)] = Some(context.now);
+            let entry = &mut self.forward_times[topology.get_group_index(batch.origin)];
+            if entry.is_none_or(|(time, _)| time < context.now) {
+                *entry = Some((
+                    context.now,
+                    entry.is_some_and(|(time, _)| context.now - time < self.late_interval),
+                ));
+            }
             if is_valid { batches.push(batch) } else { context.report_forgery(batch.origin) }
         }
         let is_recipient = |member: &ValidatorIndex| batches.iter().any(|batch| batch.origin != *member);
-        let recipients: Vec<_> =
+        let mut recipients: Vec<_> =
             topology.get_group(*own_index).iter().copied().filter(is_recipient).collect();
+        recipients.sort_by_key(|member| !self.upcoming_proposers.contains(member));
         context.send_message(recipients, GossipMessage::Forward(batches));
     }
 }

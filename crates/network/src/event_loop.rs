@@ -25,6 +25,8 @@ pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// A third of the default `peer_timeout`, and no shorter because with relayed votes most connections carry
 /// nothing else. It is constant, because the receiver's `peer_timeout` may differ from the sender's.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1333);
+/// With more peers, that interval and `peer_timeout` grow in proportion, which bounds the rate of heartbeats.
+const MAX_UNSCALED_PEER_COUNT: f64 = 100.0;
 /// `epoll_wait` rounds its timeout up to a millisecond. Subtracting half centres the error.
 const TIMER_ROUNDING: Duration = Duration::from_micros(500);
 
@@ -264,14 +266,15 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
     fn maintain_connection(&mut self, index: usize, now: Instant) {
         self.slots[index].quota.advance_throttle();
         self.schedule_read(index);
+        let scale = (self.slots.len() as f64 / MAX_UNSCALED_PEER_COUNT).max(1.0);
         let Some(connection) = &mut self.slots[index].connection else { return };
         connection.send_queue.release_idle_memory();
         let Some(peer_timeout) = self.peer_timeout else { return };
         // Unread data is this node's backpressure, not the peer's silence.
-        if now - connection.last_received_at > peer_timeout && !connection.is_readable {
+        if (now - connection.last_received_at).div_f64(scale) > peer_timeout && !connection.is_readable {
             let message = format!("nothing received for peer_timeout ({peer_timeout:?})");
             self.close_connection(index, io::Error::new(ErrorKind::TimedOut, message));
-        } else if now - connection.last_queued_at >= HEARTBEAT_INTERVAL {
+        } else if now - connection.last_queued_at >= HEARTBEAT_INTERVAL.mul_f64(scale) {
             self.queue_frame(index, Bytes::new(), now);
         }
     }

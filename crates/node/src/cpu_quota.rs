@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use jonquil_engine::{PeerTable, VerificationWork};
+use jonquil_engine::{MAX_UNCOMBINED_GROUP_COUNT, PeerTable, VerificationWork};
 use jonquil_types::{Height, TokenBucket, Topology, ValidatorHistory, ValidatorIndex};
 
 /// Estimates, including the engine's work. They are not measured, so a busy machine throttles nobody.
@@ -18,6 +18,8 @@ const BASE_CORE_FRACTION: f64 = 0.5;
 /// A member of the own group also relays votes. Its extra share covers this many equal shares of all
 /// votes: there are two relays per vote, and a relay also takes the turns of unusable members.
 const RELAY_SHARE_MULTIPLIER: f64 = 20.0;
+/// The same for the votes of its group that a validator of a large set combines.
+const COMBINED_SHARE_MULTIPLIER: f64 = 8.0;
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(1);
 /// A peer may be ahead of its rate by this duration, and by `BURST_CERTIFICATE_COUNT` new certificates.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -46,8 +48,12 @@ impl CpuQuota {
         let certificate_cost = NEW_SIGNATURE_COST * count as u32;
         let block_interval = table.get_committee().get_block_interval(genesis_interval);
         let vote_fraction = (certificate_cost * 2).div_duration_f64(block_interval.max(MIN_BLOCK_INTERVAL));
-        let bucket =
-            Bucket { core_fraction: BASE_CORE_FRACTION / count as f64, tokens: TokenBucket::new(now) };
+        let combines_votes = topology.get_groups().len() > MAX_UNCOMBINED_GROUP_COUNT;
+        let combined_fraction = if combines_votes { vote_fraction * COMBINED_SHARE_MULTIPLIER } else { 0.0 };
+        let bucket = Bucket {
+            core_fraction: (BASE_CORE_FRACTION + combined_fraction) / count as f64,
+            tokens: TokenBucket::new(now),
+        };
         let mut buckets = vec![bucket; table.get_peer_count()];
         for member in group {
             buckets[member.to_usize()].core_fraction +=

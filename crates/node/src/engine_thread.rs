@@ -97,7 +97,7 @@ impl<P: Protocol> EngineThread<P> {
         let mut batch = Vec::new();
         self.dispatch_actions()?;
         loop {
-            self.flush_outputs();
+            self.publish_status();
             let deadline = self.protocol.get_next_deadline().min(self.status_due_at);
             if !self.ports.inbox.take_batch(self.clock.to_instant(deadline), &mut batch) {
                 return Ok(());
@@ -109,7 +109,6 @@ impl<P: Protocol> EngineThread<P> {
             if self.protocol.get_next_deadline() <= self.clock.read_monotonic() {
                 self.handle_event(Event::Timeout)?;
             }
-            self.ports.frame_sender.flush_frames();
             for (_, input) in batch.drain(..) {
                 self.handle_input(input)?;
             }
@@ -136,7 +135,9 @@ impl<P: Protocol> EngineThread<P> {
     }
 
     fn dispatch_actions(&mut self) -> Result<()> {
-        self.protocol.drain_actions().into_iter().try_for_each(|action| self.dispatch_action(action))
+        self.protocol.drain_actions().into_iter().try_for_each(|action| self.dispatch_action(action))?;
+        self.ports.frame_sender.flush_frames();
+        Ok(())
     }
 
     /// A worker's queue is closed only after a failure, which that worker's thread reports.
@@ -154,6 +155,7 @@ impl<P: Protocol> EngineThread<P> {
             Action::VerifyTransactions { source, transactions } => {
                 let queue = match source {
                     TransactionSource::Submission => &workers.submissions,
+                    TransactionSource::Gossip { is_urgent: true, .. } => &workers.urgent_gossip,
                     TransactionSource::Gossip { .. } => &workers.gossip,
                     TransactionSource::Repair { .. } => &workers.repairs,
                 };
@@ -212,8 +214,7 @@ impl<P: Protocol> EngineThread<P> {
         );
     }
 
-    fn flush_outputs(&mut self) {
-        self.ports.frame_sender.flush_frames();
+    fn publish_status(&mut self) {
         let (now, phase) = (self.clock.read_monotonic(), self.protocol.get_phase());
         if phase == self.published_phase && now < self.status_due_at {
             return;

@@ -39,7 +39,14 @@ impl Node {
         // From here an error drops `node`, which stops the threads that have started.
         let (mut node, observers) = base.start_serving(home, &workers, role)?;
         let Observers { feed, monitor, publisher, status } = observers;
-        let (clock, config, key) = (Clock::new(), home.config.engine.clone(), home.key.clone());
+        let (clock, config, key) = (
+            Clock::new(),
+            jonquil_engine::EngineConfig {
+                core_count: crate::config::count_cores(),
+                ..home.config.engine.clone()
+            },
+            home.key.clone(),
+        );
         let engine = Engine::new(config, &home.genesis, key, boot_state, rand::random(), clock.read_now());
         let protocol = wrap_engine(engine);
         let context = WorkerContext {

@@ -57,6 +57,7 @@ pub(crate) struct WorkerQueues {
     pub(crate) certificates: Sender<(BlockId, Certificate)>,
     pub(crate) submissions: VerificationQueue,
     pub(crate) gossip: VerificationQueue,
+    pub(crate) urgent_gossip: VerificationQueue,
     pub(crate) repairs: VerificationQueue,
     pub(crate) sync_requests: Sender<(ValidatorIndex, SyncRequest)>,
     pub(crate) page_requests: Sender<(ValidatorIndex, SyncRequest)>,
@@ -104,9 +105,10 @@ pub(crate) fn spawn_storage(
     let ((record_sender, records), handle_sync) = (bounded(MAX_QUEUED_BLOCK_JOBS), handle_event.clone());
     threads.spawn_thread("block-log", Normal, move || run_block_log(block_log, &records, handle_sync))?;
 
-    // Normal priority, because it holds the lock of the state for which a commit waits.
+    // It has the priority of execution, because it holds the lock of the state for which a commit waits.
     let (job_sender, jobs) = bounded(MAX_QUEUED_CHECKPOINTS);
-    threads.spawn_thread("checkpoint", Normal, move || run_checkpoints(checkpoint, &jobs, handle_event))?;
+    threads
+        .spawn_thread("checkpoint", Background, move || run_checkpoints(checkpoint, &jobs, handle_event))?;
     Ok((record_sender, job_sender))
 }
 
@@ -116,7 +118,8 @@ pub(crate) fn spawn_execution(
     handle_event: impl Fn(Event) + Send + 'static,
 ) -> Result<Sender<ExecutionJob>> {
     let (queue, jobs) = bounded(MAX_QUEUED_BLOCK_JOBS);
-    threads.spawn_thread("execution", Normal, move || {
+    // A result is needed only at the prevote quorum, so votes and relayed messages go first.
+    threads.spawn_thread("execution", Background, move || {
         start_execution_helpers()?;
         jobs.iter().try_for_each(|job| stage.perform_job(job, &handle_event))
     })?;
@@ -176,6 +179,7 @@ pub(crate) fn spawn_workers(
         spawn_verification(threads, (name, priority, thread_count), &transaction_verifier, &shared_inbox)
     };
     let submissions = spawn_queue("verify-submit", Normal, 1)?;
+    let urgent_gossip = spawn_queue("verify-proposal", Normal, verification_thread_count)?;
     let gossip = spawn_queue("verify-mempool", Background, verification_thread_count)?;
 
     let (certificates, certificate_jobs) = bounded(MAX_QUEUED_SMALL_JOBS);
@@ -208,6 +212,7 @@ pub(crate) fn spawn_workers(
         certificates,
         submissions,
         gossip,
+        urgent_gossip,
         repairs,
         sync_requests,
         page_requests,

@@ -26,6 +26,8 @@ pub(crate) struct Environment {
     pub own_index: ValidatorIndex,
     pub limiter: PeerRateLimiter,
     pub statistics: Statistics,
+    /// By validator.
+    pub is_avoided: Vec<bool>,
     seed: u64,
     /// Smoothed round trip to each group.
     round_trips: Vec<Duration>,
@@ -59,6 +61,7 @@ impl Environment {
         round_trips[topology.get_group_index(own_index)] = INITIAL_GROUP_ROUND_TRIP;
         let (limiter, statistics) = (PeerRateLimiter::new(SERVING_LIMIT), Statistics::default());
         Self {
+            is_avoided: vec![false; topology.get_validator_count()],
             config,
             topology,
             own_index,

@@ -30,6 +30,8 @@ pub struct Propagator {
     code: ErasureCode,
     store: Store,
     puller: Puller,
+    /// Announcements that this validator relays. It rebuilds their blocks in the next call, so that its group does not wait for that.
+    relayed_payloads: Vec<(MonotonicTime, BlockKey, Vec<u8>)>,
 }
 
 impl Propagator {
@@ -46,7 +48,13 @@ impl Propagator {
             environment: Environment::new(config, topology, own_index, seed),
             store: Store::default(),
             puller: Puller::default(),
+            relayed_payloads: Vec::new(),
         }
+    }
+
+    /// `is_avoided` is indexed by validator. Such a validator relays an announcement only if its group has no others.
+    pub fn avoid_relays(&mut self, is_avoided: &[bool]) {
+        is_avoided.clone_into(&mut self.environment.is_avoided);
     }
 
     /// Prepares a proposal of `block`. The caller signs the commitment, and makes that durable,
@@ -162,11 +170,16 @@ impl Propagator {
         let key = BlockKey::from_proposal(proposal);
         let needs_payload = self.store.get_reconstruction(key).is_some_and(|item| item.needs_announcement());
         let Some(state) = self.store.find_proposal(proposal) else { return };
+        let action_count = context.actions.len();
         let payload =
             match state.accept_bundle(from, bundle, needs_payload, self.code, &mut self.environment, context)
             {
                 ShardProgress::Unchanged => return,
                 ShardProgress::Collected => None,
+                ShardProgress::Decoded(payload) if context.actions.len() > action_count => {
+                    self.relayed_payloads.push((context.now.monotonic, key, payload));
+                    None
+                }
                 ShardProgress::Decoded(payload) => Some(payload),
             };
         self.update_block(key, context, |reconstruction, environment, context| {
@@ -384,6 +397,11 @@ impl Propagator {
     pub fn handle_timeout(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
         let is_due = |deadline: Option<MonotonicTime>| deadline.is_some_and(|deadline| deadline <= now);
+        for (_, key, payload) in std::mem::take(&mut self.relayed_payloads) {
+            self.update_block(key, context, |reconstruction, environment, context| {
+                reconstruction.accept_payload(&payload, environment, context)
+            });
+        }
         for state in self.store.proposals.iter_mut().filter(|state| is_due(state.broadcast_at)) {
             state.broadcast_at = None;
             if let Some(BlockState::Held(held)) =
@@ -405,7 +423,11 @@ impl Propagator {
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let broadcasts = self.store.proposals.iter().map(|state| state.broadcast_at);
         let repairs = self.store.iter_reconstructions().map(|(_, reconstruction)| reconstruction.deadline);
-        broadcasts.chain(repairs).chain([self.puller.deadline]).flatten().min()
+        broadcasts
+            .chain(repairs)
+            .chain([self.puller.deadline, self.relayed_payloads.first().map(|entry| entry.0)])
+            .flatten()
+            .min()
     }
 
     pub fn add_counters(&self, counters: &mut Counters) {

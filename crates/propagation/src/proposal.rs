@@ -21,7 +21,7 @@ const MAX_FORWARDED_BYTES: usize = 9 << 20;
 
 /// Up to this size, two relays per group forward the whole announcement. Shards spread the upload of a larger
 /// one over all members, but cost each of them a frame per member.
-const MAX_RELAYED_PAYLOAD_BYTES: u32 = 56 << 10;
+const MAX_RELAYED_PAYLOAD_BYTES: u32 = 60 << 10;
 
 /// An erasure-coded announcement that awaits the proposer's signature.
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl EncodedAnnouncement {
         let mut groups: Vec<_> = environment.topology.get_groups().iter().collect();
         groups.sort_by_key(|group| std::cmp::Reverse(environment.get_round_trip(group[0])));
         for group in groups {
-            let recipients = select_relays(group, &proposal, context)
+            let recipients = select_relays(group, &proposal, environment, context)
                 .map_or_else(|| list_recipients(group, proposal.signer, environment, context), Vec::from);
             for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
                 let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
@@ -68,13 +68,17 @@ impl EncodedAnnouncement {
 fn select_relays(
     group: &[ValidatorIndex],
     SignedProposal { proposal, signer, .. }: &SignedProposal,
+    environment: &Environment,
     context: &Context,
 ) -> Option<[ValidatorIndex; RELAY_COUNT]> {
-    let members: Vec<_> =
-        group.iter().filter(|member| *member != signer && context.is_reachable(**member)).collect();
-    let (start, count) = (compute_rotation_offset(proposal.block_id, 0), members.len());
-    (proposal.announcement.payload_bytes <= MAX_RELAYED_PAYLOAD_BYTES && count > RELAY_COUNT)
-        .then(|| std::array::from_fn(|rank| *members[(start + rank * count / RELAY_COUNT) % count]))
+    let mut members = group.to_vec();
+    members.rotate_left(compute_rotation_offset(proposal.block_id, 0) % group.len());
+    members.retain(|member| member != signer && context.is_reachable(*member));
+    let is_avoided = |member: &ValidatorIndex| environment.is_avoided[member.to_usize()];
+    members.sort_by_key(is_avoided);
+    let count = members.partition_point(|member| !is_avoided(member)).max(RELAY_COUNT);
+    (proposal.announcement.payload_bytes <= MAX_RELAYED_PAYLOAD_BYTES && members.len() > RELAY_COUNT)
+        .then(|| std::array::from_fn(|rank| members[rank * count / RELAY_COUNT]))
 }
 
 fn list_recipients(
@@ -129,8 +133,12 @@ impl ProposalState {
         context: &mut Context,
     ) -> ShardProgress {
         let is_backup_copy = || {
-            let relays =
-                select_relays(environment.topology.get_group(environment.own_index), &self.signed, context);
+            let relays = select_relays(
+                environment.topology.get_group(environment.own_index),
+                &self.signed,
+                environment,
+                context,
+            );
             !environment.is_group_member(from)
                 && code.can_decode(bundle.shards.len())
                 && relays.is_some_and(|relays| relays.contains(&environment.own_index))
@@ -184,7 +192,8 @@ impl ProposalState {
         let (previous, following) =
             topology.get_groups().split_at(topology.get_group_index(environment.own_index));
         let groups = following[1..].iter().chain(previous);
-        let mut relays = groups.filter_map(|group| Some(select_relays(group, &self.signed, context)?[0]));
+        let mut relays =
+            groups.filter_map(|group| Some(select_relays(group, &self.signed, environment, context)?[0]));
         relays.next().into_iter().chain(relays.next_back()).collect()
     }
 

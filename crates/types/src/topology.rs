@@ -44,6 +44,10 @@ impl Topology {
         self.group_indexes[validator.to_usize()]
     }
 
+    pub fn is_same_group(&self, first: ValidatorIndex, second: ValidatorIndex) -> bool {
+        self.get_group_index(first) == self.get_group_index(second)
+    }
+
     /// Returns the group of `validator`, which includes it.
     pub fn get_group(&self, validator: ValidatorIndex) -> &[ValidatorIndex] {
         &self.groups[self.get_group_index(validator)]

@@ -261,11 +261,14 @@ impl LyingEngine {
                     }
                 }
                 // A liar chooses the recipients of its votes itself.
-                Action::Send { mut to, message: Message::RelayVote(signed) } => {
-                    to = to.iter().flat_map(|relay| self.topology.get_group(*relay)).copied().collect();
-                    to.sort_unstable();
-                    to.dedup();
-                    to.retain(|peer| *peer != self.own_index);
+                Action::Send { message: Message::RelayVote(signed), .. } => {
+                    let to = self
+                        .topology
+                        .get_groups()
+                        .concat()
+                        .into_iter()
+                        .filter(|peer| *peer != self.own_index)
+                        .collect();
                     self.rewrite_message(Outgoing::new(to, Message::Votes(vec![signed])));
                 }
                 Action::Send { to, message } => {

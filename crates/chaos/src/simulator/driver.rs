@@ -244,7 +244,7 @@ impl Simulation<'_> {
         let epoch = self.get_process_mut(node).peer_table.get_committee().epoch;
         let mut has_locked = false;
         match message {
-            Message::Votes(_) | Message::RelayVote(_) if is_honest => {
+            Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_) if is_honest => {
                 for signed in message.get_votes().iter().filter(|signed| signed.signer == own_index) {
                     // The checker names signers by mesh index.
                     let signed = &SignedVote { signer: validator, ..*signed };

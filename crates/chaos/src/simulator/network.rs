@@ -77,7 +77,7 @@ impl LinkEffect {
     fn drops_message(self, message: &Message, rng: &mut ChaCha8Rng) -> bool {
         match (self, message) {
             (Self::DropFrames(probability), _) => rng.random_bool(probability),
-            (Self::DropVotes(kind), Message::Votes(_) | Message::RelayVote(_)) => {
+            (Self::DropVotes(kind), Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_)) => {
                 message.get_votes().iter().any(|it| it.vote.ballot.get_kind() == kind)
             }
             (Self::DropVotes(kind), Message::Certificate(certificate)) => {

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
 use crate::peers::{Peer, RateLimit};
 use crate::pipeline::BlockPipeline;
+use crate::vote_relay::VoteRoute;
 use crate::{Message, Progress};
 
 /// Longest silence of a live validator; well below `ConsensusConfig::silence_timeout`.
@@ -88,21 +89,34 @@ impl Consensus {
         }
     }
 
-    pub(super) fn send_own_vote(&mut self, signed: SignedVote, Parts { context, pipeline, .. }: &mut Parts) {
+    fn route_vote(
+        &self,
+        vote: &Vote,
+        is_common_case: bool,
+        Parts { context, pipeline, .. }: &Parts,
+    ) -> VoteRoute {
         // All senders agree on the election, so they can also agree not to use the validators that it skips.
-        let (now, schedule) = (context.now.monotonic, pipeline.get_chain().get_next_schedule());
-        let peers = (0..).map(ValidatorIndex).zip(context.peers.get_reachable());
-        let is_usable: Vec<_> =
-            peers.map(|(peer, reachable)| *reachable && !schedule.is_skipped(peer)).collect();
+        let is_skipped = pipeline.get_chain().get_next_schedule().get_skipped();
+        self.vote_relay.route_vote(vote, is_common_case, context.peers.get_reachable(), is_skipped)
+    }
+
+    pub(super) fn send_own_vote(&mut self, signed: SignedVote, parts: &mut Parts) {
         // Any other vote follows a fault, and goes directly.
         let is_common_case = signed.vote.ballot.get_block_id().is_some()
             && (signed.vote.height != self.current.height
                 || signed.vote.round == self.current.machine.get_first_round());
-        let mut route = self.vote_relay.route_vote(&signed.vote, is_common_case, &is_usable);
+        let mut route = self.route_vote(&signed.vote, is_common_case, parts);
+        let (now, context) = (parts.context.now.monotonic, &mut *parts.context);
         self.liveness.last_broadcast_at = now;
         let own_group = context.get_topology().get_group(context.get_topology_index());
-        let has_returned = route.relays.contains(&context.get_own_index())
-            || !route.relays.iter().any(|relay| own_group.contains(relay));
+        let (is_relay, has_group_relay) = (
+            route.relays.contains(&context.get_own_index()),
+            route.relays.iter().any(|relay| own_group.contains(relay)),
+        );
+        let has_returned = is_relay || !has_group_relay;
+        if has_group_relay && self.vote_relay.combines_votes() {
+            route.relays.retain(|relay| own_group.contains(relay));
+        }
         if let Some(state) = self.get_height_mut(signed.vote.height) {
             state.relayed_vote = (!route.relays.is_empty()).then_some(RelayedVote {
                 vote: signed.vote,
@@ -110,22 +124,53 @@ impl Consensus {
                 has_returned,
             });
         }
-        if route.relays.contains(&context.get_own_index()) {
-            self.relay_vote(signed, context);
-        }
         route.relays.retain(|relay| *relay != context.get_own_index());
         context.send_message(route.relays, Message::RelayVote(signed));
         context.send_to_connected(route.direct, Message::Votes(vec![signed]));
+        if is_relay {
+            self.relay_vote(signed, parts);
+        }
     }
 
-    pub(super) fn relay_vote(&mut self, signed: SignedVote, context: &mut Context) {
-        self.vote_relay.enqueue_vote(signed, context.get_certified_height(), context.now.monotonic);
-        self.forward_due_votes(context);
+    /// Takes a vote from its signer.
+    pub(super) fn relay_vote(&mut self, signed: SignedVote, parts: &mut Parts) {
+        let (context, relay) = (&*parts.context, &mut self.vote_relay);
+        let (height, now) = (context.get_certified_height(), context.now.monotonic);
+        relay.enqueue_vote(signed, height, now);
+        if relay.combines_votes()
+            && context.get_topology().is_same_group(signed.signer, context.get_topology_index())
+        {
+            relay.collect_vote(signed, height, context.peers.get_reachable(), now);
+        }
+        self.forward_due_votes(parts);
     }
 
-    pub(crate) fn forward_due_votes(&mut self, context: &mut Context) {
-        if let Some((members, votes)) = self.vote_relay.take_due_votes(context.now.monotonic) {
-            context.send_to_connected(members, Message::Votes(votes));
+    pub(crate) fn handle_group_votes(
+        &mut self,
+        from: ValidatorIndex,
+        votes: Vec<SignedVote>,
+        parts: &mut Parts,
+    ) {
+        let context = &*parts.context;
+        for signed in &votes {
+            if context.is_in_epoch(signed.vote.height)
+                && context.get_topology().is_same_group(signed.signer, from)
+            {
+                self.vote_relay.enqueue_vote(*signed, context.get_certified_height(), context.now.monotonic);
+            }
+        }
+        self.forward_due_votes(parts);
+        self.handle_votes(from, votes, parts);
+    }
+
+    pub(crate) fn forward_due_votes(&mut self, parts: &mut Parts) {
+        let now = parts.context.now.monotonic;
+        while let Some(votes) = self.vote_relay.take_due_collection(now) {
+            let relays = self.route_vote(&votes[0].vote, true, parts).relays;
+            parts.context.send_to_connected(relays, Message::GroupVotes(votes));
+        }
+        if let Some((members, votes)) = self.vote_relay.take_due_votes(now) {
+            parts.context.send_to_connected(members, Message::Votes(votes));
         }
     }
 

@@ -28,6 +28,7 @@ use crate::context::Context;
 use crate::future_messages::FutureMessages;
 use crate::pipeline::BlockPipeline;
 use crate::signer::Signer;
+use crate::speeds::Speeds;
 use crate::sync::Mode;
 use crate::vote_relay::VoteRelay;
 
@@ -75,6 +76,7 @@ pub(crate) struct Consensus {
     last_vote_height: Height,
     future_messages: FutureMessages,
     complaints: Complaints,
+    speeds: Speeds,
     draft: ProposalDraft,
     /// The newest block with transactions in the last `FeeJob::Preparation`.
     prepared_parent_id: Option<BlockId>,
@@ -106,11 +108,12 @@ impl HeightState {
 }
 
 /// Builds the components whose state is indexed by validator.
-fn build_epoch_components(context: &Context) -> (Complaints, VoteRelay) {
+fn build_epoch_components(context: &Context) -> (Complaints, Speeds, VoteRelay) {
     let (config, validators) = (&context.config, &context.get_committee().validators);
     let (topology, relay_count) = (context.get_topology().clone(), config.consensus.vote_relay_count.into());
     (
         Complaints::new(context),
+        Speeds::new(validators.get_count()),
         VoteRelay::new(
             topology,
             context.get_topology_index(),
@@ -133,7 +136,7 @@ impl Consensus {
             signing_state.unwrap_or(SigningState { is_rolled_back: true, ..Default::default() });
         let mut signer = Signer::new(key, context.get_own_index(), context.get_history(), signing_state);
         pipeline.get_chain().get_tip().inspect(|tip| signer.record_commit(tip, 0));
-        let (complaints, vote_relay) = build_epoch_components(context);
+        let (complaints, speeds, vote_relay) = build_epoch_components(context);
         Self {
             current: HeightState::new(pipeline.get_next_height(), context),
             later: VecDeque::new(),
@@ -145,6 +148,7 @@ impl Consensus {
             last_vote_height: Height(0),
             future_messages: FutureMessages::default(),
             complaints,
+            speeds,
             liveness: Liveness::default(),
             suspicions: Suspicions::default(),
             vote_relay,
@@ -152,7 +156,7 @@ impl Consensus {
     }
 
     pub(crate) fn enter_epoch(&mut self, context: &Context) {
-        (self.complaints, self.vote_relay) = build_epoch_components(context);
+        (self.complaints, self.speeds, self.vote_relay) = build_epoch_components(context);
         self.signer.enter_epoch(context.get_own_index(), context.get_history());
         self.future_messages = FutureMessages::default();
         self.suspicions.enter_epoch();
@@ -260,6 +264,10 @@ impl Consensus {
     pub(crate) fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let optional_deadlines = [self.current.proposal_due_at, self.vote_relay.get_deadline()];
         optional_deadlines.iter().flatten().chain(self.current.deadlines.values()).copied().min()
+    }
+
+    pub(crate) fn get_speeds_mut(&mut self) -> &mut Speeds {
+        &mut self.speeds
     }
 
     pub(crate) fn handle_vote_log_sync(&mut self, sequence: u64) {

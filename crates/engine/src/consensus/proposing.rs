@@ -194,8 +194,11 @@ impl Consensus {
     fn build_block(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Block> {
         let Parts { context, pipeline, mempool, .. } = parts;
         let parent = slot.get_parent(pipeline);
-        let has_complaint = |validator| {
-            self.complaints.has_complaint(validator, slot.height) || context.is_quarantined(validator)
+        let is_slow = self.speeds.mark_slow();
+        let has_complaint = |validator: jonquil_types::ValidatorIndex| {
+            is_slow[validator.to_usize()]
+                || self.complaints.has_complaint(validator, slot.height)
+                || context.is_quarantined(validator)
         };
         let mut metadata = pipeline.get_chain().build_metadata(
             parent,

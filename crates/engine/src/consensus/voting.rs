@@ -29,7 +29,7 @@ impl Consensus {
 
     pub(crate) fn handle_relay_vote(&mut self, from: ValidatorIndex, signed: SignedVote, parts: &mut Parts) {
         if signed.signer == from && parts.context.is_in_epoch(signed.vote.height) {
-            self.relay_vote(signed, parts.context);
+            self.relay_vote(signed, parts);
         }
         self.handle_height_votes(from, &[signed], parts);
     }

@@ -166,7 +166,7 @@ impl Engine {
                 .call_ingress(|it, conditions, context| {
                     it.handle_verified_submissions(results, conditions, context)
                 }),
-            Event::TransactionsVerified { source: TransactionSource::Gossip { job_number }, results } => {
+            Event::TransactionsVerified { source: TransactionSource::Gossip { job_number, .. }, results } => {
                 ingress.handle_verified_gossip(job_number, results, context)
             }
             Event::TransactionsVerified { source: TransactionSource::Repair { block_id }, results } => {
@@ -217,6 +217,10 @@ impl Engine {
             Message::RelayVote(vote) => {
                 self.call_consensus(|it, parts| it.handle_relay_vote(from, vote, parts))
             }
+            Message::GroupVotes(votes) => {
+                self.call_consensus(|it, parts| it.handle_group_votes(from, votes, parts))
+            }
+            Message::ProcessingTime { micros } => consensus.get_speeds_mut().record_report(from, micros),
             Message::Certificate(certificate) => {
                 self.call_consensus(|it, parts| it.handle_certificate(certificate, parts));
                 self.sync.send_requests(&self.pipeline, &mut self.context);
@@ -290,6 +294,9 @@ impl Engine {
     fn finish_height(&mut self, commit: Commit) {
         let is_active = self.get_phase() == NodePhase::Active;
         let precommits = self.call_consensus(|it, parts| it.review_commit(&commit, is_active, parts));
+        if let Some(time) = commit.processing_time {
+            self.consensus.get_speeds_mut().record_own_time(time, &mut self.context);
+        }
         self.append_block(commit.certified, Some(commit.output));
         precommits.into_iter().for_each(|signed| self.pipeline.add_late_precommit(signed));
         self.start_height(commit.arrived_at);
@@ -305,7 +312,7 @@ impl Engine {
     fn start_height(&mut self, parent_arrived_at: MonotonicTime) {
         let due_messages = self.call_consensus(|it, parts| it.start_height(parent_arrived_at, parts));
         self.due_messages.extend(due_messages);
-        self.ingress.follow_election(self.pipeline.get_chain().get_next_schedule());
+        self.ingress.follow_election(self.pipeline.get_chain(), &self.consensus.get_speeds_mut().mark_slow());
         self.sync.send_requests(&self.pipeline, &mut self.context);
     }
 
@@ -326,15 +333,16 @@ impl Engine {
         self.context.peers.set_connected(peer, true, self.context.now.monotonic);
         self.send_status(vec![peer]);
         self.consensus.resend_own_votes(vec![peer], &mut self.context);
+        self.consensus.get_speeds_mut().send_report(vec![peer], &mut self.context);
         self.sync.handle_connection(peer, &mut self.context);
     }
 
     fn handle_timeout(&mut self) {
         let is_tick = self.next_tick_at <= self.context.now.monotonic;
+        self.call_consensus(Consensus::forward_due_votes);
         self.call_ingress(|it, conditions, context| it.handle_timeout(is_tick, conditions, context));
-        let Self { context, ingress, pipeline, consensus, .. } = self;
+        let Self { context, ingress, pipeline, .. } = self;
         pipeline.handle_timeout(ingress.get_mempool_mut(), context);
-        consensus.forward_due_votes(context);
         if is_tick {
             self.next_tick_at = context.now.monotonic + TICK_INTERVAL;
             self.handle_tick();
@@ -374,7 +382,7 @@ impl Engine {
             self.pipeline.get_next_deadline(),
             self.consensus.get_next_deadline(),
         ];
-        deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min)
+        deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min).max(self.context.now.monotonic)
     }
 
     pub fn get_own_index(&self) -> ValidatorIndex {

@@ -51,10 +51,15 @@ impl Engine {
     pub(super) fn build_admission_conditions(&self) -> Conditions {
         let Self { context, pipeline, .. } = self;
         let (budget, now) = (pipeline.get_budget(), context.now.monotonic);
+        // A failed round leaves the cores idle, so admission continues at half its rate.
+        let commit_gap = now - pipeline.get_last_commit_time().unwrap_or(now);
+        let overdue_time =
+            commit_gap.saturating_sub(context.block_interval + context.config.consensus.propose_timeout);
         Conditions {
             height: pipeline.get_executed_height(),
             refusal: Refusal::from_phase(self.get_phase()),
-            total_window: budget.get_admission_rate(now) * get_window_duration(context).as_secs_f64(),
+            total_window: budget.get_admission_rate(now)
+                * (get_window_duration(context) + overdue_time / 2).as_secs_f64(),
             max_work_rate: budget.get_max_work_rate(now),
             is_far_behind: is_far_behind(pipeline, context),
         }

@@ -1,10 +1,21 @@
 //! Bounds the work that this origin has admitted and the chain has not committed. Commits return the credit, so
 //! admission follows the chain's pace as a TCP sender follows its acknowledgements.
 
+use std::time::Duration;
+
 use jonquil_mempool::Mempool;
 use jonquil_types::{MonotonicTime, TransactionId, ValidatorIndex};
 
 use crate::decaying_sum::DecayingSum;
+
+/// A full window counts for this long. Each commit frees a part of it, which all origins would otherwise take at once.
+const CONGESTION_DURATION: Duration = Duration::from_millis(500);
+
+/// The chain is saturated once this many commits have left the window full. Fewer drain a burst or a failed round.
+const SATURATION_COMMIT_COUNT: u32 = 4;
+
+/// It spans more than a window. Otherwise what an origin admits would enlarge its share by more than it uses.
+type Demand = DecayingSum<1200>;
 
 struct Publication {
     id: TransactionId,
@@ -16,23 +27,37 @@ struct Publication {
 pub(super) struct Credit {
     own_index: ValidatorIndex,
     /// The work that each origin has recently gossiped.
-    demands: Vec<DecayingSum>,
+    demands: Vec<Demand>,
+    /// The number of the transactions in all `demands`.
+    transaction_count: Demand,
+    /// Until this time the origin keeps to its share.
+    congested_until: MonotonicTime,
+    /// The commits that have left the window full since the congestion began.
+    full_commit_count: u32,
     publications: Vec<Publication>,
     /// The work of `publications`, and of the submissions that are being verified.
     outstanding_work: u64,
-    /// The part of `outstanding_work` that is being verified. It is no lasting demand, so that refused
-    /// submissions do not enlarge the share.
+    /// The part of `outstanding_work` that is being verified.
     unpublished_work: u64,
 }
 
 impl Credit {
     pub(super) fn new(own_index: ValidatorIndex, validator_count: usize) -> Self {
-        let demands = vec![DecayingSum::default(); validator_count];
-        Self { own_index, demands, publications: Vec::new(), outstanding_work: 0, unpublished_work: 0 }
+        let demands = vec![Demand::default(); validator_count];
+        Self {
+            own_index,
+            demands,
+            transaction_count: Demand::default(),
+            congested_until: MonotonicTime(0),
+            full_commit_count: 0,
+            publications: Vec::new(),
+            outstanding_work: 0,
+            unpublished_work: 0,
+        }
     }
 
     pub(super) fn enter_epoch(&mut self, own_index: ValidatorIndex, validator_count: usize) {
-        (self.own_index, self.demands) = (own_index, vec![DecayingSum::default(); validator_count]);
+        (self.own_index, self.demands) = (own_index, vec![Demand::default(); validator_count]);
     }
 
     /// Returns the work per second that `origin` has recently gossiped.
@@ -40,19 +65,59 @@ impl Credit {
         self.demands[origin.to_usize()].get_rate(now)
     }
 
-    pub(super) fn record_demand(&mut self, origin: ValidatorIndex, work: u64, now: MonotonicTime) {
+    pub(super) fn record_demand(
+        &mut self,
+        origin: ValidatorIndex,
+        work: u64,
+        count: usize,
+        now: MonotonicTime,
+    ) {
+        self.transaction_count.add_amount(count as u64, now);
         self.demands[origin.to_usize()].add_amount(work, now);
     }
 
-    /// Returns what is left of this origin's share of `total_window`. The shares follow the demands, but no
-    /// origin counts for more than this one. A flood therefore leaves at least an equal share, and the busiest
-    /// origins yield until all that want more are equal.
-    pub(super) fn compute_available_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
-        let unpublished_demand = DecayingSum::convert_to_rate(self.unpublished_work as f64) + 1.0;
-        let own_demand = self.get_demand(self.own_index, now) + unpublished_demand;
-        let total_demand: f64 = self.demands.iter().map(|demand| demand.get_rate(now).min(own_demand)).sum();
-        ((total_window * own_demand / (total_demand + unpublished_demand)).ceil() as u64)
-            .saturating_sub(self.outstanding_work)
+    /// Returns this origin's fraction of the window. The shares follow the demands, but no origin counts for more
+    /// than this one. A flood therefore leaves at least an equal share, and the busiest origins yield until all
+    /// that want more are equal.
+    fn compute_share(&self, now: MonotonicTime) -> f64 {
+        let own_demand = self.get_demand(self.own_index, now) + 1.0;
+        own_demand
+            / (self.demands.iter().map(|demand| demand.get_rate(now).min(own_demand)).sum::<f64>() + 1.0)
+    }
+
+    /// Returns what is left of this origin's share of `total_window`, or of the whole window while that has not
+    /// been full recently. `pending_count` covers the transactions of all origins.
+    pub(super) fn compute_available_work(
+        &mut self,
+        total_window: f64,
+        pending_count: usize,
+        has_committed: bool,
+        now: MonotonicTime,
+    ) -> u64 {
+        if now >= self.congested_until {
+            self.full_commit_count = 0;
+        }
+        let total_demand: f64 = self.demands.iter().map(|demand| demand.get_rate(now)).sum();
+        let mean_work = total_demand / self.transaction_count.get_rate(now).max(f64::MIN_POSITIVE);
+        let pending_work = (pending_count as f64 * mean_work + self.unpublished_work as f64)
+            .max(self.outstanding_work as f64);
+        let spare_work = total_window - pending_work;
+        if spare_work <= 0.0 {
+            self.congested_until = now + CONGESTION_DURATION;
+            self.full_commit_count = self.full_commit_count.saturating_add(has_committed.into());
+        }
+        let own_work =
+            ((total_window * self.compute_share(now)).ceil() as u64).saturating_sub(self.outstanding_work);
+        if now < self.congested_until { own_work } else { own_work.max(spare_work as u64) }
+    }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        self.full_commit_count >= SATURATION_COMMIT_COUNT
+    }
+
+    /// A submission that has timed out shows the saturation sooner than the commits.
+    pub(super) fn record_timeout(&mut self) {
+        self.full_commit_count = SATURATION_COMMIT_COUNT;
     }
 
     pub(super) fn charge_work(&mut self, work: u64) {
@@ -74,7 +139,7 @@ impl Credit {
         now: MonotonicTime,
     ) {
         self.unpublished_work -= work;
-        self.record_demand(self.own_index, work, now);
+        self.record_demand(self.own_index, work, 1, now);
         self.publications.push(Publication { id, work, release_at });
     }
 
@@ -95,9 +160,9 @@ mod tests {
     fn compute_share(own_demand: u64, other_demands: impl IntoIterator<Item = u64>) -> u64 {
         let (mut credit, now) = (Credit::new(ValidatorIndex(0), 100), MonotonicTime(0));
         for (origin, demand) in (0..).zip([own_demand].into_iter().chain(other_demands)) {
-            credit.record_demand(ValidatorIndex(origin), demand, now);
+            credit.record_demand(ValidatorIndex(origin), demand, 1, now);
         }
-        credit.compute_available_work(999.9, now)
+        credit.compute_available_work(999.9, usize::MAX, false, now)
     }
 
     #[test]

@@ -11,11 +11,10 @@ mod unverified;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use jonquil_consensus::Schedule;
 use jonquil_gossip::{Delivery, Gossip, GossipAction, GossipMessage, Membership};
 use jonquil_mempool::Mempool;
 use jonquil_types::{
-    Counters, Height, MonotonicTime, SigningKey, Transaction, TransactionId, ValidatorIndex,
+    Counters, Height, MonotonicTime, Round, SigningKey, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
 };
 
@@ -23,6 +22,7 @@ use self::calls::OpenCalls;
 use self::credit::Credit;
 use self::queue::{SubmissionQueue, Ticket};
 use self::unverified::UnverifiedGossip;
+use crate::chain::Chain;
 use crate::context::Context;
 use crate::{Action, Message, Misbehavior, Refusal};
 
@@ -62,8 +62,6 @@ pub(crate) struct Ingress {
     credit: Credit,
     calls: OpenCalls,
     queue: SubmissionQueue,
-    /// Until this time, which each timeout in `queue` advances, commits shed the queue.
-    saturated_until: MonotonicTime,
     /// Whether the verifier, and not the credit, limited the last grant.
     awaits_verifier: bool,
     /// The last height whose commit has returned its credit.
@@ -82,13 +80,14 @@ pub(crate) fn get_window_duration(context: &Context) -> Duration {
 }
 
 fn start_gossip(mempool: &mut Mempool, key: &SigningKey, context: &Context) -> Gossip {
-    mempool.set_local_origin(context.get_own_index(), context.config.gossip.tick);
+    let config = context.config.gossip.scale_tick(context.get_topology().get_validator_count());
+    mempool.set_local_origin(context.get_own_index(), config.tick);
     let membership = Membership {
         committee: context.get_peer_table().get_committee().clone(),
         topology: context.get_topology().clone(),
         own_index: context.get_topology_index(),
     };
-    Gossip::new(context.config.gossip.clone(), membership, key.clone(), context.get_seed())
+    Gossip::new(config, membership, key.clone(), context.get_seed())
 }
 
 impl Ingress {
@@ -103,7 +102,6 @@ impl Ingress {
             credit: Credit::new(context.get_topology_index(), context.get_committee().validators.get_count()),
             calls: OpenCalls::default(),
             queue: SubmissionQueue::default(),
-            saturated_until: MonotonicTime(0),
             awaits_verifier: false,
             granted: VecDeque::new(),
             verifying: Vec::new(),
@@ -125,8 +123,11 @@ impl Ingress {
     }
 
     /// A validator that is too slow to propose would also delay the gossip of its whole group.
-    pub(crate) fn follow_election(&mut self, schedule: &Schedule) {
-        self.gossip.avoid_relays(schedule.get_skipped());
+    pub(crate) fn follow_election(&mut self, chain: &Chain, is_slow: &[bool]) {
+        let pairs = chain.get_next_schedule().get_skipped().iter().zip(is_slow);
+        self.gossip.avoid_relays(&Vec::from_iter(pairs.map(|(is_skipped, is_slow)| is_skipped | is_slow)));
+        let schedules = (0..).map_while(|offset| chain.get_schedule(chain.get_next_height() + offset));
+        self.gossip.set_upcoming_proposers(schedules.map(|it| it.get_proposer(Round(0))).collect());
     }
 
     pub(crate) fn prepare_epoch_end(&mut self) {
@@ -210,7 +211,7 @@ impl Ingress {
         // Known transactions are no demand, because any relay can replay the batches that an origin has signed.
         let mut transactions = self.mempool.filter_unverified(delivery.batch.transactions.clone());
         let work = transactions.iter().map(|transaction| self.mempool.compute_work(transaction)).sum();
-        self.credit.record_demand(origin, work, now);
+        self.credit.record_demand(origin, work, transactions.len(), now);
         if let Some(filter) = &mut self.gossip_filter {
             transactions.retain(filter);
         }

@@ -1,6 +1,6 @@
 //! The submissions that wait for credit. Accounts take turns, and each account's own order is kept.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use jonquil_types::{Address, MonotonicTime, Priority, Transaction};
 
@@ -10,6 +10,9 @@ use crate::block_budget::TYPICAL_WORK;
 const HIGH_TURNS_PER_NORMAL: usize = 3;
 /// The work of 32,768 typical transactions, and of at most 48 MiB.
 const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
+
+/// An account with at most this many waiting transactions is no cause of an overload.
+const MAX_SMALL_ACCOUNT_LENGTH: usize = 7;
 
 /// Identifies the result that a submission is waiting for, and what it is charged.
 #[derive(Clone, Copy)]
@@ -42,10 +45,6 @@ pub(super) struct SubmissionQueue {
 impl SubmissionQueue {
     pub(super) fn is_empty(&self) -> bool {
         self.submissions.is_empty()
-    }
-
-    pub(super) fn get_work(&self) -> u64 {
-        self.work
     }
 
     pub(super) fn push_submission(&mut self, submission: Submission) {
@@ -98,6 +97,17 @@ impl SubmissionQueue {
         let tickets = self.remove_submissions(|_| true);
         retained.into_iter().for_each(|submission| self.push_submission(submission));
         tickets
+    }
+
+    /// Returns the accounts that wait with few transactions, of which one is `High`.
+    pub(super) fn list_small_urgent_accounts(&self) -> BTreeSet<Address> {
+        let mut lengths = BTreeMap::<Address, usize>::new();
+        self.submissions.iter().for_each(|it| *lengths.entry(it.transaction.get_signer()).or_default() += 1);
+        let urgent = self.submissions.iter().filter(|it| it.priority == Priority::High);
+        urgent
+            .map(|it| it.transaction.get_signer())
+            .filter(|signer| lengths[signer] <= MAX_SMALL_ACCOUNT_LENGTH)
+            .collect()
     }
 
     pub(super) fn remove_submissions(&mut self, is_removed: impl Fn(&Submission) -> bool) -> Vec<Ticket> {

@@ -1,5 +1,6 @@
 //! The path of a client's transaction: credit, signature, fee, then the pool and gossip. Each stage keeps the order.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jonquil_mempool::{FeeJob, FundingList, Inserted};
@@ -15,8 +16,6 @@ use crate::{Action, Refusal, TransactionSource};
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
 /// In a saturated queue, a commit refuses what has waited this long, because that delays its whole call.
 const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
-/// The queue is saturated for this long after a timeout. That it drains shows nothing: a burst of commits drains any.
-const SATURATION_PERIOD: Duration = Duration::from_secs(1);
 /// A call that finds this many undecided transactions is refused. The queue alone holds fewer, so signature
 /// or fee checks are then behind.
 const MAX_UNDECIDED_COUNT: usize = 65_536;
@@ -56,7 +55,7 @@ impl Ingress {
         }
         // Otherwise the credit is used up until the next commit.
         if !is_waiting {
-            self.grant_credit(conditions, context);
+            self.grant_credit(false, conditions, context);
         }
         // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
         let refused_tickets = if context.block_interval > QUEUE_TIMEOUT && !self.awaits_verifier {
@@ -70,20 +69,14 @@ impl Ingress {
         self.verify_granted(context);
     }
 
-    fn grant_credit(&mut self, conditions: &Conditions, context: &Context) {
-        let (now, mut reserved_work) = (context.now.monotonic, 0);
-        // What this origin admits raises its demand, and so its share. The queue is ordered only for the final sum.
-        while reserved_work < self.queue.get_work()
-            && let available_work @ 1.. = self.credit.compute_available_work(conditions.total_window, now)
-        {
-            self.credit.charge_work(available_work);
-            reserved_work += available_work;
-        }
-        self.credit.refund_work(reserved_work);
-        self.grant_work(reserved_work);
-    }
-
-    fn grant_work(&mut self, available_work: u64) {
+    fn grant_credit(&mut self, has_committed: bool, conditions: &Conditions, context: &Context) {
+        let pending_count = self.mempool.get_selectable_count() + self.mempool.get_unverified_count();
+        let available_work = self.credit.compute_available_work(
+            conditions.total_window,
+            pending_count,
+            has_committed,
+            context.now.monotonic,
+        );
         let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
         self.awaits_verifier = available_work > max_work;
         for Submission { ticket, transaction, .. } in
@@ -104,17 +97,20 @@ impl Ingress {
         let now = context.now.monotonic;
         if has_committed {
             self.credit.refund_finished(&self.mempool, now);
-            self.grant_credit(conditions, context);
-            self.verify_granted(context);
         }
-        // A queue that has not drained within its timeout absorbs no burst, and only adds latency.
-        let timeout =
-            if has_committed && now < self.saturated_until { SATURATED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT };
+        self.grant_credit(has_committed, conditions, context);
+        self.verify_granted(context);
+        // The queue of a saturated chain absorbs no burst, and only adds latency.
+        let is_shedding = has_committed && self.credit.is_saturated();
+        let spared_accounts =
+            if is_shedding { self.queue.list_small_urgent_accounts() } else { BTreeSet::new() };
         let tickets = self.queue.remove_submissions(|submission| {
+            let is_shed = is_shedding && !spared_accounts.contains(&submission.transaction.get_signer());
+            let timeout = if is_shed { SATURATED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT };
             conditions.refusal.is_some() || now - submission.arrived_at >= timeout
         });
         if !tickets.is_empty() && conditions.refusal.is_none() {
-            self.saturated_until = now + SATURATION_PERIOD;
+            self.credit.record_timeout();
         }
         for ticket in tickets {
             self.calls.record_result(ticket, Err(conditions.refusal.unwrap_or(Refusal::Overloaded)), context);
@@ -152,7 +148,7 @@ impl Ingress {
             }
         }
         if self.awaits_verifier && self.granted.is_empty() && !self.queue.is_empty() {
-            self.grant_credit(conditions, context);
+            self.grant_credit(false, conditions, context);
         }
         self.verify_granted(context);
         if self.mempool.has_fee() && !transactions.is_empty() {

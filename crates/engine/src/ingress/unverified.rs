@@ -119,7 +119,7 @@ impl UnverifiedGossip {
                     Job { batches, height: mempool.get_committed_height(), results: None },
                 );
                 context.metrics.verification_batches += 1;
-                let source = TransactionSource::Gossip { job_number: self.job_count };
+                let source = TransactionSource::Gossip { job_number: self.job_count, is_urgent: is_eager };
                 context.push_action(Action::VerifyTransactions { source, transactions });
             }
         }

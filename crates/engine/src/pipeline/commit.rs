@@ -1,6 +1,7 @@
 //! Turns a decided and executed block into the chain's tip.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jonquil_propagation::BlockKey;
 use jonquil_types::{BlockRecord, Certificate, CertifiedBlock, ExecutionOutput, Height, MonotonicTime, Now};
@@ -16,6 +17,8 @@ pub(crate) struct Commit {
     pub(crate) arrived_at: MonotonicTime,
     /// When the block was complete, if it came with a proposal.
     pub(crate) reconstructed_at: Option<Now>,
+    /// From then until its result.
+    pub(crate) processing_time: Option<Duration>,
 }
 
 impl BlockPipeline {
@@ -57,13 +60,21 @@ impl BlockPipeline {
         let candidate = self.candidates.remove(key)?;
         let certified = CertifiedBlock { block: candidate.block?, certificate: certificate.clone() };
         let reconstructed_at = candidate.timeline.first_shard_at.and(candidate.completed_at);
+        let processing_time =
+            candidate.timeline.executed_at.zip(reconstructed_at).map(|(end, start)| end - start.wall);
         context.push_action(Action::Execute(ExecutionJob::Commit(certified.clone())));
         context.push_action(Action::RecordTimeline(candidate.timeline.with_commit(
             &certified,
             self.chain.get_first_round(self.chain.get_tip()),
             context.now.wall,
         )));
-        Some(Commit { certified, output, arrived_at: candidate.arrived_at, reconstructed_at })
+        Some(Commit {
+            certified,
+            output,
+            arrived_at: candidate.arrived_at,
+            reconstructed_at,
+            processing_time,
+        })
     }
 
     /// `output` is `None` for the history of a snapshot, which is not executed.
@@ -84,6 +95,7 @@ impl BlockPipeline {
         self.propagator.commit_block(certified.block.clone());
         self.decisions.retain(|height, _| *height > certified.block.get_height());
         self.chain.append_block(certified);
+        self.propagator.avoid_relays(self.chain.get_next_schedule().get_skipped());
     }
 
     /// Replaces the application state with the restored snapshot of the chain's tip.

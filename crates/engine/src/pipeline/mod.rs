@@ -79,6 +79,8 @@ pub(crate) struct BlockPipeline {
     block_log: BlockLogProgress,
     budget: BlockBudget,
     propagator: Propagator,
+    /// Own blocks, which are checked in the next event, so that their announcements leave first.
+    announced_blocks: Vec<Arc<Block>>,
 }
 
 impl Candidate {
@@ -111,8 +113,9 @@ impl BlockPipeline {
             decisions: BTreeMap::new(),
             changed_keys: VecDeque::new(),
             block_log: BlockLogProgress::new(context),
-            budget: BlockBudget::new(compute_time_limit(context)),
+            budget: BlockBudget::new(compute_time_limit(context), context.config.core_count),
             propagator,
+            announced_blocks: Vec::new(),
         }
     }
 

@@ -100,7 +100,7 @@ impl BlockPipeline {
         self.call_propagator(mempool, context, |it, context| {
             it.send_proposal(signed, encoded, round_offset, context)
         });
-        self.attach_block(block, mempool, context);
+        self.announced_blocks.push(block);
     }
 
     pub(crate) fn handle_propagation_message(
@@ -127,10 +127,17 @@ impl BlockPipeline {
     }
 
     pub(crate) fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        self.propagator.get_next_deadline()
+        if self.announced_blocks.is_empty() {
+            self.propagator.get_next_deadline()
+        } else {
+            Some(MonotonicTime(0))
+        }
     }
 
     pub(crate) fn handle_timeout(&mut self, mempool: &mut Mempool, context: &mut Context) {
+        for block in std::mem::take(&mut self.announced_blocks) {
+            self.attach_block(block, mempool, context);
+        }
         if self.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
             self.call_propagator(mempool, context, |it, context| it.handle_timeout(context));
         }

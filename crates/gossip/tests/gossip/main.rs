@@ -268,14 +268,29 @@ fn late_relays_cause_no_additional_frames() {
 }
 
 #[test]
-fn frame_count_does_not_depend_on_the_rate() {
+fn frame_count_does_not_depend_on_the_rate_until_batches_are_full() {
     let count_frames = |rate| {
         let mut network = Network::new(100);
         network.run_load(&[0, 30, 60, 90], rate, 200);
         network.run_until_idle();
         network.frame_count
     };
-    assert_eq!(count_frames(10_000), count_frames(100_000));
+    assert_eq!(count_frames(3_000), count_frames(30_000));
+    assert!(count_frames(120_000) < 4 * count_frames(30_000));
+}
+
+#[test]
+fn a_large_tick_is_spread_over_several_relays() {
+    for (origin_count, rate, max_percent) in [(1, 40_000, 30), (25, 100_000, 45)] {
+        let (mut network, origins) = (Network::new(100), Vec::from_iter(0..origin_count));
+        network.run_load(&origins, rate, 200);
+        network.link_bytes.iter_mut().for_each(|row| row.fill(0));
+        network.run_load(&origins, rate, 20);
+        let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
+        // A single relay would send all transactions of a tick to 24 members.
+        let percent = uploads.max().unwrap() * 100 / (rate as usize / 50 * 250 * 24);
+        assert!((1..=max_percent).contains(&percent), "a relay uploads {percent}% at rate {rate}");
+    }
 }
 
 #[test]

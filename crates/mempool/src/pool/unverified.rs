@@ -39,6 +39,10 @@ impl Mempool {
         }
     }
 
+    pub fn get_unverified_count(&self) -> usize {
+        self.unverified.get_count()
+    }
+
     pub fn get_unverified(&self, id: &TransactionId) -> Option<&Transaction> {
         self.find_unverified(id).map(|slot| &self.unverified[slot])
     }

@@ -152,7 +152,7 @@ fn run_origins(own_count: u64, other_counts: [u64; 9]) -> (usize, u64) {
     for tick_index in 0..40 {
         for (origin, count) in (1..).zip(other_counts) {
             let now = fixture.context.now.monotonic;
-            fixture.ingress.credit.record_demand(ValidatorIndex(origin), count * WORK, now);
+            fixture.ingress.credit.record_demand(ValidatorIndex(origin), count * WORK, 1, now);
         }
         fixture.commit_block(&blocks[tick_index]);
         let transactions = sign_payloads(tick_index as u64, 0..own_count, b"");
@@ -190,4 +190,17 @@ fn refused_submissions_do_not_enlarge_the_share() {
     }
     fixture.submit_transactions(&transactions);
     assert_eq!(fixture.list_pending(&transactions), transactions[..10]);
+}
+
+#[test]
+fn room_that_one_commit_frees_is_not_open_to_every_origin() {
+    let (mut fixture, transactions) = (Fixture::new(100), sign_payloads(0, 0..60, b""));
+    let gossip = Vec::from_iter((1..VALIDATOR_COUNT).map(|origin| sign_payloads(origin.into(), 0..12, b"")));
+    (1..).zip(&gossip).for_each(|(origin, batch)| fixture.deliver_transactions(origin, batch));
+    fixture.submit_transactions(&transactions);
+    fixture.commit_block(&gossip.concat());
+    assert!(fixture.list_pending(&transactions).len() <= 11);
+    // The other origins have stopped.
+    fixture.advance_time(Duration::from_millis(550));
+    assert_eq!(fixture.list_pending(&transactions), transactions);
 }

@@ -137,7 +137,7 @@ impl Fixture {
         match action {
             Action::VerifyTransactions { source, transactions } => {
                 let results = verify_transactions(ChainId::default(), transactions);
-                if let TransactionSource::Gossip { job_number } = source {
+                if let TransactionSource::Gossip { job_number, .. } = source {
                     ingress.handle_verified_gossip(job_number, results, context);
                 } else {
                     ingress.handle_verified_submissions(results, conditions, context);

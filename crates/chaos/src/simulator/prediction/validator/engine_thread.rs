@@ -180,6 +180,7 @@ impl Validator {
             Action::VerifyTransactions { source, transactions } => {
                 let queue = match source {
                     TransactionSource::Submission => &mut self.verification.submissions,
+                    TransactionSource::Gossip { is_urgent: true, .. } => &mut self.verification.urgent_gossip,
                     TransactionSource::Gossip { .. } => &mut self.verification.gossip,
                     TransactionSource::Repair { .. } => &mut self.verification.repairs,
                 };

@@ -67,8 +67,8 @@ const SINGLE_THREADS: &[ThreadKind] = &[
     ("verify-submit", ThreadClass::Normal, Validator::verify_submissions),
     ("verify-block", ThreadClass::Normal, Validator::verify_block_data),
     ("fees", ThreadClass::Normal, Validator::check_fees),
-    ("execution", ThreadClass::Normal, Validator::run_execution_job),
-    ("execution", ThreadClass::Normal, Validator::run_execution_helpers),
+    ("execution", ThreadClass::Background, Validator::run_execution_job),
+    ("execution", ThreadClass::Background, Validator::run_execution_helpers),
     ("vote-log", ThreadClass::Normal, Validator::write_vote_log),
     ("block-log", ThreadClass::Normal, Validator::write_block_log),
     ("serving", ThreadClass::Background, Validator::serve_sync_request),
@@ -76,7 +76,10 @@ const SINGLE_THREADS: &[ThreadKind] = &[
     ("rpc-dispatch", ThreadClass::Normal, Validator::notify_clients),
     ("rpc-index", ThreadClass::Normal, Validator::index_block),
 ];
-const VERIFICATION_THREAD: ThreadKind = ("verify-mempool", ThreadClass::Background, Validator::verify_gossip);
+const VERIFICATION_THREADS: [ThreadKind; 2] = [
+    ("verify-mempool", ThreadClass::Background, Validator::verify_gossip),
+    ("verify-proposal", ThreadClass::Normal, Validator::verify_urgent_gossip),
+];
 
 struct Thread {
     kind: ThreadKind,
@@ -151,17 +154,20 @@ impl Validator {
         let (Environment { genesis, config, .. }, now) = (environment, MonotonicTime(0));
         let key = derive_validator_key(network_seed, ValidatorIndex(index as u16));
         let (boot_state, _) = boot_empty_node(genesis, state, config, seed)?;
-        let engine =
-            Engine::new(config.engine.clone(), genesis, key.clone(), boot_state, seed, read_clock(now));
+        let engine = Engine::new(
+            jonquil_engine::EngineConfig { core_count, ..config.engine.clone() },
+            genesis,
+            key.clone(),
+            boot_state,
+            seed,
+            read_clock(now),
+        );
         let protocol: Box<dyn Protocol> = match behavior {
             Some(behavior) => Box::new(LyingEngine::new(behavior, engine, key, accomplices, network_seed)),
             None => Box::new(engine),
         };
         let verification_count = config.threads.get_verification_count(core_count);
-        let kinds = SINGLE_THREADS
-            .iter()
-            .copied()
-            .chain(std::iter::repeat_n(VERIFICATION_THREAD, verification_count));
+        let kinds = SINGLE_THREADS.iter().copied().chain(VERIFICATION_THREADS.repeat(verification_count));
         let mut validator = Self {
             index,
             is_honest: behavior.is_none(),

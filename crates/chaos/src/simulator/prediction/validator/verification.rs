@@ -24,6 +24,7 @@ pub(super) struct Verification {
     pub repairs: VecDeque<Job>,
     pub submissions: VecDeque<Job>,
     pub gossip: VecDeque<Job>,
+    pub urgent_gossip: VecDeque<Job>,
     /// Whether this validator has verified each transaction of the load.
     verified_flags: Vec<bool>,
     signature_prefixes: Vec<u64>,
@@ -104,6 +105,10 @@ impl Verification {
 impl Validator {
     pub(super) fn verify_gossip(&mut self, environment: &Environment) -> Option<Step> {
         self.verification.gossip.pop_front().map(|job| self.verify_job(job, environment))
+    }
+
+    pub(super) fn verify_urgent_gossip(&mut self, environment: &Environment) -> Option<Step> {
+        self.verification.urgent_gossip.pop_front().map(|job| self.verify_job(job, environment))
     }
 
     pub(super) fn verify_submissions(&mut self, environment: &Environment) -> Option<Step> {

@@ -1,0 +1,90 @@
+use jonquil_types::testing::build_genesis;
+use jonquil_types::{Ballot, BlockId, Hash, Signature};
+
+use super::*;
+
+const NOW: MonotonicTime = MonotonicTime(0);
+const PREVOTE: Vote =
+    Vote { height: Height(5), round: Round(0), ballot: Ballot::Prevote(Some(BlockId([1; 32]))) };
+
+fn build_relay(validator_count: usize) -> VoteRelay {
+    let validators = build_genesis(0, validator_count, Duration::ZERO, Hash::default()).validators;
+    VoteRelay::new(Arc::new(Topology::new(&validators)), ValidatorIndex(0), 2, validators.get_quorum(), 2)
+}
+
+fn enqueue_from(relay: &mut VoteRelay, signer: u16, vote: Vote) {
+    let signed = SignedVote { vote, signer: ValidatorIndex(signer), signature: Signature([0; 64]) };
+    relay.enqueue_vote(signed, Height(4), NOW);
+}
+
+#[test]
+fn only_common_votes_for_large_groups_use_reachable_relays() {
+    let reachable: Vec<_> = (0..100).map(|index| index != 10 && index < 80).collect();
+    let route = build_relay(100).route_vote(&PREVOTE, true, &reachable, &[false; 100]);
+    assert_eq!(route.relays, [11, 22, 35, 47, 60, 72].map(ValidatorIndex));
+    assert_eq!(route.direct, Vec::from_iter((75..100).map(ValidatorIndex)));
+    assert_eq!(build_relay(100).route_vote(&PREVOTE, false, &reachable, &[false; 100]).direct.len(), 99);
+}
+
+#[test]
+fn fallbacks_add_relays_to_the_usual_ones_for_a_while() {
+    let (mut relay, reachable) = (build_relay(100), [true; 100]);
+    let usual_relays = relay.route_vote(&PREVOTE, true, &reachable, &[false; 100]).relays;
+    (17..33).for_each(|reporter| relay.record_failure(ValidatorIndex(reporter), Height(1)));
+    assert_eq!(relay.route_vote(&PREVOTE, true, &reachable, &[false; 100]).relays, usual_relays);
+    for expected_count in [16, 24, 24] {
+        (0..9).for_each(|reporter| relay.record_failure(ValidatorIndex(reporter), PREVOTE.height));
+        let relays = relay.route_vote(&PREVOTE, true, &reachable, &[false; 100]).relays;
+        assert_eq!(relays.len(), expected_count);
+        assert!(usual_relays.iter().all(|usual| relays.contains(usual)));
+    }
+    let later_vote = Vote { height: PREVOTE.height + EXTRA_RELAY_WINDOWS * 2, ..PREVOTE };
+    assert_eq!(relay.route_vote(&later_vote, true, &reachable, &[false; 100]).relays.len(), 8);
+}
+
+#[test]
+fn quorum_is_forwarded_at_once_and_other_votes_after_a_delay() {
+    let mut relay = build_relay(100);
+    (0..66).chain(0..66).for_each(|signer| enqueue_from(&mut relay, signer, PREVOTE));
+    enqueue_from(&mut relay, 70, Vote { height: Height(9), ..PREVOTE });
+    assert_eq!(relay.take_due_votes(NOW), None);
+    enqueue_from(&mut relay, 66, PREVOTE);
+    let (members, votes) = relay.take_due_votes(NOW).unwrap();
+    assert_eq!((members.len(), votes.len()), (24, 67));
+    enqueue_from(&mut relay, 67, PREVOTE);
+    assert_eq!(relay.get_deadline(), None);
+    enqueue_from(&mut relay, 67, Vote { height: Height(6), ..PREVOTE });
+    assert_eq!(relay.get_deadline(), Some(NOW + MAX_VOTE_DELAY));
+}
+
+#[test]
+fn avoided_validators_relay_only_if_their_group_has_no_others() {
+    let is_avoided: Vec<_> = (0..100).map(|index| index == 10 || index >= 75).collect();
+    let route = build_relay(100).route_vote(&PREVOTE, true, &[true; 100], &is_avoided);
+    assert_eq!(route.relays, [11, 22, 35, 47, 60, 72, 85, 97].map(ValidatorIndex));
+    assert_eq!(route.direct, []);
+}
+
+#[test]
+fn votes_of_a_group_cross_regions_once_and_in_few_messages() {
+    let (mut relay, reachable) = (build_relay(400), Vec::from_iter((0..400).map(|index| index != 24)));
+    assert!(relay.combines_votes() && !build_relay(100).combines_votes());
+    // The other relay of the group has already passed this vote on, perhaps only to this validator.
+    enqueue_from(&mut relay, 3, PREVOTE);
+    let mut count_sent_votes = |signers: std::ops::Range<u16>, delay: Duration| {
+        for signer in signers.map(ValidatorIndex) {
+            relay.collect_vote(
+                SignedVote { vote: PREVOTE, signer, signature: Signature([0; 64]) },
+                Height(4),
+                &reachable,
+                NOW,
+            );
+        }
+        relay.take_due_collection(NOW + delay).map_or(0, |votes| votes.len())
+    };
+    assert_eq!(count_sent_votes(0..16, MAX_COLLECTION_DELAY / 2), 0);
+    assert_eq!(count_sent_votes(0..17, Duration::ZERO), 17);
+    assert_eq!(count_sent_votes(17..20, Duration::ZERO), 0);
+    assert_eq!(count_sent_votes(20..23, MAX_COLLECTION_DELAY), 6);
+    assert_eq!(count_sent_votes(23..24, Duration::ZERO), 1);
+}
