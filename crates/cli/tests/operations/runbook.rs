@@ -206,7 +206,6 @@ fn is_backfilled(network: &Network, index: usize, height: u64) -> bool {
 fn restore_validator(network: &mut Network, index: usize, height: u64) {
     network.operators.iter().for_each(|operator| operator.wait_for_metric("height", height as f64 + 48.0));
     replace_disk(network, index);
-    network.operators[index].edit_config(&network.workspace, |text| text + SNAPSHOT_SETTINGS);
     network.start_nodes([index]);
     let operator = &network.operators[index];
     operator.wait_for_readiness("ok");
