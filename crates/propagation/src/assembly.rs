@@ -356,6 +356,11 @@ impl Assembly {
         std::mem::take(&mut self.verification_queue)
     }
 
+    pub fn skip_verification(&mut self) {
+        self.unverified_ids.clear();
+        self.verification_queue.clear();
+    }
+
     pub fn record_verdict(&mut self, verdict: &Result<VerifiedTransaction, TransactionId>) {
         let id = verdict.as_ref().map_or_else(|id| *id, |transaction| transaction.get_id());
         self.has_forged_signature |= self.unverified_ids.remove(&id) && verdict.is_err();

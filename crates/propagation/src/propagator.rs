@@ -356,6 +356,11 @@ impl Propagator {
         }
     }
 
+    /// Call it after `require_block` for a commit certificate. The block is then ready once its content is here.
+    pub fn record_decision(&mut self, key: BlockKey, context: &mut Context) {
+        self.update_block(key, context, |reconstruction, _, _| reconstruction.is_decided = true);
+    }
+
     fn send_pull_requests(&mut self, context: &mut Context) {
         self.puller.send_requests(|key| self.store.find_pull_target(key), &mut self.environment, context);
     }

@@ -54,6 +54,8 @@ pub(crate) struct Reconstruction {
     deferred_requests: BTreeMap<ValidatorIndex, BTreeMap<u16, FragmentRequest>>,
     created_at: MonotonicTime,
     poll_at: MonotonicTime,
+    /// A decided block needs no signature check: honest validators have made it.
+    pub is_decided: bool,
     pub deadline: Option<MonotonicTime>,
     pub last_progress: Option<MonotonicTime>,
 }
@@ -67,6 +69,7 @@ impl Reconstruction {
             deferred_requests: BTreeMap::new(),
             created_at: now,
             poll_at: now,
+            is_decided: false,
             deadline: None,
             last_progress: None,
         }
@@ -221,6 +224,9 @@ impl Reconstruction {
             for (requester, requests) in &mut self.deferred_requests {
                 serve_deferred_requests(*requester, self.key, requests, assembly, environment, context);
             }
+        }
+        if self.is_decided {
+            assembly.skip_verification();
         }
         let transactions = assembly.take_verification_queue();
         if !transactions.is_empty() {

@@ -176,6 +176,23 @@ fn unverified_gossip_needs_no_repair_and_hides_no_forged_signature() {
 }
 
 #[test]
+fn decided_block_is_rebuilt_from_unverified_gossip_without_a_signature_check() {
+    let (mut network, block) = (Network::new(4), build_block(get_transactions(300)));
+    for node in &mut network.nodes {
+        block.get_transactions().iter().for_each(|transaction| node.mempool.hold_unverified(transaction));
+    }
+    network.call_propagator(1, |propagator, context| {
+        propagator.require_block(block.get_height(), block.get_id(), vec![to_index(0)], context);
+        propagator.record_decision(BlockKey::from_block(&block), context);
+    });
+    network.propose_block(0, &block);
+    network.run_for_millis(2000);
+    network.assert_ready(&block, 1..4);
+    assert_eq!([1, 2].map(|node| network.nodes[node].verified_count), [0, 300]);
+    assert_eq!(network.sum_counter("repaired_txs"), 0);
+}
+
+#[test]
 fn header_with_a_false_size_is_invalid() {
     let corruptions: [fn(&mut Announcement); 3] = [
         |announcement| announcement.header.transaction_count = MAX_BLOCK_TRANSACTIONS as u32 + 1,

@@ -130,6 +130,7 @@ impl Engine {
                 self.call_consensus(Consensus::prepare_fee_check);
             }
         }
+        self.pipeline.start_verification_jobs(&mut self.context);
         self.ingress.start_due_jobs(self.is_upcoming_proposer, &mut self.context);
     }
 

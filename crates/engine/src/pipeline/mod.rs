@@ -16,7 +16,8 @@ use jonquil_mempool::CheckedBlock;
 use jonquil_propagation::{BlockKey, Propagator};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Counters,
-    ExecutionOutput, Hash, Height, MonotonicTime, Now, Round, SignedVote, ValidatorHistory, Vote,
+    ExecutionOutput, Hash, Height, MonotonicTime, Now, Round, SignedVote, Transaction, ValidatorHistory,
+    Vote,
 };
 
 use self::block_log::BlockLogProgress;
@@ -76,6 +77,8 @@ pub(crate) struct BlockPipeline {
     decisions: BTreeMap<Height, DecidedBlock>,
     /// The candidates whose status has changed since the last `pop_status`.
     changed_keys: VecDeque<BlockKey>,
+    /// The signatures that reconstruction has asked for in the current event.
+    verification_jobs: Vec<(BlockId, Vec<Transaction>)>,
     block_log: BlockLogProgress,
     budget: BlockBudget,
     propagator: Propagator,
@@ -112,6 +115,7 @@ impl BlockPipeline {
             candidates: BTreeMap::new(),
             decisions: BTreeMap::new(),
             changed_keys: VecDeque::new(),
+            verification_jobs: Vec::new(),
             block_log: BlockLogProgress::new(context),
             budget: BlockBudget::new(compute_time_limit(context), context.config.core_count),
             propagator,

@@ -49,9 +49,7 @@ impl BlockPipeline {
                 context.send_message(to, Message::Propagation(message))
             }
             PropagationAction::VerifyTransactions { block_id, transactions } => {
-                self.budget.begin_job(now.monotonic);
-                let source = TransactionSource::Repair { block_id };
-                context.push_action(Action::VerifyTransactions { source, transactions });
+                self.verification_jobs.push((block_id, transactions))
             }
             PropagationAction::AnnouncementDecoded { block_id } => {
                 for candidate in self.iter_candidates_mut(block_id) {
@@ -61,6 +59,17 @@ impl BlockPipeline {
             PropagationAction::BlockReady(block) => self.attach_block(block, mempool, context),
             PropagationAction::BlockInvalid { height, block_id } => {
                 self.reject_candidate(BlockKey { height, block_id }, context)
+            }
+        }
+    }
+
+    /// Runs after each event. A node that is behind handles a proposal and the votes that decide it in the same one.
+    pub(crate) fn start_verification_jobs(&mut self, context: &mut Context) {
+        for (block_id, transactions) in self.verification_jobs.drain(..) {
+            if self.decisions.values().all(|decided| decided.key.block_id != block_id) {
+                self.budget.begin_job(context.now.monotonic);
+                let source = TransactionSource::Repair { block_id };
+                context.push_action(Action::VerifyTransactions { source, transactions });
             }
         }
     }
@@ -169,7 +178,10 @@ impl BlockPipeline {
             return self.advance_candidate(key, mempool, context);
         }
         self.call_propagator(mempool, context, |it, context| {
-            it.require_block(key.height, key.block_id, certificate.iter_signers().collect(), context)
+            it.require_block(key.height, key.block_id, certificate.iter_signers().collect(), context);
+            if certificate.get_decision().is_some() {
+                it.record_decision(key, context);
+            }
         });
     }
 
