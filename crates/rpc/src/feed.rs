@@ -113,5 +113,6 @@ fn dispatch_block(service: &Service, committed: CommittedBlock) {
     let _evicted = service.blocks.insert_block(&block);
     service.submissions.send_confirmations(&block, certified);
     service.tip.set_dispatched_height(block.summary.height);
+    service.idle_streams.wake_streams(&block);
     service.submissions.commit_signals.wake_waiters(&block.ids);
 }

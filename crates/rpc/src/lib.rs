@@ -9,6 +9,7 @@ mod connection;
 mod events;
 mod feed;
 mod history;
+mod idle_streams;
 pub mod index;
 mod limits;
 mod memory;

@@ -8,6 +8,7 @@ use jonquil_types::Counters;
 use jonquil_types::metrics::RpcOverloadMetrics;
 
 use crate::blocks::BlockStore;
+use crate::idle_streams::IdleStreams;
 use crate::index::TransactionIndex;
 use crate::memory::MemoryPool;
 use crate::notifications::NotificationSource;
@@ -26,6 +27,7 @@ pub struct Service {
     pub state: StateReader,
     pub submissions: Submissions,
     pub notifications: Arc<NotificationSource>,
+    pub idle_streams: IdleStreams,
     pub telemetry: Telemetry,
     pub quotas: QuotaTable,
     pub memory: Arc<MemoryPool>,
@@ -49,6 +51,7 @@ impl Service {
                 config.block_interval,
             ),
             notifications: Arc::new(NotificationSource::new(blocks.clone(), memory.clone())),
+            idle_streams: IdleStreams::default(),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),
             quotas: QuotaTable::new(&config.limits, config.validator_index.is_some()),
             genesis_interval: config.block_interval,

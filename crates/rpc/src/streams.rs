@@ -2,7 +2,7 @@
 //!
 //! Each is a future with a cursor that pulls one height after another, from the cache or the block log.
 //! Replay and live delivery are the same loop, so no height can fall between them, and a commit
-//! costs the dispatch thread one wake-up per subscriber.
+//! costs the dispatch thread one wake-up per subscriber that it concerns.
 
 use std::sync::Arc;
 
@@ -80,6 +80,11 @@ impl Stream {
         let mut dispatched_height = self.service.tip.watch_dispatched_height();
         let mut last_sent_at = Instant::now();
         loop {
+            if self.topic.get_account_list().is_some() {
+                let deadline = last_sent_at + PROGRESS_INTERVAL;
+                self.next_height =
+                    self.service.idle_streams.skip_idle_blocks(self.topic, self.next_height, deadline).await;
+            }
             let _ = dispatched_height.wait_for(|height| *height >= self.next_height).await;
             let (message, next_height) =
                 match self.service.notifications.get_notification(self.topic, self.next_height).await? {

@@ -84,6 +84,16 @@ impl Topic {
         matches!(self, Self::Account { proof_only: true, .. } | Self::Events { proof_only: true, .. })
     }
 
+    pub fn may_have_entry(self, block: &BlockReceipts) -> bool {
+        match self.get_account_list() {
+            Some((address, AccountList::History)) => {
+                block.get_accounts().iter_indexes(address).next().is_some()
+            }
+            Some((address, AccountList::Fills)) => !block.events.list_fill_entries(address).is_empty(),
+            None => true,
+        }
+    }
+
     /// Returns the bytes of `block` that its notification has to encode.
     pub fn estimate_size(self, block: &BlockReceipts) -> usize {
         match self {
