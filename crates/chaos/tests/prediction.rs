@@ -49,6 +49,17 @@ fn proposer_that_freezes_during_its_announcement_fails_no_round() {
 }
 
 #[test]
+fn reconnected_region_catches_up_without_slowing_the_clients() {
+    let condition = "--frozen 2 --faulty-region us-east --freeze-at 1s --reconnect-after 8s";
+    let prediction = run_prediction(&format!("--threads 1 --duration 13s {condition}")).unwrap();
+    let get_median = |second: usize| prediction.report.per_second[second].accepted_latency_ms.p50.unwrap();
+    let outage_median = (5..9).map(get_median).fold(0.0, f64::max);
+    assert!((9..13).all(|second| get_median(second) <= 1.1 * outage_median), "{prediction}");
+    assert!(prediction.report.nodes.counters["synced_blocks"] > 100, "{prediction}");
+    assert_eq!(prediction.report.total.counts.confirmed, 13_000);
+}
+
+#[test]
 fn unknown_keys_are_named() {
     for option in ["--set engine.consensus.no_such_key=40ms", "--cost no_such_key=1"] {
         assert!(format!("{:#}", run_prediction(option).unwrap_err()).contains("no_such_key"));

@@ -8,8 +8,9 @@ use crate::Message;
 
 /// Messages are kept for heights within this many windows of the highest certificate. Sync covers older ones.
 pub(crate) const MAX_DEFERRED_WINDOWS: u64 = 3;
-/// Beyond either limit a sender's oldest message is dropped; certificates and pulls make up for it.
-const MAX_MESSAGES_PER_SENDER: usize = 32;
+/// Beyond either limit a sender's oldest message is dropped; certificates and pulls make up for it. A relay sends
+/// about five messages per height.
+const MAX_MESSAGES_PER_SENDER: usize = 128;
 const MAX_BYTES_PER_SENDER: usize = 2 << 20;
 
 struct Entry {

@@ -70,6 +70,27 @@ fn node_sheds_work_only_while_it_is_far_behind_and_advances() {
 }
 
 #[test]
+fn shedding_lasts_until_the_node_is_no_longer_syncing() {
+    let mut fixture = Fixture::new(4);
+    fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 30, BlockId([1; 32]))));
+    let mut parent_id = fixture.committee.chain_id.to_genesis_block_id();
+    let resumes_after_commit = |height: &u64| {
+        let position = BlockPosition { height: Height(*height), parent_id, ..BlockPosition::default() };
+        let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
+        parent_id = block.get_id();
+        let certified = CertifiedBlock { block, certificate: sign_commit(&fixture, *height, parent_id) };
+        fixture.deliver_message(1, Message::SyncResponse(SyncResponse::Block(certified)));
+        let output = Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
+        let now = Now { monotonic: MonotonicTime(height * 50_000), ..Now::default() };
+        fixture.engine.handle_event(Event::Executed { block_id: parent_id, output }, now);
+        fixture.engine.handle_event(Event::BlockLogSynced(*height), now);
+        run_tick(&mut fixture, height * 50).contains(&"resume")
+    };
+    // Height 27 is proven, and an active node may lack 4 blocks.
+    assert_eq!((1..30).find(resumes_after_commit), Some(23));
+}
+
+#[test]
 fn peer_that_is_catching_up_is_unreachable_until_a_heartbeat_or_a_new_vote() {
     let mut fixture = Fixture::new(4);
     let certificate =

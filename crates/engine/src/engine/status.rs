@@ -10,7 +10,7 @@ use super::Engine;
 use crate::Refusal;
 use crate::block_budget::TYPICAL_WORK;
 use crate::ingress::{Conditions, get_window_duration};
-use crate::sync::is_far_behind;
+use crate::sync::{is_far_behind, is_syncing};
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_COUNT: u32 = 4;
@@ -35,7 +35,7 @@ impl Engine {
             pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
         if !sync.has_recovered(pipeline) {
             NodePhase::Recovering
-        } else if context.get_proven_height() > height + compute_max_active_lag(context.block_interval) {
+        } else if is_syncing(pipeline, context) {
             NodePhase::Syncing
         } else if context.config.is_above_halt_height(height + 1) {
             NodePhase::Halted

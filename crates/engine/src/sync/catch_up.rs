@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use jonquil_types::{MonotonicTime, scale_block_count};
+use jonquil_types::MonotonicTime;
 
 use crate::context::Context;
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
@@ -23,12 +23,18 @@ pub(super) struct CatchUp {
     is_shedding: bool,
 }
 
+/// Such a node keeps no proposals and downloads whole blocks, so it would pay for each gossiped transaction twice.
 /// A node that needs a snapshot is far behind with any `snapshot_threshold`.
 pub(crate) fn is_far_behind(pipeline: &BlockPipeline, context: &Context) -> bool {
-    let max_lag = scale_block_count(MAX_LAG_FOR_GOSSIP, context.block_interval)
-        .max(MAX_DEFERRED_WINDOWS * context.height_window)
+    let max_lag = MAX_LAG_FOR_GOSSIP
+        .max((MAX_DEFERRED_WINDOWS - 1) * context.height_window)
         .min(context.config.sync.get_snapshot_threshold(context.block_interval));
     context.get_proven_height() > pipeline.get_executed_height() + max_lag
+}
+
+pub(crate) fn is_syncing(pipeline: &BlockPipeline, context: &Context) -> bool {
+    context.get_proven_height()
+        > pipeline.get_executed_height() + compute_max_active_lag(context.block_interval)
 }
 
 impl CatchUp {
@@ -45,7 +51,9 @@ impl CatchUp {
         self.sample_wait(pipeline, context);
         let is_advancing =
             self.advanced_at.is_some_and(|time| context.now.monotonic - time < ADVANCE_TIMEOUT);
-        let is_shedding = is_advancing && is_far_behind(pipeline, context);
+        // The blocks that were decided meanwhile cannot be rebuilt, so the gossip resumes only near the tip.
+        let is_behind = is_far_behind(pipeline, context) || self.is_shedding && is_syncing(pipeline, context);
+        let is_shedding = is_advancing && is_behind;
         let has_changed = std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding;
         if has_changed {
             context.push_action(Action::Execute(ExecutionJob::DeferCheckpoints(is_shedding)));
@@ -57,9 +65,7 @@ impl CatchUp {
     fn sample_wait(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let (now, height) = (context.now.monotonic, pipeline.get_next_height());
         let elapsed_ms = (now - self.sampled_at.replace(now).unwrap_or(now)).as_millis() as u64;
-        if context.get_proven_height()
-            <= pipeline.get_executed_height() + compute_max_active_lag(context.block_interval)
-        {
+        if !is_syncing(pipeline, context) {
             return;
         }
         if pipeline.get_block_log().is_congested() {

@@ -12,7 +12,7 @@ use jonquil_types::{CertifiedBlock, Epoch, Hash, Height, NodePhase, ValidatorInd
 use self::blocks::BlockSync;
 pub(crate) use self::blocks::get_block_window;
 use self::catch_up::CatchUp;
-pub(crate) use self::catch_up::is_far_behind;
+pub(crate) use self::catch_up::{is_far_behind, is_syncing};
 pub use self::download::MAX_PENDING_SYNC_REQUESTS;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use self::handshake::Handshake;
