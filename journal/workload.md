@@ -62,6 +62,25 @@ The built-in workload with all flow through that endpoint had 12 ms. The driver 
 on an idle machine. The allocator's purging was suspected because page zeroing was the second entry in the profile of the long busy periods. In a
 stall, single seconds have 100 to 200 ms, probably while the library moves or refuses a thread's whole backlog in one call.
 
+## The same on an idle machine
+
+The lag above came from the other processes on that machine, not from the driver, which needed no change. It had 8 cores of an idle
+AMD EPYC, and sent 100,000 tx/s of the built-in workload to one validator (`scripts/benchmark-pinned --rate 100000 --hot-ingress-share 1`).
+
+| Condition | Send lag p99 of each run, ms |
+|---|---|
+| The validator refuses 29-41% | 5, 5, 6, 7, 6, 6 |
+| The chain stalls for 6 s of 12 | 5, 9, 6 |
+
+It used 4.4 cores: 24 µs per transaction in the client threads, 14 in signing and 3 in dispatch. Single seconds after the warm-up reached
+13 ms, and the first second of one run 166 ms.
+
+## Stage trace
+
+The slowest 1% of a run is known only after the merge, so each part stores samples rather than histograms; sums by latency bucket
+would allow no new question later. Only the first part polled the nodes. Storing their timelines for a join at the merge would
+add 150,000 records to a report of 2 minutes, so the other parts now poll too, every 5 s.
+
 ## Histograms
 
 The driver keeps three histograms per region and second, and reports must merge exactly. A dense HDR histogram with three
