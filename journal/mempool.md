@@ -60,3 +60,9 @@ emulated regions, a 400 ms interval and 5,000 tx/s, one run of 20 s per cell, at
 
 The middle column followed the last one, so its first blocks still had pairs. The filler's closed connection was
 reproduced only by stopping a validator before `--lookalikes` had ended; its error now names the endpoint and the counts.
+
+## No extra age after repairs
+
+When a third of a group had repaired an origin's transactions, the proposer waited up to 100 ms longer for that origin, decaying
+by 1 ms per second. That traded one repair for a delay of every transaction of the origin. Runs with 100 validators were
+better with the limit at 0, so the mechanism and its defence against false requests were deleted.

@@ -61,3 +61,42 @@ arrives before its block, so the work would already be done.
   transactions were in the nonce index, so that a commit removed them, insertion could skip its lookup.
 - A table of payload layouts would compute the cost without Borsh, but it would state the encoding twice, in a rule
   of block validity. Two of the four decodings per transaction remain.
+
+## At 40,000 transactions per second
+
+With a threefold burst each second, the same machines spent 3.5 µs of the engine thread and 1.0 µs of the network thread
+on a transaction. Selection took 9 ms (p99 47) of each block's critical path, because it enqueued and passed over the more
+than 10,000 transactions of the undecided ancestors.
+
+The benchmark now has batches of 16, blocks of 3,200, a decoding stage and a proposer. The first four rows still have the
+earlier sizes. Nanoseconds per transaction, with thin link-time optimization; one or two runs of each version, side by side
+on an overloaded machine, where unchanged stages differ by up to 10%. Each row compares a change with its predecessor.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| An upcoming proposer takes undecided blocks out of its queues, between events | select | 2,530 | 603 |
+| | prepare + remove | 1,020 | 1,044 |
+| Accessors are inlined, and passes that read no payload do not prefetch it (within the noise) | reconstruct to remove | 980 | 907 |
+| Unverified gossip shares the prefix index | hold + insert | 1,220 | 1,152 |
+| Insertion skips the replay set unless a block committed during the signature job | insert | 542 | 431 |
+| IDs and nonce keys are hashed in SIMD lanes | decode | 885 | 808 |
+| A Bloom filter precedes each undecided block's nonces | check | 383 | 278 |
+| | select | 713 | 588 |
+| The cost is computed on enqueuing | select | 588 | 494 |
+
+The filter helps because `hashbrown` compares 7 bits of about 12 occupied cells, so one failing lookup in ten reads a cold
+entry, and each transaction is looked up in five ancestors.
+
+Only upcoming proposers withdraw undecided transactions, because it costs each a lookup. Selection itself withdraws nothing,
+since skipping an entry is cheaper than dequeuing it. It only puts back the entries of blocks that are not its ancestors.
+
+Dropped:
+
+- Prefetching the stale batches of a job together: start_job went from 169 to 172.
+- Prefetching all accounts before the traversal of the lanes: select stayed at 588.
+- Completing a transaction in a staging buffer, so that its allocation needs no atomic operation: decode went from 884 to 958,
+  and to 1,038 with a reused buffer. I had blamed the atomic operations, but the largest entry is `mimalloc` reading its free
+  list in cold memory.
+
+Not tried: taking a pending nonce as proof that it is not in the replay set. It would save about 100 ns of the check, but the
+pool compares 128 bits and the replay set 96, so a collision would make validity depend on the pool.

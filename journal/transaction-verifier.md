@@ -47,3 +47,24 @@ machine of that kind, in alternating runs of about 20 s. Each pair of commits al
 | `auto`, which selects `zebra` | 67, 70, 67 | 96, 106, 93 |
 
 Verification took 1.8-2.0 cores in the last cell, execution 0.3 and the engine 0.25. Such a processor cannot reach 150,000.
+
+## Jobs in a burst
+
+At 40,000 tx/s with a threefold burst, a signature cost 6.5 µs in jobs of about 540, because a job started as soon as 512 waited.
+`cargo bench -p jonquil-mempool --bench signatures`, with AVX-512 IFMA on an overloaded machine, in microseconds per transaction:
+
+| Job | 128 | 256 | 512 | 1,024 | 2,048 | 4,096 |
+|---|---|---|---|---|---|---|
+| Best | 6.1 | 6.1 | 5.0 | 3.9 | 3.7 | 4.4 |
+| Median | 7.4 | 7.5 | 6.1 | 5.2 | 3.9 | 5.1 |
+| Median of a second run, under a profiler | 9.2 | 9.1 | 8.7 | 7.6 | 7.3 | 6.8 |
+
+Both libraries already merge the terms of a repeated signer, which is part of why size pays. A job now starts with 2,048, with
+1,024 after 12 ms or with 512 after 20 ms. The delays are estimates of how soon a block can follow its gossip: what is unverified
+by then delays the prevote. Their effect on latency was not measured by itself.
+
+The library now borrows each message instead of getting a copy. The library is nearly all of the profile, so
+the gain is below the noise.
+
+**Votes** cost 30 µs each, mostly in point decompression. `ed25519-zebra` takes only encoded keys in a batch, so the validators'
+keys cannot be decompressed in advance without writing the batch equation here. They were left alone.
