@@ -84,6 +84,14 @@ on an overloaded machine, where unchanged stages differ by up to 10%. Each row c
 | | select | 713 | 588 |
 | The cost is computed on enqueuing | select | 588 | 494 |
 
+All changes together, on an idle machine without AVX-512 IFMA, as medians and ranges of three alternating runs:
+
+| Nanoseconds per transaction | Before | After |
+|---|---|---|
+| Selection and `Block::new` | 1,247 (1,216 to 1,253) | 210 (207 to 244) |
+| The proposer's preparation | 293 (290 to 317) | 524 (511 to 656) |
+| A voter's stages, without decoding | 1,316 (1,212 to 1,342) | 1,059 (1,058 to 1,083) |
+
 The filter helps because `hashbrown` compares 7 bits of about 12 occupied cells, so one failing lookup in ten reads a cold
 entry, and each transaction is looked up in five ancestors.
 

@@ -59,6 +59,9 @@ At 40,000 tx/s with a threefold burst, a signature cost 6.5 µs in jobs of about
 | Median | 7.4 | 7.5 | 6.1 | 5.2 | 3.9 | 5.1 |
 | Median of a second run, under a profiler | 9.2 | 9.1 | 8.7 | 7.6 | 7.3 | 6.8 |
 
+On an idle machine without IFMA, `zebra` took 18.2, 16.7 and 15.8 µs in jobs of 512, 1,024 and 2,048. The build before these
+changes took 17.4, 16.1 and 15.3 (medians of three runs). I did not find the cause of those 3-4%: its calls are the same.
+
 Both libraries already merge the terms of a repeated signer, which is part of why size pays. A job now starts with 2,048, with
 1,024 after 12 ms or with 512 after 20 ms. The delays are estimates of how soon a block can follow its gossip: what is unverified
 by then delays the prevote. Their effect on latency was not measured by itself.
