@@ -84,3 +84,18 @@ fn listing_a_market_does_not_list_the_lower_numbers() {
     });
     assert_eq!(reasons, [Some(FailureReason::UnknownMarket), None]);
 }
+
+#[test]
+fn encoding_of_the_settings_is_pinned() {
+    let settings = [
+        Setting::Asset(3, AssetDefinition { symbol: "A".into(), decimals: 2, issuer: None }),
+        build_market(2, 5, 6),
+        Setting::Fee(7),
+        Setting::MaxStateEntries(8),
+        Setting::MaxAccountOrders(9),
+        Setting::FeeAccount(PublicKey([0xaa; 32])),
+    ];
+    let expected = "00030001000000410200 01020005000000000000000600000000000000 020700000000000000 \
+        040800000000000000 0509000000 03";
+    assert_eq!(hex::encode(encode_settings(&settings)), expected.replace(' ', "") + &"aa".repeat(32));
+}
