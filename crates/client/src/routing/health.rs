@@ -21,7 +21,7 @@ pub enum Fault {
     Disconnected,
     /// The node is unreachable, does not answer, or is slower than another endpoint.
     Unresponsive,
-    /// The node works, but shows its blocks later than another node of its region.
+    /// The node works, but shows its blocks or answers its submissions later than another node of its region.
     Lagging,
     /// The node says that it has stalled or is behind.
     Stalled,
@@ -120,6 +120,12 @@ pub(super) struct Health {
     pub answered_probe: Option<AnsweredProbe>,
     pub suspension: Option<Suspension>,
     pub lag: LagMeter,
+    /// The shortest time that a probe has taken.
+    pub round_trip: Option<Duration>,
+    /// For how long its submissions are unanswered, beyond `round_trip` and without the pauses of the client.
+    pub answer_delay: Duration,
+    /// Whether it has recently lacked capacity.
+    pub is_saturated: bool,
     penalty: Penalty,
     drop_penalty: Penalty,
     lag_penalty: Penalty,
@@ -136,6 +142,9 @@ impl Health {
             answered_probe: None,
             suspension: None,
             lag: LagMeter::default(),
+            round_trip: None,
+            answer_delay: Duration::ZERO,
+            is_saturated: false,
             penalty: Penalty::new(SUSPENSION),
             drop_penalty: Penalty::new(DROP_SUSPENSION),
             lag_penalty: Penalty::new(LAG_SUSPENSION),

@@ -61,7 +61,8 @@ impl LagMeter {
     }
 
     fn compute_excess(&self, run_time: Duration) -> Duration {
-        let lag = self.missing_heights.front().map_or(Duration::ZERO, |(_, time)| run_time - *time);
+        let lag =
+            self.missing_heights.front().map_or(Duration::ZERO, |(_, time)| run_time.saturating_sub(*time));
         (self.excess + lag).saturating_sub(LAG_ALLOWANCE)
     }
 
@@ -70,6 +71,6 @@ impl LagMeter {
     }
 
     pub fn is_current(&self, run_time: Duration, now: MonotonicTime) -> bool {
-        self.is_watched(now) && self.compute_excess(run_time).is_zero()
+        self.is_watched(now) && self.compute_excess(run_time) < LAG_ALLOWANCE
     }
 }

@@ -25,6 +25,8 @@ const MAX_PRIORITY_COUNT: usize = 2048;
 const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(150);
 /// An endpoint counts as saturated for this long after a refusal for lack of capacity, or a timeout in `queue`.
 const SATURATION_PERIOD: Duration = Duration::from_secs(1);
+/// A node may hold this many calls in a row without being slow, as it does until a block funds their fees.
+const MAX_HELD_CALL_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -35,6 +37,7 @@ pub(super) struct Outbox {
     /// The time and the transaction count of each unanswered call.
     calls: BTreeMap<CallId, (MonotonicTime, usize)>,
     unanswered_count: usize,
+    newest_answered_call: Option<CallId>,
     next_send_at: MonotonicTime,
     saturated_until: MonotonicTime,
     /// Limits the window to one transaction until the next answer.
@@ -83,7 +86,7 @@ impl Outbox {
         self.saturated_until
     }
 
-    fn is_saturated(&self, now: MonotonicTime) -> bool {
+    pub fn is_saturated(&self, now: MonotonicTime) -> bool {
         now < self.saturated_until
     }
 
@@ -102,6 +105,13 @@ impl Outbox {
         let priority_count =
             priority_window_count.saturating_sub(self.unanswered_count).min(self.priority.len());
         self.get_free_count(now).max(priority_count).min(MAX_SUBMISSION_COUNT)
+    }
+
+    /// Returns for how long the node has left its calls unanswered.
+    pub fn get_answer_delay(&self, now: MonotonicTime) -> Duration {
+        let mut calls = self.calls.iter().filter(|(id, _)| Some(**id) > self.newest_answered_call);
+        let held_count = if self.unanswered_count >= MAX_SUBMISSION_COUNT { 0 } else { MAX_HELD_CALL_COUNT };
+        calls.nth(held_count).map_or(Duration::ZERO, |(_, (sent_at, _))| now - *sent_at)
     }
 
     /// Returns what is left of the window for `queue`.
@@ -150,6 +160,7 @@ impl Outbox {
 
     pub fn end_call(&mut self, id: CallId) {
         if let Some((_, count)) = self.calls.remove(&id) {
+            self.newest_answered_call = self.newest_answered_call.max(Some(id));
             (self.unanswered_count, self.is_on_trial) = (self.unanswered_count - count, false);
         }
     }

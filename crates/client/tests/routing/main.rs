@@ -113,6 +113,21 @@ fn returning_node_gets_no_traffic_until_it_has_caught_up() {
 }
 
 #[test]
+fn node_that_admits_slowly_is_left_without_a_refusal() {
+    for (delay, rate) in [(400, 1), (1200, 1), (400, 20), (1200, 20)] {
+        let mut network = start_network(2000);
+        // The second move waits twice as long, which exceeds the timeout of the client's queue.
+        for index in 0..2 {
+            network.behaviors[index] = Behavior::SlowAdmission(delay << index);
+            network.run_load(1500, rate);
+        }
+        let summary = finish_run(&mut network, 0);
+        assert!(summary.refused_count == 0 && summary.max_latency <= 1000, "delay {delay}, rate {rate}");
+        assert!(matches!(network.activations[..], [(_, 1), (_, 2)]));
+    }
+}
+
+#[test]
 fn lasting_lag_is_tolerated_only_if_it_is_small() {
     for (lag, activation_count) in [(25, 0), (60, 1)] {
         let mut network = start_network(3000);

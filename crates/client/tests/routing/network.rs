@@ -34,6 +34,8 @@ pub enum Behavior {
     Slow(u64),
     /// Answers at once, but executes each block this much later.
     Lagging(u64),
+    /// Delays only its answers to submissions by this time.
+    SlowAdmission(u64),
 }
 
 pub struct Record {
@@ -223,6 +225,7 @@ impl Network {
         let delay = match self.behaviors[endpoint] {
             Behavior::Frozen => REQUEST_TIMEOUT,
             Behavior::Slow(delay) => delay,
+            Behavior::SlowAdmission(delay) if matches!(event, Event::Replied { .. }) => delay,
             _ => ROUND_TRIPS[endpoint / REGION_SIZE] / 2,
         };
         self.messages.entry(self.time + delay).or_default().push(Message::Response(event));

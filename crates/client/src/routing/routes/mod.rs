@@ -5,7 +5,7 @@ mod monitoring;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_types::{Backoff, Height, MonotonicTime};
+use jonquil_types::{Backoff, Height, MonotonicTime, TokenBucket};
 
 use super::health::{AnsweredProbe, Fault, Health, Penalty, Region};
 use super::{EndpointIndex, RouteId, TICK_INTERVAL};
@@ -17,6 +17,8 @@ use crate::config::REFERENCE_BLOCK_INTERVAL;
 const LIVENESS_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(16));
 /// A route is monitored for this long after its last wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node with a longer `answer_delay` takes over from no other.
+const MAX_PROMPT_ANSWER_DELAY: Duration = Duration::from_millis(100);
 /// Healthy nodes of different regions commit a height up to this far apart.
 const COMMIT_SPREAD: Duration = Duration::from_millis(100);
 
@@ -32,6 +34,8 @@ struct Route {
     missing_height: Option<(Height, MonotonicTime)>,
     /// Since the route was last idle.
     submission_count: usize,
+    /// Limits the moves for a lag, which may follow the load from node to node.
+    move_budget: TokenBucket<MonotonicTime>,
     liveness_timeout: Penalty,
     /// Until this time, a refusal for lack of capacity is final.
     overloaded_until: MonotonicTime,
@@ -104,6 +108,7 @@ impl Routes {
                 idle_at: MonotonicTime(0),
                 missing_height: None,
                 submission_count: 0,
+                move_budget: TokenBucket::new(MonotonicTime(0)),
                 liveness_timeout: Penalty::new(LIVENESS_TIMEOUT),
                 overloaded_until: MonotonicTime(0),
             });
@@ -216,10 +221,14 @@ impl Routes {
         }
     }
 
-    /// Whether `other` is a current node in the region of `active`.
+    /// Whether `other` is a current node in the region of `active`, and has spare capacity.
     fn is_ahead_locally(&self, active: &Health, other: &Health) -> bool {
         let (now, run_time) = self.last_tick;
-        other.lag.is_current(run_time, now) && other.height >= active.height && other.shares_region(active)
+        other.lag.is_current(run_time, now)
+            && other.height >= active.height
+            && other.answer_delay <= MAX_PROMPT_ANSWER_DELAY
+            && !other.is_saturated
+            && other.shares_region(active)
     }
 
     /// Whether the probe of `health` is unanswered after a tick, although one that is no older has an answer.
@@ -280,6 +289,14 @@ impl Routes {
         self.routes[route.0].submission_count += 1;
     }
 
+    /// Call it once per tick.
+    pub fn record_load(&mut self, endpoint: EndpointIndex, answer_delay: Duration, is_saturated: bool) {
+        let health = &mut self.endpoints[endpoint];
+        let delay = answer_delay.saturating_sub(health.round_trip.unwrap_or(Duration::MAX));
+        (health.answer_delay, health.is_saturated) =
+            (delay.min(health.answer_delay + TICK_INTERVAL), is_saturated);
+    }
+
     pub fn record_watch(&mut self, endpoint: EndpointIndex, now: MonotonicTime) {
         self.endpoints[endpoint].lag.record_watch(now);
     }
@@ -304,6 +321,8 @@ impl Routes {
         }
         health.answered_probe = health.probed_at.map(|sent_at| AnsweredProbe { sent_at, answered_at: now });
         self.answered_probe_time = self.answered_probe_time.max(health.probed_at);
+        health.round_trip =
+            health.round_trip.into_iter().chain(health.probed_at.map(|time| now - time)).min();
         let Ok(height) = result else { return };
         self.record_height(endpoint, height, now);
         let was_available = self.is_available(endpoint);

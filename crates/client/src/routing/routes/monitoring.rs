@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use jonquil_types::MonotonicTime;
 
-use super::Routes;
-use crate::routing::health::{AnsweredProbe, Fault, Region};
+use super::{MAX_PROMPT_ANSWER_DELAY, Routes};
+use crate::routing::health::{AnsweredProbe, Fault, Health, Region};
 use crate::routing::{Action, EndpointIndex, RouteId, TICK_INTERVAL};
 
 /// Between the probes of an endpoint that nothing makes urgent. They also keep the standbys connected.
@@ -19,8 +19,10 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const BUSY_REQUEST_COUNT: usize = 4;
 /// A route with more open requests stays on a lagging endpoint, because it would slow the successor too.
 const MAX_MOVABLE_COUNT: usize = 4096;
-/// A route that has left this many preferred endpoints for their lag stays, because the lag is then not theirs alone.
-const MAX_LAGGING_COUNT: usize = 3;
+/// A route moves for a lag once per this time, after a burst of three moves.
+const LAG_MOVE_INTERVAL: Duration = Duration::from_secs(6);
+/// If more endpoints answer late together, an overload is beginning.
+const MAX_SLOW_ENDPOINT_COUNT: usize = 2;
 
 impl Routes {
     /// Returns whether any route is in use.
@@ -103,22 +105,53 @@ impl Routes {
         }
     }
 
-    /// Suspends the active endpoint if it lags, and another node of its region does not.
+    /// Suspends the active endpoint if it lags or answers late, and another node of its region does neither.
     fn check_lag(&mut self, id: RouteId, now: MonotonicTime) {
-        let route = &self.routes[id.0];
+        let route = &mut self.routes[id.0];
         let (index, active) = (route.active, &self.endpoints[route.active]);
-        let preferred = route.order.iter().take_while(|&&other| other != index);
-        let must_leave = active.lag.is_lagging(self.get_run_time(now), now)
+        let shares_delay = |other: &&Health| {
+            other.suspension.is_none()
+                && (other.is_saturated || other.answer_delay >= active.answer_delay / 2)
+        };
+        let is_slow = active.answer_delay >= route.liveness_timeout.update_length(now)
+            && self.endpoints.iter().filter(shares_delay).count() <= MAX_SLOW_ENDPOINT_COUNT;
+        let is_lagging = active.lag.is_lagging(self.last_tick.1, now)
             && route.wait_count <= MAX_MOVABLE_COUNT
-            && !self.routes.iter().any(|route| now < route.overloaded_until)
-            && preferred.filter(|&&other| self.endpoints[other].is_suspended_for_lag()).count()
-                < MAX_LAGGING_COUNT
-            && self
-                .iter_alternatives(id, index)
-                .any(|other| self.is_ahead_locally(active, &self.endpoints[other]));
-        if must_leave {
+            && route.move_budget.get_debt(now) <= 2 * LAG_MOVE_INTERVAL;
+        // The successor must have advanced well after the calls were sent, because a region can fail as a whole.
+        let max_quiet_time = if is_lagging { Duration::MAX } else { active.answer_delay / 2 };
+        if (is_slow || is_lagging) && self.can_move_locally(id, max_quiet_time) {
+            let route = &mut self.routes[id.0];
+            if is_lagging {
+                route.move_budget.add_cost(LAG_MOVE_INTERVAL, now);
+            } else {
+                route.liveness_timeout.start_period(now);
+            }
             self.record_fault(index, Fault::Lagging, now);
         }
+    }
+
+    /// Whether a better node of the region has shown a new height within `max_quiet_time`. In an overload, a move
+    /// would only slow that node too.
+    fn can_move_locally(&self, id: RouteId, max_quiet_time: Duration) -> bool {
+        let (index, now) = (self.get_active(id), self.last_tick.0);
+        let is_better = |other: &Health| {
+            self.is_ahead_locally(&self.endpoints[index], other) && now - other.advanced_at <= max_quiet_time
+        };
+        self.is_available(index)
+            && self.routes.iter().all(|route| route.overloaded_until <= now)
+            && self.iter_alternatives(id, index).any(|other| is_better(&self.endpoints[other]))
+    }
+
+    /// Whether `endpoint` answers late, and its backlog will move to another node if that continues.
+    pub fn is_leaving(&self, endpoint: EndpointIndex) -> bool {
+        let can_move = |id: RouteId| {
+            self.get_active(id) == endpoint
+                && self.routes[id.0].wait_count > 0
+                && self.can_move_locally(id, 2 * self.probe_delay)
+        };
+        self.endpoints[endpoint].answer_delay > MAX_PROMPT_ANSWER_DELAY
+            && (0..self.routes.len()).map(RouteId).any(can_move)
     }
 
     /// The longer the active endpoint shows no new height, the more endpoints are asked for one: itself, then

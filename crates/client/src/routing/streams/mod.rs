@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_exchange::classify_payload;
-use jonquil_types::{Address, Backoff, MonotonicTime, Now, Priority, Transaction, TransactionId};
+use jonquil_types::{
+    Address, Backoff, MonotonicTime, Now, Priority, TokenBucket, Transaction, TransactionId,
+};
 
 use super::outbox::{FlushTimes, Outbox};
 use super::routes::Routes;
@@ -22,8 +24,10 @@ use crate::{ClientConfig, ClientError};
 const RETURN_DELAY: Duration = Duration::from_secs(2);
 /// Until a stream resends a transaction that may be pending, after no endpoint has accepted it.
 const RESUME_DELAY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
-/// The cancels and post-only orders of a longer stream get no priority, which they would use up.
-const MAX_LIGHT_STREAM_LENGTH: usize = 128;
+/// A signer that submits more often than this, after a burst of `MAX_SUBMISSION_DEBT`, gets no priority for its cancels
+/// and post-only orders. It would use the priority up.
+const FAIR_SUBMISSION_INTERVAL: Duration = Duration::from_millis(16);
+const MAX_SUBMISSION_DEBT: Duration = Duration::from_secs(1);
 
 type StreamKey = (RouteId, Address);
 
@@ -43,6 +47,8 @@ struct Entry {
     state: State,
     /// The current attempt is unsent, and was queued without priority.
     is_queued: bool,
+    /// It is urgent, and its signer was within the fair rate.
+    has_priority: bool,
     submitted_at: MonotonicTime,
     expires_at: MonotonicTime,
     /// No copy is sent before the window has started, or soon after the previous copy of this attempt.
@@ -96,6 +102,7 @@ struct Stream {
     tried: Vec<EndpointIndex>,
     moved_at: MonotonicTime,
     resume_delay: Backoff,
+    submission_budget: TokenBucket<MonotonicTime>,
 }
 
 pub(super) struct Streams<C> {
@@ -143,6 +150,7 @@ impl Stream {
             tried: Vec::new(),
             moved_at: now,
             resume_delay: RESUME_DELAY,
+            submission_budget: TokenBucket::new(now),
         }
     }
 
@@ -152,8 +160,13 @@ impl Stream {
             && !routes.is_overloaded(route, now)
     }
 
-    fn grants_priority(&self, entry: &Entry) -> bool {
-        self.ids.len() <= MAX_LIGHT_STREAM_LENGTH && entry.is_urgent()
+    /// Returns whether the signer is within its fair rate.
+    fn charge_submission(&mut self, now: MonotonicTime) -> bool {
+        let debt = self.submission_budget.get_debt(now);
+        if debt < 2 * MAX_SUBMISSION_DEBT {
+            self.submission_budget.add_cost(FAIR_SUBMISSION_INTERVAL, now);
+        }
+        debt <= MAX_SUBMISSION_DEBT
     }
 }
 
@@ -193,6 +206,7 @@ impl<C> Streams<C> {
             attempt_number: 0,
             state: State::Held,
             is_queued: false,
+            has_priority: false,
             submitted_at: now.monotonic,
             // A transaction whose window has ended is sent too, because a node answers with its confirmation.
             expires_at: now.monotonic + (window.expires_at - now.wall).max(self.config.request_timeout),
@@ -219,12 +233,13 @@ impl<C> Streams<C> {
         if self.entries.contains_key(&id) {
             return;
         }
-        let (entry, now) = (self.build_entry(route, transaction, now), now.monotonic);
+        let (mut entry, now) = (self.build_entry(route, transaction, now), now.monotonic);
         let key = entry.get_stream_key();
         let is_displaced =
             routes.is_overloaded(route, now) && !entry.is_urgent() && self.yield_to_resends(key, routes, now);
         let stream = self.streams.entry(key).or_insert_with(|| Stream::new(active, now));
         stream.ids.insert(entry.sequence, id);
+        entry.has_priority = stream.charge_submission(now) && entry.is_urgent();
         self.expiry_times.insert((entry.expires_at, entry.sequence), id);
         routes.start_wait(route, now);
         let must_resend = match stream.mode {
@@ -239,7 +254,7 @@ impl<C> Streams<C> {
             Mode::Waiting(_) => entry.is_urgent() && routes.is_available(active),
         };
         let outbox = &self.outboxes[stream.endpoint];
-        let has_priority = outbox.can_prioritize(now) && stream.grants_priority(&entry);
+        let has_priority = outbox.can_prioritize(now) && entry.has_priority;
         self.entries.insert(id, entry);
         if is_displaced || outbox.is_full() && !has_priority {
             self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
@@ -306,6 +321,9 @@ impl<C> Streams<C> {
     pub fn handle_tick(&mut self, routes: &mut Routes, now: MonotonicTime) {
         while let Some((_, &id)) = self.expiry_times.first_key_value().filter(|(key, _)| key.0 <= now) {
             self.resolve_entry(id, Resolution::WindowEnded, routes, now);
+        }
+        for (endpoint, outbox) in self.outboxes.iter().enumerate() {
+            routes.record_load(endpoint, outbox.get_answer_delay(now), outbox.is_saturated(now));
         }
         self.shed_held_entries(routes, now);
         while self.resume_times.first().is_some_and(|(time, _)| *time <= now) {

@@ -4,6 +4,7 @@
 //! the signer has been accepted, since it would then execute out of order.
 
 use jonquil_api::{ErrorKind, RetryHint};
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{MonotonicTime, TransactionId};
 
 use super::{Attempt, Entry, Mode, State, StreamKey, Streams};
@@ -12,6 +13,14 @@ use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, Resolution, RouteId};
 
 impl Entry {
+    pub(super) fn is_priority_cancel(&self) -> bool {
+        let is_cancel =
+            |item: &Operation| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. });
+        self.has_priority
+            && Payload::from_bytes(self.transaction.get_payload())
+                .is_ok_and(|payload| payload.operation.get_items().iter().all(is_cancel))
+    }
+
     fn is_invalid(&self) -> bool {
         let error = self.refusal.as_deref().and_then(ClientError::get_rpc_error);
         error.is_some_and(|error| error.kind.get_retry_hint() == RetryHint::Never)
@@ -128,12 +137,12 @@ impl<C> Streams<C> {
         routes: &Routes,
         now: MonotonicTime,
     ) -> bool {
-        let (entry, age) = (&self.entries[&id], now - self.entries[&id].submitted_at);
+        let entry = &self.entries[&id];
         let key = entry.get_stream_key();
         // Nodes serve cancels first, so one with fewer of them may accept it even in an overload.
         let is_final = is_capacity_refusal(kind)
             && routes.is_overloaded(entry.route, now)
-            && !(age < self.get_send_timeout() && self.streams[&key].grants_priority(entry));
+            && !entry.is_priority_cancel();
         !is_final
             && entry.refusal_count < self.config.max_refusal_count
             && self.can_send(entry)

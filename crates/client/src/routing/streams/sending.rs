@@ -46,7 +46,7 @@ impl<C> Streams<C> {
                 .values()
                 .rev()
                 .map(|id| &self.entries[id])
-                .any(|it| it.is_queued && stream.grants_priority(it));
+                .any(|it| it.is_queued && it.has_priority);
         if !has_priority {
             return;
         }
@@ -94,7 +94,9 @@ impl<C> Streams<C> {
         while let Some((_, endpoint)) = self.flush_times.get_first().filter(|(time, _)| *time <= now) {
             let limit = self.outboxes[endpoint].get_call_limit(now);
             if limit == 0 {
-                self.shed_queue(endpoint, routes, now);
+                if !routes.is_leaving(endpoint) {
+                    self.shed_queue(endpoint, routes, now);
+                }
                 self.schedule_flush(endpoint, now + TICK_INTERVAL);
                 continue;
             }
@@ -132,7 +134,7 @@ impl<C> Streams<C> {
             if is_stale
                 && entry.is_unaccepted()
                 && routes.is_overloaded(entry.route, now)
-                && !self.streams[&entry.get_stream_key()].grants_priority(entry)
+                && !entry.has_priority
             {
                 let error = self.outboxes[endpoint]
                     .build_overflow_error()
@@ -147,11 +149,13 @@ impl<C> Streams<C> {
         (attempts, transactions)
     }
 
-    /// Refuses what has waited too long, except what another node may have.
+    /// Refuses what has waited too long, except cancels and what another node may have.
     fn shed_queue(&mut self, endpoint: EndpointIndex, routes: &mut Routes, now: MonotonicTime) {
         let timeout = self.get_send_timeout();
         let (outbox, entries) = (&mut self.outboxes[endpoint], &self.entries);
-        let must_retain = |attempt: Attempt| entries.get(&attempt.id).is_some_and(|it| !it.is_unaccepted());
+        let must_retain = |attempt: Attempt| {
+            entries.get(&attempt.id).is_some_and(|it| !it.is_unaccepted() || it.is_priority_cancel())
+        };
         let error = outbox.build_overflow_error();
         for attempt in outbox.shed_attempts(timeout, must_retain, now) {
             if self.find_entry(attempt).is_some() {
@@ -169,10 +173,7 @@ impl<C> Streams<C> {
             let Some(entry) = self.entries.get(&id).filter(is_held) else { continue };
             let stream = &self.streams[&entry.get_stream_key()];
             let outbox = &self.outboxes[stream.endpoint];
-            if routes.is_overloaded(entry.route, now)
-                && entry.is_unaccepted()
-                && !stream.grants_priority(entry)
-            {
+            if routes.is_overloaded(entry.route, now) && entry.is_unaccepted() && !entry.has_priority {
                 self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
             }
         }
