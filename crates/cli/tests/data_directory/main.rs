@@ -97,6 +97,10 @@ fn run_query(workspace: &Workspace, arguments: &str) -> Value {
             .unwrap()
             .retain(|key, _| !["height", "time", "outdated"].contains(&key.as_str()));
     }
+    // The stored answers predate this rendering of each entry's `time`.
+    for entry in answer.get_mut("entries").and_then(Value::as_array_mut).into_iter().flatten() {
+        entry.as_object_mut().unwrap().remove("timeText");
+    }
     answer
 }
 
