@@ -35,14 +35,20 @@ impl BlockStore {
         self.backend.get_earliest_height().max(self.index.get_first_block_height())
     }
 
-    /// Call it after the lookup that it qualifies, with the `earliest_height` from before that lookup. In
+    /// Returns the `earliest_height` of a lookup up to `height` that starts now. An incomplete index has none, because
+    /// it may still find a gap, and fill that before the lookup is qualified.
+    pub fn begin_lookup(&self, height: Height) -> Result<Height, RpcError> {
+        self.index.check_complete(height).map(|()| self.get_earliest_height())
+    }
+
+    /// Call it after the lookup that it qualifies, with the result of [`Self::begin_lookup`]. In
     /// between, retention may delete blocks and a backfill may add some.
     pub async fn read_history_start(
         self: &Arc<Self>,
-        earliest_height: Height,
+        earliest_height: Result<Height, RpcError>,
         priority: Priority,
     ) -> Result<HistoryStart, RpcError> {
-        let height = earliest_height.max(self.get_earliest_height());
+        let height = earliest_height?.max(self.get_earliest_height());
         if height <= Height(1) {
             return Ok(HistoryStart::default());
         }

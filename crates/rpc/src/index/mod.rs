@@ -168,6 +168,11 @@ impl TransactionIndex {
         self.memory.read().indexed_height
     }
 
+    /// Fails unless every stored block up to `height` is indexed.
+    pub fn check_complete(&self, height: Height) -> Result<(), RpcError> {
+        self.memory.read().check_complete(height)
+    }
+
     /// Returns the first block that could not be indexed. While there is one, a failed lookup proves nothing.
     fn get_unreadable_height(&self) -> Option<Height> {
         self.memory.read().unreadable_heights.first().copied()

@@ -352,7 +352,7 @@ impl Submissions {
         if height == Height(0) {
             return;
         }
-        let earliest_height = self.blocks.get_earliest_height();
+        let earliest_height = self.blocks.begin_lookup(height);
         let inclusions = match self.tip.wait_for_height(height).await {
             Ok(_) => {
                 self.blocks

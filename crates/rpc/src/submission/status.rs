@@ -18,7 +18,7 @@ impl Submissions {
         // It knows only the dispatched blocks, and a restored snapshot moves `height` past them.
         let is_tracked = height <= self.tip.get_dispatched_height();
         let status = if is_tracked { self.tracker.get_status(&id) } else { TransactionStatus::Unknown };
-        let earliest_height = self.blocks.get_earliest_height();
+        let earliest_height = self.blocks.begin_lookup(height);
         match self.blocks.find_inclusions(vec![id], height, Priority::Normal).await.remove(0) {
             Ok(Some(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
