@@ -52,6 +52,9 @@ Fat link-time optimization with one unit took 14.7 ms (14.4-14.8) against 16.9 (
 the slower side had a busy host. A validator at 40,000 tx/s used 1.48 cores against 1.65. A later series at 30,000 tx/s gave
 1.35-1.53 against 1.36-1.63. The build takes 6 minutes instead of 2 on 32 cores.
 
+Profile-guided optimization, with thin link-time optimization, ran beside that build six times at 25,000 tx/s. Execution took 2-13% less
+(median 10%), but the whole validator, which signatures dominate on that machine, at most 1% less. That does not pay for a training run in each build.
+
 ## Storage
 
 - **Evicting the block log's pages after each 8 MiB failed.** On fresh virtual machines, half of that thread's time went to clearing
@@ -59,3 +62,6 @@ the slower side had a busy host. A validator at 40,000 tx/s used 1.48 cores agai
   scrub, which then read from the disk, 0.009 instead of 0.003. It was reverted.
 - Checkpoints take 0.005-0.011 cores, and the index 0.008 at 20,000 tx/s. The per-second latencies of two runs of 120 s at that rate
   showed no spike with the period of either, so neither was changed. Those runs end before the first compaction.
+- **The index's compaction grows with the history, and is not solved.** With runs and tables scaled down 32 times, 8 million entries, which stand
+  for 3.5 hours at 20,000 tx/s, wrote 231 bytes each against 24 before the first compaction, and CPU time grew alike. Level ratios of 5 and 3
+  instead of 10 gave 244 and 227. Tiered compaction would write less, but the library does not export the types that a strategy needs.
