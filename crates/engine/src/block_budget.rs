@@ -22,15 +22,13 @@ const MIN_SAMPLED_BLOCK_WORK: u64 = 256 * TYPICAL_WORK;
 const SAMPLE_COUNT: usize = 12;
 const INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
 /// The rate that may be admitted before any commit justifies it, like TCP's initial window.
-const INITIAL_WORK_RATE_PER_CORE: f64 = 25_000.0 * TYPICAL_WORK as f64;
+const INITIAL_WORK_RATE_PER_CORE: f64 = 31_000.0 * TYPICAL_WORK as f64;
+/// What votes, ticks and the kernel take at any rate.
+const FIXED_CORE_COUNT: f64 = 0.7;
 /// The core counts for which that holds. Beyond them, single threads limit a node.
 const CORE_COUNTS: RangeInclusive<usize> = 2..=4;
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
-const GROWTH_FACTOR: f64 = 1.2;
-
-/// A block holds at most what is admitted in this part of `time_limit`. Execution alone could take more, but
-/// a burst occupies the cores with its gossip too, and in smaller blocks its stages overlap.
-const ADMISSION_TIME_FRACTION: f64 = 0.8;
+const GROWTH_FACTOR: f64 = 1.25;
 
 pub(crate) struct BlockBudget {
     time_limit: Duration,
@@ -55,7 +53,7 @@ impl BlockBudget {
         Self {
             time_limit,
             initial_rate: INITIAL_WORK_RATE_PER_CORE
-                * core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) as f64,
+                * (core_count.clamp(*CORE_COUNTS.start(), *CORE_COUNTS.end()) as f64 - FIXED_CORE_COUNT),
             capacities: VecDeque::from([INITIAL_CAPACITY; 2]),
             capacity: INITIAL_CAPACITY,
             sample_work: 0,
@@ -108,7 +106,8 @@ impl BlockBudget {
 
     /// A second failed round suggests that the estimate is too high, and each further one halves it.
     pub(crate) fn get_work_limit(&self, failed_round_count: Round) -> u64 {
-        let rate = self.capacity.min(self.get_max_work_rate(self.updated_at) * ADMISSION_TIME_FRACTION);
+        // Execution alone could take more, but a burst occupies the cores with its gossip too.
+        let rate = self.capacity.min(self.get_max_work_rate(self.updated_at));
         let limit = (rate * self.time_limit.as_secs_f64()) as u32;
         u64::from(limit.unbounded_shr((failed_round_count - 1).0)).max(MIN_WORK_LIMIT)
     }
@@ -156,8 +155,8 @@ mod tests {
         let get_idle_rate =
             |budget: &BlockBudget| budget.get_admission_rate(budget.updated_at + Duration::from_secs(10));
         assert_eq!((budget.get_work_limit(Round(0)), get_idle_rate(&budget)), (20_000, 40_000.0));
-        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 42.0);
+        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 44.0);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 10_000, 0));
-        assert_eq!(budget.get_admission_rate(budget.updated_at), 2.0 * INITIAL_WORK_RATE_PER_CORE);
+        assert_eq!(budget.get_admission_rate(budget.updated_at), budget.initial_rate);
     }
 }

@@ -26,6 +26,10 @@ pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
     MIN_STALL_TIMEOUT.max(block_interval * STALL_INTERVAL_COUNT)
 }
 
+/// The rest of the window is room for bursts. In a saturated chain it would be a standing queue, which the slowest
+/// third of the hosts could not work off.
+const SATURATED_WINDOW_FRACTION: f64 = 0.62;
+
 impl Engine {
     pub fn get_phase(&self) -> NodePhase {
         let Self { context, pipeline, sync, .. } = self;
@@ -55,11 +59,13 @@ impl Engine {
         let commit_gap = now - pipeline.get_last_commit_time().unwrap_or(now);
         let overdue_time =
             commit_gap.saturating_sub(context.block_interval + context.config.consensus.propose_timeout);
+        let total_window =
+            budget.get_admission_rate(now) * (get_window_duration(context) + overdue_time / 2).as_secs_f64();
         Conditions {
             height: pipeline.get_executed_height(),
             refusal: Refusal::from_phase(self.get_phase()),
-            total_window: budget.get_admission_rate(now)
-                * (get_window_duration(context) + overdue_time / 2).as_secs_f64(),
+            total_window,
+            saturated_window: total_window * SATURATED_WINDOW_FRACTION,
             max_work_rate: budget.get_max_work_rate(now),
             is_far_behind: is_far_behind(pipeline, context),
         }

@@ -46,6 +46,8 @@ pub(crate) struct Conditions {
     pub(crate) refusal: Option<Refusal>,
     /// The work that all origins together may have outstanding.
     pub(crate) total_window: f64,
+    /// Replaces it while the chain is saturated.
+    pub(crate) saturated_window: f64,
     /// The work per second that the recent commits would justify on the fastest machine.
     pub(crate) max_work_rate: f64,
     /// Such a node relays gossip but keeps none: it is committed before the node catches up.

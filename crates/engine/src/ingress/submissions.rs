@@ -71,12 +71,10 @@ impl Ingress {
 
     fn grant_credit(&mut self, has_committed: bool, conditions: &Conditions, context: &Context) {
         let pending_count = self.mempool.get_selectable_count() + self.mempool.get_unverified_count();
-        let available_work = self.credit.compute_available_work(
-            conditions.total_window,
-            pending_count,
-            has_committed,
-            context.now.monotonic,
-        );
+        let window =
+            if self.credit.is_saturated() { conditions.saturated_window } else { conditions.total_window };
+        let available_work =
+            self.credit.compute_available_work(window, pending_count, has_committed, context.now.monotonic);
         let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
         self.awaits_verifier = available_work > max_work;
         for Submission { ticket, transaction, .. } in

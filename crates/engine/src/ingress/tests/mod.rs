@@ -64,6 +64,7 @@ impl Fixture {
             height: Height(0),
             refusal: None,
             total_window: (window_count * WORK) as f64 - 0.5,
+            saturated_window: (window_count * WORK) as f64 - 0.5,
             max_work_rate: f64::INFINITY,
             is_far_behind: false,
         };
