@@ -1,5 +1,5 @@
 //! Spreads admitted transactions: from the origin to one relay in each group, and from there to its group.
-//! The number of frames depends on the tick and not on the load, and a late batch causes none.
+//! The number of frames depends on the tick, and on the load only once the frames are large.
 //!
 //! Delivery is best effort; block repair covers what gossip loses. The crate is deterministic and free of I/O.
 
