@@ -106,9 +106,7 @@ impl BlockBudget {
 
     /// A second failed round suggests that the estimate is too high, and each further one halves it.
     pub(crate) fn get_work_limit(&self, failed_round_count: Round) -> u64 {
-        // Execution alone could take more, but a burst occupies the cores with its gossip too.
-        let rate = self.capacity.min(self.get_max_work_rate(self.updated_at));
-        let limit = (rate * self.time_limit.as_secs_f64()) as u32;
+        let limit = (self.capacity * self.time_limit.as_secs_f64()) as u32;
         u64::from(limit.unbounded_shr((failed_round_count - 1).0)).max(MIN_WORK_LIMIT)
     }
 
@@ -155,7 +153,7 @@ mod tests {
         let get_idle_rate =
             |budget: &BlockBudget| budget.get_admission_rate(budget.updated_at + Duration::from_secs(10));
         assert_eq!((budget.get_work_limit(Round(0)), get_idle_rate(&budget)), (20_000, 40_000.0));
-        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 44.0);
+        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 43.0);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 10_000, 0));
         assert_eq!(budget.get_admission_rate(budget.updated_at), budget.initial_rate);
     }

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 /// The weight of an input is its transaction count, and at least this.
 const MIN_INPUT_WEIGHT: usize = 8;
 /// Weight that one batch takes from each lane. A unit costs the engine about a microsecond.
-const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 64, 512, 2048];
+const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 256, 512, 2048];
 /// A submission that finds this many bytes of earlier ones in the inbox is refused.
 const MAX_SUBMISSION_BYTES: usize = 16 << 20;
 
@@ -205,7 +205,7 @@ mod tests {
             batch.chunk_by(|left, right| left.0 == right.0).map(|run| (run[0].0, run.len())).collect();
         assert_eq!(
             runs,
-            [(Lane::Consensus, 256), (Lane::BlockData, 16), (Lane::Gossip, 8), (Lane::Admission, 64)]
+            [(Lane::Consensus, 256), (Lane::BlockData, 16), (Lane::Gossip, 32), (Lane::Admission, 64)]
         );
 
         inbox.close_inbox();

@@ -21,7 +21,7 @@ const MAX_FORWARDED_BYTES: usize = 9 << 20;
 
 /// Up to this size, two relays per group forward the whole announcement. Shards spread the upload of a larger
 /// one over all members, but cost each of them a frame per member.
-const MAX_RELAYED_PAYLOAD_BYTES: u32 = 60 << 10;
+const MAX_RELAYED_PAYLOAD_BYTES: u32 = 96 << 10;
 
 /// An erasure-coded announcement that awaits the proposer's signature.
 #[derive(Clone, Debug)]

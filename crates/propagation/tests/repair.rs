@@ -187,8 +187,8 @@ fn crashed_validators_do_not_delay_the_others() {
 
 #[test]
 fn proposer_crash_during_the_shards_completes_from_peers() {
-    // About 30% of the messages leave: one per validator for 8,000 transactions, and two per group for 500.
-    let cases = [(4, 500, 1), (16, 500, 2), (100, 500, 2), (16, 8000, 4), (100, 8000, 30)];
+    // About 30% of the messages leave: one per validator for 13,000 transactions, and two per group for 500.
+    let cases = [(4, 500, 1), (16, 500, 2), (100, 500, 2), (16, 13_000, 4), (100, 13_000, 30)];
     for (validator_count, transaction_count, max_sent_count) in cases {
         let transactions = get_transactions(transaction_count);
         let (mut network, block) = (Network::new(validator_count), build_block(transactions));

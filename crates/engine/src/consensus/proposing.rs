@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::pipeline::BlockPipeline;
 
 /// A validator verifies gossip eagerly from this many heights before its turn.
-const EAGER_HEIGHT_COUNT: u64 = 2;
+const EAGER_HEIGHT_COUNT: u64 = 3;
 
 /// A proposal that this validator is elected for and has not signed.
 struct ProposalSlot {

@@ -83,6 +83,10 @@ impl Consensus {
         pipeline: &BlockPipeline,
     ) -> Option<Vote> {
         let (height, round) = (state.height, state.machine.get_round());
+        // The signatures of a decided block may be unchecked.
+        if state.machine.get_commit_certificate().is_some() {
+            return None;
+        }
         let find_proposed_key = || {
             let position = (height, round, parent.get_id(), None);
             let mut proposals = self.proposals.iter().map(|signed| signed.proposal);

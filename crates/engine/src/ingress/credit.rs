@@ -11,6 +11,7 @@ use crate::decaying_sum::DecayingSum;
 /// A full window counts for this long. Each commit frees a part of it, which all origins would otherwise take at once.
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
+const OVERDRAFT_FACTOR: f64 = 1.4;
 /// The chain is saturated once this many commits have left the window full. Fewer drain a burst or a failed round.
 const SATURATION_COMMIT_COUNT: u32 = 4;
 
@@ -109,6 +110,12 @@ impl Credit {
         let own_work =
             ((total_window * self.compute_share(now)).ceil() as u64).saturating_sub(self.outstanding_work);
         if now < self.congested_until { own_work } else { own_work.max(spare_work as u64) }
+    }
+
+    /// Returns the work that is available to the cancels of small accounts, which may overdraw the share.
+    pub(super) fn compute_urgent_work(&self, total_window: f64, now: MonotonicTime) -> u64 {
+        ((total_window * self.compute_share(now) * OVERDRAFT_FACTOR) as u64)
+            .saturating_sub(self.outstanding_work)
     }
 
     pub(super) fn is_saturated(&self) -> bool {

@@ -12,7 +12,7 @@ const HIGH_TURNS_PER_NORMAL: usize = 3;
 const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
 
 /// An account with at most this many waiting transactions is no cause of an overload.
-const MAX_SMALL_ACCOUNT_LENGTH: usize = 7;
+const MAX_SMALL_ACCOUNT_LENGTH: usize = 40;
 
 /// Identifies the result that a submission is waiting for, and what it is charged.
 #[derive(Clone, Copy)]
@@ -33,6 +33,7 @@ pub(super) struct Submission {
 struct AccountQueue {
     submissions: VecDeque<Submission>,
     high_count: usize,
+    is_small: bool,
 }
 
 #[derive(Default)]
@@ -47,13 +48,18 @@ impl SubmissionQueue {
         self.submissions.is_empty()
     }
 
+    pub(super) fn get_work(&self) -> u64 {
+        self.work
+    }
+
     pub(super) fn push_submission(&mut self, submission: Submission) {
         self.work += submission.ticket.work;
         self.submissions.push(submission);
     }
 
-    /// Removes submissions until they have used `available_work`. The last one may exceed it.
-    pub(super) fn take_submissions(&mut self, available_work: u64) -> Vec<Submission> {
+    /// Removes submissions until they have used `available_work`, or `urgent_work` for small accounts with a `High`
+    /// transaction. The last one may exceed it.
+    pub(super) fn take_submissions(&mut self, available_work: u64, urgent_work: u64) -> Vec<Submission> {
         let Self { submissions, work } = std::mem::take(self);
         if work <= available_work {
             return submissions;
@@ -61,13 +67,21 @@ impl SubmissionQueue {
         let mut lanes: [VecDeque<AccountQueue>; 2] = Default::default();
         let mut queues = group_by_account(submissions);
         // The credit of one commit may not give every account a turn, and a single cancel must not lose it to a flood.
-        queues.sort_by_key(|queue| queue.high_count);
+        queues
+            .iter_mut()
+            .for_each(|queue| queue.is_small = queue.submissions.len() <= MAX_SMALL_ACCOUNT_LENGTH);
+        queues.sort_by_key(|queue| (queue.high_count > 0 && !queue.is_small, queue.high_count));
         for queue in queues {
             lanes[usize::from(queue.high_count == 0)].push_back(queue);
         }
         let (mut taken, mut taken_work) = (Vec::new(), 0);
-        while taken_work < available_work {
-            let lane_index = usize::from(taken.len() % (HIGH_TURNS_PER_NORMAL + 1) == HIGH_TURNS_PER_NORMAL);
+        while taken_work < available_work
+            || taken_work < urgent_work && lanes[0].front().is_some_and(|queue| queue.is_small)
+        {
+            let lane_index = usize::from(
+                taken_work < available_work
+                    && taken.len() % (HIGH_TURNS_PER_NORMAL + 1) == HIGH_TURNS_PER_NORMAL,
+            );
             let Some(mut queue) = lanes[lane_index].pop_front().or_else(|| lanes[1 - lane_index].pop_front())
             else {
                 break;
@@ -76,7 +90,10 @@ impl SubmissionQueue {
             queue.high_count -= usize::from(submission.priority == Priority::High);
             taken_work += submission.ticket.work;
             taken.push(submission);
-            if !queue.submissions.is_empty() {
+            // The cancel of a small account does not wait one round per earlier transaction.
+            if queue.is_small && queue.high_count > 0 {
+                lanes[0].push_front(queue);
+            } else if !queue.submissions.is_empty() {
                 lanes[usize::from(queue.high_count == 0)].push_back(queue);
             }
         }
@@ -93,7 +110,7 @@ impl SubmissionQueue {
         if self.work <= MAX_QUEUED_WORK {
             return Vec::new();
         }
-        let retained = self.take_submissions(MAX_QUEUED_WORK / 4 * 3);
+        let retained = self.take_submissions(MAX_QUEUED_WORK / 4 * 3, 0);
         let tickets = self.remove_submissions(|_| true);
         retained.into_iter().for_each(|submission| self.push_submission(submission));
         tickets
@@ -148,7 +165,7 @@ mod tests {
             queue.push_submission(Submission { ticket, transaction, priority, arrived_at: MonotonicTime(0) });
         }
         let mut take_indexes =
-            |work| Vec::from_iter(queue.take_submissions(work).iter().map(|it| it.ticket.index));
+            |work| Vec::from_iter(queue.take_submissions(work, 0).iter().map(|it| it.ticket.index));
         assert_eq!(take_indexes(3), [4, 5, 0]);
         assert_eq!(take_indexes(2), [3, 1]);
         assert_eq!(take_indexes(9), [2]);

@@ -76,9 +76,14 @@ impl Ingress {
         let available_work =
             self.credit.compute_available_work(window, pending_count, has_committed, context.now.monotonic);
         let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
+        let urgent_work = if available_work < self.queue.get_work() {
+            self.credit.compute_urgent_work(window, context.now.monotonic).min(max_work)
+        } else {
+            0
+        };
         self.awaits_verifier = available_work > max_work;
         for Submission { ticket, transaction, .. } in
-            self.queue.take_submissions(available_work.min(max_work))
+            self.queue.take_submissions(available_work.min(max_work), urgent_work)
         {
             self.credit.charge_work(ticket.work);
             self.granted.push_back((ticket, transaction));

@@ -29,8 +29,15 @@ impl BlockPipeline {
 
     pub(super) fn advance_candidate(&mut self, key: BlockKey, mempool: &mut Mempool, context: &mut Context) {
         self.changed_keys.push_back(key);
-        if self.decisions.contains_key(&key.height) {
-            return self.execute_decided_block(context);
+        if let Some(decided_key) = self.decisions.get(&key.height).map(|decided| decided.key) {
+            self.execute_decided_block(context);
+            // The descendants of a decided block need its verdict. Without it, a node that is briefly behind could
+            // not propose until it had executed all of them.
+            if decided_key != key
+                || self.candidates.get(&key).is_none_or(|it| it.timeline.first_shard_at.is_none())
+            {
+                return;
+            }
         }
         let Some(block) = self.get_block(key).cloned().filter(|_| !self.is_state_stale()) else { return };
         let is_attached = self.is_attached(&block);

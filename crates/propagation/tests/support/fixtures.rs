@@ -22,9 +22,10 @@ pub fn sign_transactions(accounts: std::ops::Range<u64>, variant: u8) -> Vec<Ver
     verify_transactions(CHAIN_ID, signed.collect()).into_iter().flatten().collect()
 }
 
-/// Returns the first `count` of 8,000 shared transactions.
+/// Returns the first `count` of 13,000 shared transactions.
 pub fn get_transactions(count: usize) -> &'static [VerifiedTransaction] {
-    static TRANSACTIONS: LazyLock<Vec<VerifiedTransaction>> = LazyLock::new(|| sign_transactions(0..8000, 0));
+    static TRANSACTIONS: LazyLock<Vec<VerifiedTransaction>> =
+        LazyLock::new(|| sign_transactions(0..13_000, 0));
     &TRANSACTIONS[..count]
 }
 

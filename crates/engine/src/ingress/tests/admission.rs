@@ -133,15 +133,15 @@ fn chain_with_slow_blocks_refuses_the_excess_at_once() {
 
 #[test]
 fn saturated_queue_serves_a_single_cancel_first_and_refuses_a_flood_of_them_early() {
-    let (mut fixture, flood) = (Fixture::new(1), sign_payloads(0, 0..10, CANCEL_PAYLOAD));
-    fixture.submit_transactions(&flood[..2]);
+    let (mut fixture, flood) = (Fixture::new(1), sign_payloads(0, 0..50, CANCEL_PAYLOAD));
+    fixture.submit_transactions(&flood[..3]);
     fixture.advance_time(Duration::from_millis(600));
-    let flood_token = fixture.submit_transactions(&flood[2..]);
+    let flood_token = fixture.submit_transactions(&flood[3..]);
     let cancel_token = fixture.submit_transactions(&sign_payloads(1, 0..1, CANCEL_PAYLOAD));
     fixture.advance_time(Duration::from_millis(100));
-    fixture.commit_block(&flood[..1]);
+    fixture.commit_block(&flood[..2]);
     assert_eq!(fixture.answers[&cancel_token], [Ok(Inserted::New)]);
-    assert_eq!(fixture.answers[&flood_token], [Err(Refusal::Overloaded); 8]);
+    assert_eq!(fixture.answers[&flood_token], [Err(Refusal::Overloaded); 47]);
 }
 
 /// On each of 40 ticks, submits `own_count` transactions and records `other_counts` as the gossip of the other
