@@ -107,3 +107,35 @@ frozen relays. From reading the code: the first attempt waits 1 s, and each late
 without a connection, because the first slow confirmations raise the resend timeout. Healthy nodes are suspended for late
 confirmations meanwhile, which ranks the untried frozen ones first. Nothing was changed. Probing the next endpoints in
 parallel when one is suspended should remove the repeated waits.
+
+## A slow host that falls behind
+
+**Problem.** On 100 machines the slowest hosts stayed seconds behind under load. `jonquil-chaos predict --validators 16 --accounts 100000 --rate 20000
+--duration 20s --slow 1` showed why. A node that is behind verified the signatures of decided blocks. That made reconstruction miss its 150 ms, so it also
+downloaded them, and it still received and verified the gossip. It settled just below the lag at which it would have shed that work.
+
+| Build | Speed 0.3: blocks behind; downloaded | Speed 0.2: height after 19 s of load, of about 250 |
+|---|---|---|
+| Before | 15 to 21; 156 | 157 |
+| A decided block needs no signature check | 6 to 7; 0 | 161 |
+| Also: the gossip is shed from 16 proven blocks behind, not 27, and until the node is no longer syncing | | 221, and gaining |
+
+Postponing the verification of gossip while behind was built too. It gained 14 heights at speed 0.2 by itself, but 4 beside the last row, and was
+removed. The quota of deferred messages rose from 32 to 128 per sender, to cover the two windows that a node rebuilds from; that was not measured.
+
+## With streaming heights
+
+Four validators at 20,000 tx/s with a fee, data on tmpfs, the restarted one pinned to two cores that other work shared (load average 25 to 46).
+
+| Case | Boot, s | First vote, s | CPU, s | Of that, execution |
+|---|---|---|---|---|
+| Down for 60 s | 4.4, 3.4 | 18.0, 17.9 | 25.0, 24.3 | 11.3, 12.2 |
+| The same with `snapshot_threshold = 500` | 5.9 | 16.7 | 18.5 | 3.3 |
+| Empty disk | 0.4, 0.4 | 21.6, 20.0 | 19.9, 17.3 | 6.5, 5.8 |
+
+The execution thread runs for 83% of the sync, at 7 to 8 µs per transaction, and no function has more than a tenth of it. The index takes 2.9 s at low
+priority, and receiving 1.9 s. The aim of 10 s is missed. A snapshot halves the CPU time after the boot, so it should win where only one core is free. It is not
+the default, because the backfill then downloads the skipped blocks a second time, and their receipts are unavailable until it has.
+
+**A region returns.** In `predict` with 40 validators, us-east came back after 30 s (`--reconnect-after`), and the validator that was traced caught up in 7 s.
+Confirm p50 / p99 by second were 438-514 / 577-621 ms in the last seconds of the outage, 437-489 / 557-616 during the catch-up, and 325 / 426 right after it.
