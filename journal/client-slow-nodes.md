@@ -36,6 +36,17 @@ keep them just below any limit, so they filled the priority slots.
 Its answers took 1.7 to 3.3 s. Up to 21,000 transactions had credit and waited 1.3 s for the signature check, where no timeout applied. That backlog now stays
 in the admission queue. The verifier's results also have another inbox lane than new calls, which was not measured by itself.
 
+The longest answers in ms, with four validators and 200,000 pending, for 8 to 10 s on a shared machine. Only the old binary is a release build, so no gain is isolated.
+
+| Offered tx/s, and the machine | Before | After |
+|---|---|---|
+| 100,000, load average over 50 | 2,927, 3,297 | 2,286, 4,857, 4,064. In the last, the engine got 0.13 cores |
+| 100,000, load average 16 to 36, where that is not always an overload | 119 | 1,111, 713, 771, 273 |
+| 300,000, load average about 20, alternately | 1,180, 1,228 | 1,128, 1,178 |
+
+At 300,000 the engine thread is saturated, and the largest item of its profile is `take_submissions`, which regroups the whole queue for each grant. A hash map there
+gained nothing visible (1,635 and 1,245). The wait in the engine's inbox has a limit in bytes, but none in time.
+
 ## Open
 
 - Over 1% of the fair-share cancels are still refused in that surge. They time out in the node's queue, and the node then accepts a later transaction of
