@@ -111,7 +111,8 @@ fn equivocate_after_rollback(simulation: &mut Simulation, edit_node: fn(&mut Nod
     assert!(matches!(lost_vote.ballot, Ballot::Prevote(Some(_))), "{lost_vote:?}");
     (0..VALIDATOR_COUNT).for_each(|index| simulation.stop_process(index, true));
     simulation.roll_back_disk(index, old_disks[index].clone(), Fault::OldDisk);
-    // The votes of the peers return the node to the round of its lost prevote.
+    // The votes of two peers return the node to the round of its lost prevote. Three would commit without it.
+    simulation.nodes[(index + 1) % VALIDATOR_COUNT].is_excluded = true;
     simulation.network.rules.clear();
     simulation.add_rule_to_all_links(Fault::ProposalLoss, LinkEffect::DropProposals);
     simulation.run_until(|it| it.nodes[index].process.is_some())?;

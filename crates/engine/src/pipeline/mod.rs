@@ -195,7 +195,8 @@ impl BlockPipeline {
     }
 
     pub(crate) fn iter_undecided_blocks(&self) -> impl Iterator<Item = &Block> {
-        self.candidates.values().filter_map(|candidate| candidate.block.as_deref())
+        let attached_blocks = self.candidates.values().filter_map(|candidate| candidate.block.as_ref());
+        attached_blocks.chain(&self.announced_blocks).map(Arc::as_ref)
     }
 
     /// Returns when a proposal or a certificate first named the block.

@@ -15,6 +15,7 @@ use super::packet::TransactionIndex;
 pub(super) struct ExecutedBlock {
     pub height: Height,
     pub id: BlockId,
+    parent_id: BlockId,
     pub output: Arc<ExecutionOutput>,
     /// Microseconds of one core.
     pub cost: f64,
@@ -60,6 +61,7 @@ impl Ledger {
         let transactions = block.get_transactions();
         let executed = Arc::new(ExecutedBlock {
             id: block.get_id(),
+            parent_id: block.get_header().parent_id,
             height: block.get_height(),
             output,
             cost: transactions.len() as f64 * costs.executed_transaction
@@ -70,9 +72,17 @@ impl Ledger {
         Ok(executed)
     }
 
+    /// Whether another block has committed in place of `block_id` or of one of its ancestors.
+    fn is_on_lost_branch(&self, block_id: BlockId) -> bool {
+        self.executed_blocks.get(&block_id).is_some_and(|executed| match self.get_block(executed.height) {
+            Some(committed) => committed.block.get_id() != block_id,
+            None => self.is_on_lost_branch(executed.parent_id),
+        })
+    }
+
     fn compute_output(&mut self, block: &Arc<Block>) -> Result<Arc<ExecutionOutput>> {
-        // Another block has committed at this height, so the parent state is gone and the result cannot matter.
-        if self.get_block(block.get_height()).is_some() {
+        // A conflicting block has committed, so the parent state is gone and the result cannot matter.
+        if self.get_block(block.get_height()).is_some() || self.is_on_lost_branch(block.get_header().parent_id) {
             return Ok(Arc::new(ExecutionOutput {
                 result: Default::default(),
                 receipts: Default::default(),
