@@ -35,9 +35,10 @@ use rand_chacha::ChaCha8Rng;
 pub use self::catalog::Behavior;
 use self::forging::Forger;
 use self::gossip::GossipState;
-pub use self::process::run_lying_node;
+pub(crate) use self::process::run_lying_node;
 use self::sync::ResponseCorrupter;
 use self::voting::VotingState;
+use crate::scenario::fault::FaultSwitch;
 
 /// Period of the behaviours that send without a trigger.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,6 +62,8 @@ pub struct LyingEngine {
     behavior: Behavior,
     /// `behavior`, or the current draw of `Behavior::Mixed`.
     active_behaviors: Vec<Behavior>,
+    /// Without one, the validator always lies.
+    switch: Option<FaultSwitch>,
     key: SigningKey,
     own_index: ValidatorIndex,
     committee: Committee,
@@ -125,6 +128,7 @@ impl LyingEngine {
             engine,
             behavior,
             active_behaviors: Vec::new(),
+            switch: None,
             key,
             own_index,
             verifier: Verifier::from_history(table.get_history().clone()),
@@ -150,6 +154,12 @@ impl LyingEngine {
         liar.enter_epoch(&table);
         liar.process_engine_actions();
         liar
+    }
+
+    fn with_switch(mut self, switch: FaultSwitch) -> Self {
+        self.switch = Some(switch);
+        self.select_behaviors();
+        self
     }
 
     /// The driver passes its answer to each `Action::Serve` through this method.
@@ -178,7 +188,8 @@ impl LyingEngine {
     }
 
     fn select_behaviors(&mut self) {
-        self.active_behaviors = if !self.is_member(self.own_index) {
+        let is_enabled = self.switch.as_ref().is_none_or(FaultSwitch::is_enabled);
+        self.active_behaviors = if !is_enabled || !self.is_member(self.own_index) {
             Vec::new()
         } else if self.behavior == Behavior::Mixed {
             let mut rng =
@@ -261,7 +272,9 @@ impl LyingEngine {
                     }
                 }
                 // A liar chooses the recipients of its votes itself.
-                Action::Send { message: Message::RelayVote(signed), .. } => {
+                Action::Send { message: Message::RelayVote(signed), .. }
+                    if !self.active_behaviors.is_empty() =>
+                {
                     let to = self
                         .topology
                         .get_groups()

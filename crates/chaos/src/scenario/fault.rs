@@ -124,7 +124,7 @@ impl FaultSwitch {
         Ok(Self(flag))
     }
 
-    fn is_enabled(&self) -> bool {
+    pub fn is_enabled(&self) -> bool {
         self.0.load(Ordering::Relaxed) == 1
     }
 }

@@ -15,8 +15,8 @@ pub struct NodeArguments {
     /// The node's home directory, as for `jonquil node`
     #[arg(long, value_name = "DIR")]
     home: PathBuf,
-    /// How the validator deviates from the protocol
-    #[arg(long, value_name = "NAME", conflicts_with = "fault")]
+    /// How the validator deviates from the protocol. The signals of --fault apply from the next commit
+    #[arg(long, value_name = "NAME", group = "deviation")]
     behavior: Option<Behavior>,
     /// Indexes of the lying validators; the own index may be among them
     #[arg(long, value_name = "INDEXES", value_delimiter = ',', requires = "behavior")]
@@ -25,7 +25,7 @@ pub struct NodeArguments {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// A fault of a validator that follows the protocol. SIGUSR1 enables it, and SIGUSR2 disables it
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", group = "deviation")]
     fault: Option<Fault>,
     /// The share, 0 to 1, that the description of the fault names
     #[arg(long, requires = "fault")]
@@ -33,8 +33,8 @@ pub struct NodeArguments {
     /// Indexes of the validators that the isolation fault cuts off [default: all]
     #[arg(long, value_name = "INDEXES", value_delimiter = ',', requires = "fault")]
     peers: Vec<u16>,
-    /// Start with the fault disabled
-    #[arg(long, requires = "fault")]
+    /// Start with the fault or the behaviour disabled
+    #[arg(long, requires = "deviation")]
     wait_for_signal: bool,
 }
 
@@ -44,7 +44,13 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     initialize_logging(false);
     let home = load_home(&home)?;
     if let Some(behavior) = behavior {
-        return run_lying_node(home, behavior, accomplices, seed);
+        return run_lying_node(
+            home,
+            behavior,
+            accomplices,
+            seed,
+            FaultSwitch::register_signals(!wait_for_signal)?,
+        );
     }
     let Some(fault) = fault else { return jonquil_node::run_node(&home.directory) };
 
