@@ -42,6 +42,8 @@ pub(crate) struct Assembly {
 #[derive(Default)]
 pub(crate) struct Changes {
     pub has_new_content: bool,
+    /// A fragment, or the list of its IDs, has matched its hash.
+    pub has_proven_content: bool,
     pub collision_count: usize,
 }
 
@@ -145,7 +147,7 @@ impl Assembly {
             unverified_ids: HashSet::new(),
             verification_queue: Vec::new(),
             has_forged_signature: false,
-            changes: Changes { has_new_content: true, collision_count: 0 },
+            changes: Changes { has_new_content: true, has_proven_content: true, collision_count: 0 },
         };
         assembly.search_mempool(&indexes, mempool);
         assembly
@@ -246,6 +248,7 @@ impl Assembly {
             }
         }
         self.fragments[index] = FragmentState::Proven(fragment);
+        self.changes.has_proven_content = true;
     }
 
     /// Takes from `reply` what the announcement confirms. A rejected reply removes nothing.
@@ -300,6 +303,7 @@ impl Assembly {
         }
         if has_new_ids || outcome.accepted_count > 0 {
             self.changes.has_new_content = true;
+            self.changes.has_proven_content |= has_new_ids;
             self.prove_fragment(index, mempool);
         }
         outcome

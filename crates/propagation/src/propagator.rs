@@ -393,7 +393,7 @@ impl Propagator {
         self.puller.retain_pulls(|key| self.store.find_pull_target(key).is_some());
     }
 
-    /// Returns when the unfinished reconstruction of `block_id` last gained a shard or transactions.
+    /// Returns when the unfinished reconstruction of `block_id` last gained a shard, a fragment or its IDs.
     pub fn get_last_progress(&self, block_id: BlockId) -> Option<MonotonicTime> {
         let matching = self.store.iter_reconstructions().filter(|(key, _)| key.block_id == block_id);
         matching.filter_map(|(_, reconstruction)| reconstruction.last_progress).max()

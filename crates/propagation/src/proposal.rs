@@ -53,8 +53,10 @@ impl EncodedAnnouncement {
         let mut groups: Vec<_> = environment.topology.get_groups().iter().collect();
         groups.sort_by_key(|group| std::cmp::Reverse(environment.get_round_trip(group[0])));
         for group in groups {
-            let recipients = select_relays(group, &proposal, environment, context)
-                .map_or_else(|| list_recipients(group, proposal.signer, environment, context), Vec::from);
+            let recipients = select_relays(group, &proposal, environment, context).map_or_else(
+                || list_recipients(group, proposal.signer, environment, context),
+                |it| it.primary.into(),
+            );
             for (recipient, indexes) in recipients.iter().zip(code.assign_shards(recipients.len())) {
                 let Some(bundle) = self.shards.build_bundle(&indexes) else { continue };
                 let message = PropagationMessage::Shards { proposal, bundle };
@@ -64,21 +66,31 @@ impl EncodedAnnouncement {
     }
 }
 
-/// Returns the members of `group` that get the whole announcement, or `None` if all members get a part.
+/// The members of one group that forward a whole announcement.
+struct Relays {
+    /// These get it from the proposer.
+    primary: [ValidatorIndex; RELAY_COUNT],
+    /// These get it from the previous and from the next group, and forward it only if they still lack it.
+    backup: [ValidatorIndex; RELAY_COUNT],
+}
+
+/// Returns `None` if all members of `group` get a part of the announcement.
 fn select_relays(
     group: &[ValidatorIndex],
     SignedProposal { proposal, signer, .. }: &SignedProposal,
     environment: &Environment,
     context: &Context,
-) -> Option<[ValidatorIndex; RELAY_COUNT]> {
+) -> Option<Relays> {
     let mut members = group.to_vec();
     members.rotate_left(compute_rotation_offset(proposal.block_id, 0) % group.len());
     members.retain(|member| member != signer && context.is_reachable(*member));
     let is_avoided = |member: &ValidatorIndex| environment.is_avoided[member.to_usize()];
     members.sort_by_key(is_avoided);
     let count = members.partition_point(|member| !is_avoided(member)).max(RELAY_COUNT);
+    let select_members =
+        |offset| std::array::from_fn(|rank| members[(2 * rank + offset) * count / (2 * RELAY_COUNT)]);
     (proposal.announcement.payload_bytes <= MAX_RELAYED_PAYLOAD_BYTES && members.len() > RELAY_COUNT)
-        .then(|| std::array::from_fn(|rank| members[rank * count / RELAY_COUNT]))
+        .then(|| Relays { primary: select_members(0), backup: select_members(1) })
 }
 
 fn list_recipients(
@@ -133,15 +145,13 @@ impl ProposalState {
         context: &mut Context,
     ) -> ShardProgress {
         let is_backup_copy = || {
-            let relays = select_relays(
-                environment.topology.get_group(environment.own_index),
-                &self.signed,
-                environment,
-                context,
-            );
-            !environment.is_group_member(from)
+            let own_group = environment.topology.get_group(environment.own_index);
+            let has_own_index =
+                |it: Relays| [it.primary, it.backup].as_flattened().contains(&environment.own_index);
+            needs_payload
+                && !environment.is_group_member(from)
                 && code.can_decode(bundle.shards.len())
-                && relays.is_some_and(|relays| relays.contains(&environment.own_index))
+                && select_relays(own_group, &self.signed, environment, context).is_some_and(has_own_index)
         };
         let should_forward = !self.is_forwarded && (from == self.signed.signer || is_backup_copy());
         let is_useful =
@@ -186,15 +196,17 @@ impl ProposalState {
     }
 
     /// Returns a relay of the next and of the previous group that have relays. The announcement so reaches every
-    /// group without a pull, also if its proposer fails after the first message.
+    /// group without a pull, also if its proposer fails after the first message or both primary relays drop it.
     fn list_adjacent_relays(&self, environment: &Environment, context: &Context) -> Vec<ValidatorIndex> {
         let topology = &environment.topology;
         let (previous, following) =
             topology.get_groups().split_at(topology.get_group_index(environment.own_index));
         let groups = following[1..].iter().chain(previous);
-        let mut relays =
-            groups.filter_map(|group| Some(select_relays(group, &self.signed, environment, context)?[0]));
-        relays.next().into_iter().chain(relays.next_back()).collect()
+        let mut relays = groups.filter_map(|group| select_relays(group, &self.signed, environment, context));
+        // A copy from the proposer's group arrives as early as the proposer's own, so a backup would forward it too.
+        let is_early = environment.is_group_member(self.signed.signer);
+        let adjacent = relays.next().into_iter().chain(relays.next_back()).enumerate();
+        adjacent.map(|(side, it)| if is_early { it.primary[side] } else { it.backup[side] }).collect()
     }
 
     /// Sends each fragment of `block` once, to its holder.

@@ -219,8 +219,11 @@ impl Reconstruction {
         };
         let changes = assembly.take_changes();
         environment.statistics.short_id_collisions += changes.collision_count as u64;
-        if changes.has_new_content {
+        // Single transactions do not count, or a proposer could extend its timeout with each of them.
+        if changes.has_proven_content {
             self.last_progress = Some(context.now.monotonic);
+        }
+        if changes.has_new_content {
             for (requester, requests) in &mut self.deferred_requests {
                 serve_deferred_requests(*requester, self.key, requests, assembly, environment, context);
             }

@@ -248,7 +248,9 @@ impl RepairSchedule {
                     fragment.hedge_at = Some(now + timeout * fragment.get_backoff_factor());
                     fragment.attempts.push(Attempt { peer, tier, can_defer, sent_at: Some(now) });
                     self.peers[peer.to_usize()].was_asked = true;
-                    let needs_ids = stage == Stage::AwaitingIds;
+                    // False short IDs would otherwise cost another round trip between regions.
+                    let needs_ids =
+                        matches!((stage, tier), (Stage::AwaitingIds, _) | (Stage::Guessing, Tier::Remote));
                     let request = FragmentRequest { index: index as u16, slot_mask, needs_ids, can_defer };
                     requests.entry(peer).or_default().push(request);
                 }

@@ -229,6 +229,22 @@ fn one_message_of_a_crashed_proposer_reaches_all_groups_without_a_pull() {
 }
 
 #[test]
+fn backup_relay_serves_a_group_whose_primary_relays_drop_the_announcement() {
+    let (mut network, block) = (Network::new(100), build_block(get_transactions(500)));
+    network.fill_mempools(get_transactions(500), |_, _| true);
+    network.is_voting_enabled = false;
+    let mut dropping_relays = Vec::new();
+    network.filter = Box::new(move |from, to, message| {
+        let is_announcement = matches!(message, PropagationMessage::Shards { .. });
+        dropping_relays.extend((is_announcement && from == 0 && (50..75).contains(&to)).then_some(to));
+        if dropping_relays.contains(&from) { Vec::new() } else { deliver_message(message) }
+    });
+    network.propose_block(0, &block);
+    network.run_for_millis(120);
+    network.assert_ready(&block, 1..100);
+}
+
+#[test]
 fn proposer_crash_during_the_fragments_leaves_nothing_after_cleanup() {
     let (mut network, block) = (Network::new(16), build_block(get_transactions(1000)));
     network.filter = Box::new(|_, to, message| match message {
