@@ -153,8 +153,9 @@ impl Rotation {
             let failures = if entry.suspended_until >= height { entry.failure_count } else { 0 };
             let has_complaints = entry.complaint_count >= self.thresholds.complaint_count;
             // One failure ranks above the short absence that consecutive Byzantine proposers can fabricate.
+            // Complaints rank last, because such a proposer fails no round.
             let weight = u32::from(self.thresholds.absence_count + LONG_ABSENCE_MARGIN);
-            u32::from(absence) + weight * (u32::from(failures) + u32::from(has_complaints))
+            u32::from(absence) + weight * u32::from(failures) + u32::from(has_complaints)
         };
         let mut entries: Vec<_> = reputation.iter().filter(|entry| get_penalty(entry) > 0).collect();
         entries.sort_by_key(|entry| Reverse(get_penalty(entry)));

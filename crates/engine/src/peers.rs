@@ -40,6 +40,7 @@ pub(crate) struct Peer {
     is_catching_up: bool,
     last_heard_at: MonotonicTime,
     pub(crate) progress: Progress,
+    pub(crate) relay_suspension_ends_at: MonotonicTime,
     /// Returned to the peer in its start-up handshake, where they reveal a rollback.
     /// It has the newest vote of each height in the window that ends with the highest one.
     pub(crate) newest_votes: Vec<SignedVote>,
@@ -133,6 +134,11 @@ impl Peers {
 
     pub(crate) fn is_connected(&self, index: ValidatorIndex) -> bool {
         self.peers[index.to_usize()].is_connected
+    }
+
+    /// Whether gossip avoids the peer because it has withheld batches.
+    pub(crate) fn is_suspended_relay(&self, index: ValidatorIndex, now: MonotonicTime) -> bool {
+        now < self.peers[index.to_usize()].relay_suspension_ends_at
     }
 
     /// Returns the time of the last message or change of the connection.

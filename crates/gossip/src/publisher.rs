@@ -11,7 +11,7 @@ use jonquil_types::{
     ValidatorIndex,
 };
 
-use crate::message::{Batch, Digest, GossipMessage, MAX_MESSAGE_ITEMS};
+use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS};
 use crate::relay::Relay;
 use crate::{Context, Membership};
 
@@ -247,7 +247,8 @@ impl Publisher {
         }
     }
 
-    /// If over a third of a relay's own group have lacked a batch, the relay has withheld it.
+    /// If most other members of a relay's group have lacked a batch, the relay has withheld it. A third would not
+    /// suffice, because the Byzantine validators exceed that share in some groups.
     fn record_miss(&mut self, requester: ValidatorIndex, history_index: usize, context: &mut Context) {
         let (group, now) = (context.membership.topology.get_group(requester), context.now);
         // If most relays miss batches, the origin's own link is the likelier cause, and fewer relays would
@@ -259,8 +260,12 @@ impl Publisher {
             return;
         }
         sent.requesters.push(requester);
-        if sent.requesters.iter().filter(|peer| group.contains(peer)).count() == group.len() / 3 + 1
-            && let Some(relay) = sent.relays.iter().find(|relay| group.contains(relay))
+        let Some(relay) = sent.relays.iter().find(|relay| group.contains(relay)) else { return };
+        let recipients = group.iter().filter(|member| {
+            context.reachable[member.to_usize()] && ![*relay, context.membership.own_index].contains(member)
+        });
+        if 2 * recipients.clone().filter(|member| sent.requesters.contains(member)).count()
+            > recipients.count()
             && let Suspension { ends_at, backoff } = &mut self.suspensions[relay.to_usize()]
             && can_suspend
             && *ends_at <= now
@@ -270,6 +275,7 @@ impl Publisher {
             }
             *ends_at = now + backoff.record_failure();
             context.statistics.gossip_relay_suspensions += 1;
+            context.actions.push(GossipAction::ReportSuspension { relay: *relay, ends_at: *ends_at });
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
-use jonquil_consensus::Rotation;
+use jonquil_consensus::{Rotation, Schedule};
 use jonquil_engine::EngineConfig;
 use jonquil_exchange::{Operation, Payload};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
@@ -126,6 +126,9 @@ pub struct LatencyReport {
     /// Proposers of the blocks after the warm-up.
     pub honest_proposer_count: usize,
     pub lying_proposer_count: usize,
+    /// Validators that the election skips at the end of the run.
+    pub skipped_honest_count: usize,
+    pub skipped_lying_count: usize,
     /// By validator.
     pub restarts: BTreeMap<usize, RestartReport>,
 }
@@ -330,7 +333,17 @@ impl Simulation<'_> {
         let has_proposed = |node: &usize| commits.iter().any(|it| it.0 >= warm_up_end && it.1 == *node);
         let (honest, lying): (Vec<_>, Vec<_>) =
             (0..self.nodes.len()).filter(has_proposed).partition(|it| self.nodes[*it].role == Role::Honest);
+        let engine = self.nodes[observer].process.as_ref().map(|process| process.protocol.get_engine());
+        let schedule = engine.and_then(|engine| engine.get_schedule(engine.get_status().height + 1));
+        let count_skipped = |is_honest: bool| {
+            let nodes = self.nodes.iter().zip(schedule.into_iter().flat_map(Schedule::get_skipped));
+            nodes
+                .filter(|(node, is_skipped)| **is_skipped && (node.role == Role::Honest) == is_honest)
+                .count()
+        };
         LatencyReport {
+            skipped_honest_count: count_skipped(true),
+            skipped_lying_count: count_skipped(false),
             latency: summarize_latencies(LOAD_START),
             latency_after_warm_up: summarize_latencies(warm_up_end),
             commit_gap: summarize_gaps(LOAD_START),
@@ -366,7 +379,7 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
     let format_percentiles = |Percentiles { p50, p99, max }| format!("{p50}/{p99}/{max}");
     println!(
         "{}, {}: p50/p99/max ms: latency {}, after warm-up {}, commit gap {}; {} failed rounds; \
-         {} honest and {} lying proposers after warm-up",
+         {} honest and {} lying proposers after warm-up; {} honest and {} lying skipped at the end",
         arguments.behavior.map_or("honest".to_owned(), |behavior| behavior.to_string()),
         get_value_name(&arguments.placement),
         format_percentiles(report.latency),
@@ -375,6 +388,8 @@ pub fn run_measure(arguments: &MeasureArguments) -> Result<()> {
         report.failed_round_count,
         report.honest_proposer_count,
         report.lying_proposer_count,
+        report.skipped_honest_count,
+        report.skipped_lying_count,
     );
     let counter_names = [
         "gossip_pulls",

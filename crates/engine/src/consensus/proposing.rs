@@ -191,20 +191,34 @@ impl Consensus {
         self.draft.finish_check(draft_id, block);
     }
 
+    /// Returns whether this validator complains about each validator, by index.
+    fn mark_accused(&self, height: Height, context: &Context) -> Vec<bool> {
+        let validators = &context.get_committee().validators;
+        let is_faulty = |validator| {
+            self.complaints.has_complaint(validator, height)
+                || context.is_quarantined(validator)
+                || context.peers.is_suspended_relay(validator, context.now.monotonic)
+        };
+        let faulty: Vec<_> = validators.iter_indexes().map(is_faulty).collect();
+        let faulty_or_slow: Vec<_> = faulty
+            .iter()
+            .zip(self.speeds.mark_slow())
+            .map(|(is_faulty, is_slow)| is_faulty | is_slow)
+            .collect();
+        // The election skips at most `f`, so a slow validator could otherwise return its turns to a faulty one.
+        let accused_count = faulty_or_slow.iter().filter(|is_accused| **is_accused).count();
+        if accused_count > validators.get_fault_tolerance() { faulty } else { faulty_or_slow }
+    }
+
     fn build_block(&mut self, slot: &ProposalSlot, parts: &mut Parts) -> Option<Block> {
         let Parts { context, pipeline, mempool, .. } = parts;
         let parent = slot.get_parent(pipeline);
-        let is_slow = self.speeds.mark_slow();
-        let has_complaint = |validator: jonquil_types::ValidatorIndex| {
-            is_slow[validator.to_usize()]
-                || self.complaints.has_complaint(validator, slot.height)
-                || context.is_quarantined(validator)
-        };
+        let is_accused = self.mark_accused(slot.height, context);
         let mut metadata = pipeline.get_chain().build_metadata(
             parent,
             slot.round,
             context.peers.get_reachable(),
-            has_complaint,
+            |validator| is_accused[validator.to_usize()],
         )?;
         metadata.validator_change = self.pending_change.clone();
         let earliest_time = parent.map(|parent| parent.get_header().time + MIN_BLOCK_TIME_STEP);

@@ -192,6 +192,9 @@ impl Ingress {
             match action {
                 GossipAction::Send { to, message } => context.send_message(to, Message::Gossip(message)),
                 GossipAction::Deliver(delivery) => self.hold_delivery(delivery, conditions, context),
+                GossipAction::ReportSuspension { relay, ends_at } => {
+                    context.peers.get_peer_mut(relay).relay_suspension_ends_at = ends_at
+                }
                 GossipAction::ReportForgery(peer) => {
                     _ = context.quarantine_peer(peer, Misbehavior::ForgedGossip)
                 }

@@ -84,3 +84,17 @@ fn relay_that_hides_forged_batches_among_its_own_is_convicted() {
     assert_eq!(network.forgers, [BYZANTINE_INDEX].into());
     assert_eq!(network.delivered_bytes, 1000 * own_batch.get_size());
 }
+
+/// A member that its group has quarantined gets no relayed batch, and so pulls each.
+#[test]
+fn pulls_of_a_minority_suspend_no_relay() {
+    let mut network = Network::new(100);
+    network.filter = Box::new(|_, to, message| {
+        Vec::from_iter((!(25..37).contains(&to) || !crate::is_passed_on(&message)).then_some(message))
+    });
+    network.run_load(&[0], 200, 500);
+    network.filter = Box::new(|_, _, message| vec![message]);
+    network.run_until_idle();
+    assert!(network.sum_counter("gossip_pulls") >= 12);
+    assert_eq!(network.sum_counter("gossip_relay_suspensions"), 0);
+}

@@ -206,6 +206,7 @@ impl Network {
                     }
                 }
                 GossipAction::ReportForgery(peer) => _ = self.forgers.insert(peer.to_usize()),
+                GossipAction::ReportSuspension { .. } => {}
             }
         }
         let deadline = self.nodes[index].get_next_deadline();
