@@ -22,6 +22,9 @@ const OVERDUE_AGE: Duration = Duration::from_millis(150);
 /// the honest load to get an honest proposer blamed for transactions that they hid from it.
 const OMISSION_RATIO: usize = 2;
 const MIN_OMITTED_COUNT: usize = 8;
+/// A late block is censoring if it leaves this many pending transactions per included one, although it has room.
+/// An honest block that is late is larger than usual.
+const CENSORING_RATIO: usize = 16;
 /// Blocks that form the median, and whose omissions later blocks can reveal, before `scale_block_count`.
 const WINDOW_BLOCK_COUNT: u64 = 32;
 /// Transactions of a block that are looked up in the mempool.
@@ -125,30 +128,34 @@ impl Complaints {
     }
 
     /// Call it before `mempool` commits `block`. `observation` is `None` for an own or a synced block.
+    /// Returns whether the block is censoring.
     pub(crate) fn record_block(
         &mut self,
         block: &Block,
         observation: Option<Observation>,
         mempool: &Mempool,
-    ) {
+    ) -> bool {
         let (height, proposer) = (block.get_height(), block.get_header().proposer);
         let sample = Sample::new(block, mempool, self.seed);
         self.record_omissions(&sample, height);
-        let Some(Observation { completed_at, delay, work_limit }) = observation else { return };
-        if delay.is_none_or(|delay| self.record_delay(delay)) {
-            return self.add_complaint(proposer, height);
-        }
-        self.record_good_block(proposer, height);
+        let Some(Observation { completed_at, delay, work_limit }) = observation else { return false };
         let included_count = sample.times.len() * sample.stride;
-        if sample.work < work_limit / 2
+        let has_room = sample.work < work_limit / 2
             && included_count < MAX_BLOCK_TRANSACTIONS / 2
             && sample.byte_count < MAX_BLOCK_BYTES / 2
-            && sample.cost < MAX_BLOCK_COST / 2
-        {
+            && sample.cost < MAX_BLOCK_COST / 2;
+        if delay.is_none_or(|delay| self.record_delay(delay)) {
+            self.add_complaint(proposer, height);
+            return has_room
+                && mempool.get_selectable_count() > MIN_OMITTED_COUNT + CENSORING_RATIO * included_count;
+        }
+        self.record_good_block(proposer, height);
+        if has_room {
             self.partial_blocks.truncate(self.window_block_count - 1);
             let partial = PartialBlock { proposer, completed_at, included_count, omitted_count: 0 };
             self.partial_blocks.push_front(partial);
         }
+        false
     }
 
     fn record_omissions(&mut self, sample: &Sample, height: Height) {

@@ -298,7 +298,8 @@ impl Simulation<'_> {
         let durable = &self.get_process_mut(node).durable;
         let is_logged = is_recorded_position(&durable.signing_state, vote.get_position());
         require!(is_logged, NotDurable, "node {node} sent {vote:?} before the fsync of its vote log");
-        let is_in_window = durable.commit_height + height_window >= vote.height;
+        let is_in_window = durable.commit_height + height_window >= vote.height
+            || durable.inherited_precommits.contains(&vote);
         require!(
             is_in_window,
             NotDurable,

@@ -35,6 +35,7 @@ pub(super) struct Suspicions {
     released_at: MonotonicTime,
     /// From when a proposer could build on the tip. An earlier delay is the fault of an ancestor's proposer.
     tip_ready_at: MonotonicTime,
+    censored_since: Option<MonotonicTime>,
 }
 
 impl Suspicions {
@@ -124,11 +125,25 @@ impl Consensus {
             }
         }
         let observation = self.observe_commit(commit, parts).filter(|_| is_active);
-        self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
+        let is_censoring = self.complaints.record_block(&commit.certified.block, observation, parts.mempool);
+        self.suspicions.censored_since =
+            is_censoring.then(|| self.suspicions.censored_since.unwrap_or(self.current.started_at));
         let is_first_proposal = commit.certified.block.get_header().round == certified.round;
         let ready_at = commit.reconstructed_at.filter(|_| is_first_proposal).unwrap_or(parts.context.now);
         self.suspicions.tip_ready_at = self.suspicions.tip_ready_at.max(ready_at.monotonic);
         precommits
+    }
+
+    /// If the newest blocks were late and almost empty, returns the time of the commit before them.
+    pub(crate) fn get_censorship_start(&self) -> Option<MonotonicTime> {
+        self.suspicions.censored_since
+    }
+
+    /// Byzantine voters alone can fail a round after its prevotes, which is not the fault of the proposer.
+    fn is_proposal_rejected(&self, round: Round, context: &Context) -> bool {
+        let prevotes = self.current.machine.iter_prevotes(round);
+        prevotes.filter(|it| it.vote.ballot == Ballot::Prevote(None)).count()
+            > context.get_committee().validators.get_fault_tolerance()
     }
 
     /// Returns `None` unless this validator took part in the round of the commit and another one built the block.
@@ -139,11 +154,10 @@ impl Consensus {
     ) -> Option<Observation> {
         let (header, completed_at) = (commit.certified.block.get_header(), commit.reconstructed_at?);
         let (machine, commit_round) = (&self.current.machine, commit.certified.certificate.vote.round);
-        // Byzantine voters alone can fail a round after its prevotes, which is not the fault of the proposer.
-        let nil_prevotes =
-            machine.iter_prevotes(header.round).filter(|it| it.vote.ballot == Ballot::Prevote(None));
-        let is_attributable = header.round == commit_round
-            || nil_prevotes.count() > context.get_committee().validators.get_fault_tolerance();
+        let is_rejected = header.round != commit_round && self.is_proposal_rejected(header.round, context);
+        // Only for these two rounds is the due time still known.
+        let is_attributable =
+            is_rejected || [machine.get_first_round(), commit_round].contains(&header.round);
         let is_observed = is_attributable
             && header.proposer != context.get_own_index()
             && machine.is_started()
@@ -154,7 +168,7 @@ impl Consensus {
             pipeline.get_chain().get_tip().and_then(|tip| get_region(tip.get_header().proposer));
         let parent_delay =
             if parent_region == get_region(header.proposer) { Duration::ZERO } else { INTER_REGION_DELAY };
-        let due_at = match machine.get_round_offset() {
+        let due_at = match header.round - machine.get_first_round().0 {
             Round(0) => self
                 .current
                 .opened_at
@@ -167,7 +181,7 @@ impl Consensus {
         };
         is_observed.then(|| Observation {
             completed_at,
-            delay: (header.round == commit_round).then(|| completed_at.monotonic - due_at),
+            delay: (!is_rejected).then(|| completed_at.monotonic - due_at),
             work_limit: pipeline.get_budget().get_work_limit(header.round - machine.get_first_round().0),
         })
     }

@@ -55,8 +55,9 @@ impl Engine {
     pub(super) fn build_admission_conditions(&self) -> Conditions {
         let Self { context, pipeline, .. } = self;
         let (budget, now) = (pipeline.get_budget(), context.now.monotonic);
-        // A failed round leaves the cores idle, so admission continues at half its rate.
-        let commit_gap = now - pipeline.get_last_commit_time().unwrap_or(now);
+        // A failed round or a censoring block leaves the cores idle, so admission continues at half its rate.
+        let gap_start = self.consensus.get_censorship_start().or(pipeline.get_last_commit_time());
+        let commit_gap = now - gap_start.unwrap_or(now);
         let overdue_time =
             commit_gap.saturating_sub(context.block_interval + context.config.consensus.propose_timeout);
         let total_window =

@@ -82,7 +82,9 @@ impl Ledger {
 
     fn compute_output(&mut self, block: &Arc<Block>) -> Result<Arc<ExecutionOutput>> {
         // A conflicting block has committed, so the parent state is gone and the result cannot matter.
-        if self.get_block(block.get_height()).is_some() || self.is_on_lost_branch(block.get_header().parent_id) {
+        if self.get_block(block.get_height()).is_some()
+            || self.is_on_lost_branch(block.get_header().parent_id)
+        {
             return Ok(Arc::new(ExecutionOutput {
                 result: Default::default(),
                 receipts: Default::default(),
