@@ -328,11 +328,13 @@ fn check_commit(header: &Header, certificate: &Certificate, history: &ValidatorH
 }
 
 /// A batch has at most a prevote and a precommit of each validator, or of each height in flight.
+pub(crate) fn compute_max_batch_length(committee: &Committee) -> usize {
+    2 * committee.validators.get_count().max(MAX_HEIGHT_WINDOW as usize)
+}
+
 fn is_plausible_batch(votes: &[SignedVote], history: &ValidatorHistory) -> bool {
     let committee = votes.first().and_then(|signed| history.get_committee(signed.vote.height));
-    votes.len()
-        <= committee
-            .map_or(0, |committee| 2 * committee.validators.get_count().max(MAX_HEIGHT_WINDOW as usize))
+    votes.len() <= committee.map_or(0, |committee| compute_max_batch_length(committee))
 }
 
 fn is_consistent_manifest(manifest: &SnapshotManifest) -> bool {

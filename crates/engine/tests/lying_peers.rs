@@ -5,8 +5,9 @@ mod fixture;
 use std::sync::Arc;
 
 use jonquil_engine::{
-    Action, Event, ExecutionJob, Message, Progress, SnapshotManifest, SyncRequest, SyncResponse,
+    Action, Event, ExecutionJob, Message, Progress, SnapshotManifest, SyncRequest, SyncResponse, Verifier,
 };
+use jonquil_types::testing::derive_validator_key;
 use jonquil_types::{
     Ballot, Block, BlockId, BlockPosition, CertifiedHeader, Decision, ExecutionResult, Hash, Height,
     MonotonicTime, Now, Round, ValidatorIndex, Vote,
@@ -31,6 +32,33 @@ fn relayed_nil_precommits_do_not_use_up_the_rate_limit_of_their_signer() {
         matches!(replies[..], [(_, Message::Certificate(_))]),
         "expected a certificate, found {replies:?}"
     );
+}
+
+/// The receivers of an oversized batch would quarantine the honest relay.
+#[test]
+fn group_votes_are_forwarded_in_batches_that_verify() {
+    let mut fixture = Fixture::new(12);
+    let (block_id, signer) = (BlockId([1; 32]), ValidatorIndex(1));
+    let decision = Decision { block_id, result_hash: Hash::default() };
+    let mut votes = Vec::new();
+    for (height, round) in (1..=6).flat_map(|height| (0..3).map(move |round| (Height(height), Round(round))))
+    {
+        for ballot in [Ballot::Prevote(Some(block_id)), Ballot::Precommit(Some(decision))] {
+            let vote = Vote { height, round, ballot };
+            votes.push(vote.sign_as(signer, &derive_validator_key(0, signer), fixture.committee.epoch_id));
+        }
+    }
+    let mut sends = fixture.deliver_message(1, Message::GroupVotes(votes[..11].to_vec()));
+    sends.extend(fixture.deliver_message(1, Message::GroupVotes(votes[11..].to_vec())));
+    let messages = sends.into_iter().map(|(_, message)| (ValidatorIndex(0), message)).collect();
+    let mut forwarded_votes = Vec::new();
+    for event in Verifier::new(fixture.committee).verify_messages(messages) {
+        let Event::Message { message, .. } = event else {
+            panic!("expected a valid message, found {event:?}")
+        };
+        forwarded_votes.extend_from_slice(message.as_message().get_votes());
+    }
+    assert_eq!(forwarded_votes, votes);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
 use crate::peers::{Peer, RateLimit};
 use crate::pipeline::BlockPipeline;
+use crate::verifier::compute_max_batch_length;
 use crate::vote_relay::VoteRoute;
 use crate::{Message, Progress};
 
@@ -170,7 +171,10 @@ impl Consensus {
             parts.context.send_to_connected(relays, Message::GroupVotes(votes));
         }
         if let Some((members, votes)) = self.vote_relay.take_due_votes(now) {
-            parts.context.send_to_connected(members, Message::Votes(votes));
+            // Receivers reject a larger batch, and in a small set one `GroupVotes` can exceed that size.
+            for batch in votes.chunks(compute_max_batch_length(parts.context.get_committee())) {
+                parts.context.send_to_connected(members.clone(), Message::Votes(batch.to_vec()));
+            }
         }
     }
 
