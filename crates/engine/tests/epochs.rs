@@ -14,18 +14,23 @@ const LAST_HEIGHT: Height = Height(10);
 struct Fixture {
     genesis: Genesis,
     old: Committee,
-    /// Validator 3 is replaced.
     new: Committee,
     proof: ChangeProof,
     verifier: Verifier,
 }
 
 impl Fixture {
+    /// Validator 3 is replaced.
     fn new() -> Self {
         let genesis = build_genesis(0, 4, Duration::from_millis(200), Hash::default());
         let old = genesis.to_committee();
         let removed = vec![old.validators.as_slice()[3].public_key];
         let change = ValidatorChange::new(&old, removed, vec![build_added_validator(0, 4, "host:1".into())]);
+        Self::from_change(genesis, change)
+    }
+
+    fn from_change(genesis: Genesis, change: ValidatorChange) -> Self {
+        let old = genesis.to_committee();
         let new = change.build_next_committee(&old, LAST_HEIGHT).unwrap();
         let proof =
             ChangeProof::from_block(&certify_empty_block(0, &old, LAST_HEIGHT, Some(change))).unwrap();
@@ -237,6 +242,21 @@ fn peers_in_another_epoch_are_not_quarantined_but_a_forger_is() {
     assert_eq!(list_quarantined(&mut engine, 3), [2]);
     // No height has ended since, so the chain may need that peer.
     assert_eq!(list_quarantined(&mut engine, 11), [0; 0]);
+}
+
+#[test]
+fn peer_in_an_epoch_with_a_larger_window_is_not_quarantined() {
+    let genesis = build_genesis(0, 4, Duration::from_millis(40), Hash::default());
+    let parameters = ParameterChange { block_interval_us: Some(1_000_000), settings: Vec::new() };
+    let change = ValidatorChange::from_parameters(&genesis.to_committee(), parameters);
+    let fixture = Fixture::from_change(genesis, change);
+    let (mut engine, old_window) = (fixture.start_engine(), fixture.genesis.get_height_window());
+    let (relayed_height, forged_height) = (LAST_HEIGHT + 2 * old_window - 1, LAST_HEIGHT + 7 * old_window);
+    fixture.deliver_message(&mut engine, 3, fixture.build_proof_message());
+    fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.old, relayed_height));
+    fixture.deliver_message(&mut engine, 2, build_vote_message(&fixture.old, forged_height));
+    fixture.deliver_message(&mut engine, 3, Message::Certificate(build_commit(&fixture.new, forged_height)));
+    assert_eq!(list_quarantined(&mut engine, 1), [2]);
 }
 
 #[test]

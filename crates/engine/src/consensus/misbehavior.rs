@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jonquil_consensus::Step;
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Ballot, BlockId, Certificate, Epoch, Evidence, Height, MonotonicTime, Round, SignedVote, ValidatorIndex,
+    Ballot, BlockId, Certificate, ChangeProof, Epoch, Evidence, Height, MonotonicTime, Round, SignedVote,
+    ValidatorIndex,
 };
 
 use super::{Consensus, Parts};
@@ -58,6 +60,17 @@ pub(super) fn check_received_evidence(votes: &[SignedVote], context: &mut Contex
     }
 }
 
+/// Whether a peer in an earlier epoch, which applies the window of that epoch, may send a message for `height`.
+fn is_ambiguous_height(height: Height, context: &Context) -> bool {
+    let is_in_range = |proof: &ChangeProof, height_window: u64| {
+        height <= proof.header.height + AMBIGUOUS_WINDOW_COUNT * height_window
+    };
+    let proofs = context.get_history().get_proofs().iter().rev();
+    proofs
+        .take_while(|proof| is_in_range(proof, MAX_HEIGHT_WINDOW))
+        .any(|proof| context.find_height_window(proof.change.epoch).is_some_and(|it| is_in_range(proof, it)))
+}
+
 impl Consensus {
     pub(crate) fn handle_invalid_message(
         &mut self,
@@ -66,11 +79,9 @@ impl Consensus {
         context: &mut Context,
     ) {
         context.metrics.invalid_messages += 1;
-        let committee = context.get_committee();
         if let Some((height, epoch)) = signed_at
-            && epoch == committee.epoch
-            && (epoch == Epoch(0)
-                || height >= committee.first_height + AMBIGUOUS_WINDOW_COUNT * context.height_window)
+            && epoch == context.get_committee().epoch
+            && !is_ambiguous_height(height, context)
         {
             let lowest = self.suspicions.suspected_heights.entry(from).or_insert(height);
             *lowest = height.min(*lowest);
