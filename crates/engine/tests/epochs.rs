@@ -260,6 +260,14 @@ fn peer_in_an_epoch_with_a_larger_window_is_not_quarantined() {
 }
 
 #[test]
+fn each_change_is_counted_once() {
+    let fixture = Fixture::new();
+    let mut engine = fixture.start_engine();
+    (1..3).for_each(|peer| fixture.deliver_message(&mut engine, peer, fixture.build_proof_message()));
+    assert_eq!(engine.get_status().counters["validator_changes"], 1);
+}
+
+#[test]
 fn only_recent_evidence_quarantines_its_signer() {
     let fixture = Fixture::new();
     let mut engine = fixture.start_engine();

@@ -253,6 +253,7 @@ impl BlockPipeline {
                 return None;
             }
             context.record_epoch_end(&proof);
+            context.metrics.validator_changes += 1;
             self.block_log.write_record(BlockRecord::ChangeProof(Arc::new(proof)), context);
         }
         history
