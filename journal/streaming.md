@@ -71,10 +71,10 @@ Larger sweeps and `measure` found three more faults.
 | A start panicked | A lock of a later epoch than the block log had a signer index outside the known set | Use a lock's certificate only in its own epoch |
 | With a Byzantine region, 2 of 21 honest validators lost their turns | The previous region sees the first block of a distant run a round trip after its parent. Its complaints and the false ones were a majority | Allow one more link delay when the region changes |
 
-## Open: a slow Byzantine region
+## A slow Byzantine region
 
 A run lasts 0.65 s only if its proposers are on time. With 33 of 100 validators filling a region, `measure` gives a p99 of 3,568 ms for
 `late-empty-proposal` and 1,625 ms for `marginal-proposal`, from 10 to 40 s. Each must take one turn before complaints can skip it.
-Shorter runs would bound that, but add changes of region to the healthy case. They were not measured.
+[short-runs.md](short-runs.md) has the fix.
 
 [cluster-tuning.md](cluster-tuning.md) has the runs on 100 machines, after which the default became 80 ms and a failed round began to move the rotation.
