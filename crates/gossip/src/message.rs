@@ -38,7 +38,7 @@ pub enum GossipMessage {
     Forward(Vec<Arc<Batch>>),
     /// Asks the origin for batches that no relay has delivered.
     Pull(Vec<Digest>),
-    /// Answers a `Pull`.
+    /// Answers a `Pull`, or carries the empty batches of an origin that has stopped publishing.
     Reply(Vec<Arc<Batch>>),
 }
 

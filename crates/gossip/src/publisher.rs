@@ -136,12 +136,22 @@ impl Publisher {
         self.deadline = None;
         if self.empty_batch_count < TRAILING_BATCH_COUNT {
             self.schedule_batch(TRAILING_BATCH_INTERVAL, now);
+        } else {
+            self.broadcast_trailing_batches(context);
         }
         while let Some(sent) = self.history.pop_front_if(|sent| {
             self.history_bytes > MAX_HISTORY_BYTES || context.now - sent.sent_at > MAX_HISTORY_AGE
         }) {
             self.history_bytes -= sent.batch.get_size();
         }
+    }
+
+    /// Sends the empty batches directly to all peers, because each of their relays may have dropped them.
+    fn broadcast_trailing_batches(&self, context: &mut Context) {
+        let first_index = self.history.len().saturating_sub(TRAILING_BATCH_COUNT.into());
+        let batches = self.history.range(first_index..).map(|sent| sent.batch.clone()).collect();
+        let peers = context.membership.committee.validators.iter_indexes();
+        context.send_message(peers, GossipMessage::Reply(batches));
     }
 
     pub(crate) fn record_received_batch(&mut self, batch: &Batch, membership: &Membership) {

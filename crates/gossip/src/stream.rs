@@ -33,6 +33,7 @@ struct Gap {
 }
 
 struct HeldBatch {
+    digest: Digest,
     delivery: Delivery,
     size: usize,
     /// Later gaps do not extend the wait, because any group member can open them by replaying old batches.
@@ -92,12 +93,25 @@ impl Stream {
                 pull_count,
             });
         }
-        let successor_index =
-            self.held.iter().position(|held| held.delivery.batch.previous_digest == Some(digest));
-        let held = HeldBatch { size: delivery.batch.get_size(), expires_at: now + HOLD_TIMEOUT, delivery };
-        self.held.insert(successor_index.unwrap_or(self.held.len()), held);
+        let size = delivery.batch.get_size();
+        self.hold_batch(HeldBatch { digest, size, expires_at: now + HOLD_TIMEOUT, delivery });
         self.release_at = self.gaps.iter().map(|gap| gap.detected_at + HOLD_TIMEOUT).max().unwrap_or(now);
         self.release_batches(context);
+    }
+
+    /// Inserts `batch` before its successor, together with those of its ancestors that arrived after that.
+    fn hold_batch(&mut self, batch: HeldBatch) {
+        let is_successor = |held: &HeldBatch| held.delivery.batch.previous_digest == Some(batch.digest);
+        let Some(successor_index) = self.held.iter().position(is_successor) else {
+            return self.held.push(batch);
+        };
+        let mut chain = VecDeque::from([batch]);
+        for index in (successor_index..self.held.len()).rev() {
+            if chain[0].delivery.batch.previous_digest == Some(self.held[index].digest) {
+                chain.push_front(self.held.remove(index));
+            }
+        }
+        self.held.splice(successor_index..successor_index, chain);
     }
 
     fn release_batches(&mut self, context: &mut Context) {

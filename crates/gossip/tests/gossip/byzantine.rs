@@ -9,7 +9,7 @@ use jonquil_gossip::{Batch, Digest, GossipMessage};
 use jonquil_types::ValidatorIndex;
 
 use crate::network::{Network, derive_key};
-use crate::{MAX_HEALTHY_LATENCY_MS, assert_exact_delivery};
+use crate::{assert_exact_delivery, compute_latency_limit_ms, list_ticks_ms};
 
 const BYZANTINE_INDEX: usize = 1;
 
@@ -21,80 +21,93 @@ fn sign_batch(network: &Network, origin: usize, previous_digest: Option<Digest>,
 
 #[test]
 fn flood_behind_gaps_holds_bounded_memory() {
-    for (transaction_count, max_held_bytes) in [(0, 16 << 10), (1000, 512 << 10)] {
-        let (mut network, mut sent_bytes, mut peak_bytes) = (Network::new(16), 0, 0);
-        let template = sign_batch(&network, BYZANTINE_INDEX, None, &vec![u64::MAX; transaction_count]);
-        for digest in 0..1000 {
-            let batch = Arc::new(Batch { previous_digest: Some(digest), ..template.clone() });
-            sent_bytes += batch.get_size();
-            network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
-            if digest % 10 == 9 {
-                network.run_for(Duration::from_millis(3));
-                peak_bytes = peak_bytes.max(sent_bytes - network.delivered_bytes);
+    for tick_ms in list_ticks_ms() {
+        for (transaction_count, max_held_bytes) in [(0, 16 << 10), (1000, 512 << 10)] {
+            let (mut network, mut sent_bytes, mut peak_bytes) = (Network::new(16, tick_ms), 0, 0);
+            let template = sign_batch(&network, BYZANTINE_INDEX, None, &vec![u64::MAX; transaction_count]);
+            for digest in 0..1000 {
+                let batch = Arc::new(Batch { previous_digest: Some(digest), ..template.clone() });
+                sent_bytes += batch.get_size();
+                network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
+                if digest % 10 == 9 {
+                    network.run_for(Duration::from_millis(3));
+                    peak_bytes = peak_bytes.max(sent_bytes - network.delivered_bytes);
+                }
             }
+            assert!((1..=max_held_bytes).contains(&peak_bytes), "peak_bytes {peak_bytes}");
+            network.run_until_idle();
+            assert_eq!(network.delivered_bytes, sent_bytes);
         }
-        assert!((1..=max_held_bytes).contains(&peak_bytes), "peak_bytes {peak_bytes}");
-        network.run_until_idle();
-        assert_eq!(network.delivered_bytes, sent_bytes);
     }
 }
 
 #[test]
 fn replayed_batches_delay_an_origin_by_at_most_one_hold() {
-    let (mut network, recorded_batches) = (Network::new(16), Rc::new(RefCell::new(Vec::new())));
-    let recorder = recorded_batches.clone();
-    network.filter = Box::new(move |_, to, message| {
-        if to == BYZANTINE_INDEX {
-            recorder.borrow_mut().extend_from_slice(message.get_batches());
+    for tick_ms in list_ticks_ms() {
+        let (mut network, recorded_batches) = (Network::new(16, tick_ms), Rc::new(RefCell::new(Vec::new())));
+        let recorder = recorded_batches.clone();
+        network.filter = Box::new(move |_, to, message| {
+            if to == BYZANTINE_INDEX {
+                recorder.borrow_mut().extend_from_slice(message.get_batches());
+            }
+            vec![message]
+        });
+        network.run_load(&[8], 1000 / tick_ms, 400 * tick_ms);
+        for batch in recorded_batches.take().into_iter().step_by(4).take(30) {
+            network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
+            network.run_load(&[8], 1000 / tick_ms, 2 * tick_ms);
         }
-        vec![message]
-    });
-    network.run_load(&[8], 50, 8000);
-    for batch in recorded_batches.take().into_iter().step_by(4).take(30) {
-        network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
-        network.run_load(&[8], 50, 40);
+        network.run_until_idle();
+        assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 30));
+        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + 60);
     }
-    network.run_until_idle();
-    assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 30));
-    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 60);
 }
 
 #[test]
 fn earlier_copy_from_a_member_does_not_stop_the_relay() {
-    let mut network = Network::new(16);
-    network.publish_transaction(8);
-    let batch = Arc::new(sign_batch(&network, 8, None, &[0]));
-    // The schedule gives this tick to validator 0.
-    network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
-    network.run_for(Duration::from_millis(MAX_HEALTHY_LATENCY_MS as u64));
-    assert!(network.link_bytes[8][0] > 0);
-    assert_exact_delivery(&network);
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(16, tick_ms);
+        network.publish_transaction(8);
+        let batch = Arc::new(sign_batch(&network, 8, None, &[0]));
+        // The schedule gives this tick to validator 0.
+        network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
+        network.run_for(Duration::from_millis(compute_latency_limit_ms(tick_ms) as u64));
+        assert!(network.link_bytes[8][0] > 0);
+        assert_exact_delivery(&network);
+    }
 }
 
 #[test]
 fn relay_that_hides_forged_batches_among_its_own_is_convicted() {
-    let mut network = Network::new(16);
-    let own_batch = sign_batch(&network, BYZANTINE_INDEX, None, &[]);
-    let own_batches = (0..1000).map(|digest| Batch { previous_digest: Some(digest), ..own_batch.clone() });
-    let forged_batch =
-        Batch { origin: ValidatorIndex(8), ..sign_batch(&network, BYZANTINE_INDEX, None, &[u64::MAX; 600]) };
-    let batches = own_batches.chain([forged_batch]).map(Arc::new).collect();
-    network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(batches));
-    network.run_until_idle();
-    assert_eq!(network.forgers, [BYZANTINE_INDEX].into());
-    assert_eq!(network.delivered_bytes, 1000 * own_batch.get_size());
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(16, tick_ms);
+        let own_batch = sign_batch(&network, BYZANTINE_INDEX, None, &[]);
+        let own_batches =
+            (0..1000).map(|digest| Batch { previous_digest: Some(digest), ..own_batch.clone() });
+        let forged_batch = Batch {
+            origin: ValidatorIndex(8),
+            ..sign_batch(&network, BYZANTINE_INDEX, None, &[u64::MAX; 600])
+        };
+        let batches = own_batches.chain([forged_batch]).map(Arc::new).collect();
+        network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(batches));
+        network.run_until_idle();
+        assert_eq!(network.forgers, [BYZANTINE_INDEX].into());
+        assert_eq!(network.delivered_bytes, 1000 * own_batch.get_size());
+    }
 }
 
 /// A member that its group has quarantined gets no relayed batch, and so pulls each.
 #[test]
 fn pulls_of_a_minority_suspend_no_relay() {
-    let mut network = Network::new(100);
-    network.filter = Box::new(|_, to, message| {
-        Vec::from_iter((!(25..37).contains(&to) || !crate::is_passed_on(&message)).then_some(message))
-    });
-    network.run_load(&[0], 200, 500);
-    network.filter = Box::new(|_, _, message| vec![message]);
-    network.run_until_idle();
-    assert!(network.sum_counter("gossip_pulls") >= 12);
-    assert_eq!(network.sum_counter("gossip_relay_suspensions"), 0);
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(100, tick_ms);
+        network.filter = Box::new(|_, to, message| {
+            Vec::from_iter((!(25..37).contains(&to) || !crate::is_passed_on(&message)).then_some(message))
+        });
+        network.run_load(&[0], 200, 500);
+        network.filter = Box::new(|_, _, message| vec![message]);
+        network.run_until_idle();
+        assert!(network.sum_counter("gossip_pulls") >= 12);
+        assert_eq!(network.sum_counter("gossip_relay_suspensions"), 0);
+    }
 }

@@ -6,16 +6,25 @@ mod network;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Batch, GossipMessage};
+use jonquil_gossip::{Batch, GossipConfig, GossipMessage};
 use jonquil_types::{Epoch, Signature, ValidatorIndex, encode_value};
 use network::{Network, derive_key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// One tick, the longest one-way delay, the combine delay, the hop inside the group, and jitter.
-const MAX_HEALTHY_LATENCY_MS: u128 = 20 + 113 + 4 + 2 + 2;
 /// No pull is sent sooner, and only a pulled batch may be delivered after its successors.
 const PULL_DELAY: Duration = Duration::from_millis(400);
+
+/// Each test runs with the default tick and with half of it.
+fn list_ticks_ms() -> [u32; 2] {
+    let default_tick_ms = GossipConfig::default().tick.as_millis() as u32;
+    [default_tick_ms / 2, default_tick_ms]
+}
+
+/// One tick, the longest one-way delay, the combine delay, the hop inside the group, and jitter.
+fn compute_latency_limit_ms(tick_ms: u32) -> u128 {
+    u128::from(tick_ms) + 113 + 4 + 2 + 2
+}
 
 fn is_faulty(index: usize) -> bool {
     index % 3 == 1
@@ -34,6 +43,12 @@ fn assert_exact_delivery(network: &Network) {
     assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 0));
 }
 
+/// Without duplicates, the pulled batches are exactly those that no relay has delivered.
+fn assert_only_lost_batches_are_reordered(network: &Network) {
+    assert_eq!((network.unpulled_reordered_count, network.duplicate_count), (0, 0));
+    assert!(network.min_reordered_latency >= PULL_DELAY);
+}
+
 /// Offers 20,000 tx/s evenly, and returns the frames per validator and second after a warm-up.
 fn measure_frame_rate(network: &mut Network, label: &str) -> usize {
     let origins = Vec::from_iter(0..network.nodes.len());
@@ -49,47 +64,75 @@ fn measure_frame_rate(network: &mut Network, label: &str) -> usize {
 
 #[test]
 fn healthy_networks_deliver_once_in_order_with_few_frames() {
-    for (count, max_frame_rate) in [(1, 0), (4, 450), (16, 700), (100, 410), (400, 730)] {
-        let mut network = Network::new(count);
-        assert!(measure_frame_rate(&mut network, "healthy") <= max_frame_rate);
-        assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
-        assert_eq!(network.sum_counter("gossip_pulls"), 0);
+    // Twice the tick halves the frames, except that each of 400 origins then has a batch in 86% of the ticks, not 63%.
+    let frame_rate_limits = [[0, 450, 700, 410, 730], [0, 225, 350, 205, 480]];
+    for (tick_ms, max_frame_rates) in list_ticks_ms().into_iter().zip(frame_rate_limits) {
+        for (count, max_frame_rate) in [1, 4, 16, 100, 400].into_iter().zip(max_frame_rates) {
+            let mut network = Network::new(count, tick_ms);
+            assert!(measure_frame_rate(&mut network, "healthy") <= max_frame_rate);
+            assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms));
+            assert_eq!(network.sum_counter("gossip_pulls"), 0);
+        }
     }
 }
 
 /// With fixed relays each validator sends, per tick, one frame to each other group and each other member.
 #[test]
 fn skewed_clocks_cost_no_more_frames_than_fixed_relays() {
-    for (count, max_skew_ms) in [(100, 50), (100, 3_600_000), (400, 3_600_000)] {
-        let (mut network, mut rng) = (Network::new(count), ChaCha8Rng::seed_from_u64(2));
-        network.clock_offsets.fill_with(|| Duration::from_micros(rng.random_range(0..max_skew_ms * 1000)));
-        let frame_rate = measure_frame_rate(&mut network, &format!("skew {max_skew_ms} ms"));
-        assert!(frame_rate <= (count / 25 - 1 + 24) * 50);
-        assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 23);
+    for tick_ms in list_ticks_ms() {
+        for (count, max_skew_ms) in [(100, 50), (100, 3_600_000), (400, 3_600_000)] {
+            let (mut network, mut rng) = (Network::new(count, tick_ms), ChaCha8Rng::seed_from_u64(2));
+            network
+                .clock_offsets
+                .fill_with(|| Duration::from_micros(rng.random_range(0..max_skew_ms * 1000)));
+            let frame_rate = measure_frame_rate(&mut network, &format!("skew {max_skew_ms} ms"));
+            assert!(frame_rate <= (count / 25 - 1 + 24) * 1000 / tick_ms as usize);
+            assert!(
+                network.get_latency_ms(1.0)
+                    <= compute_latency_limit_ms(tick_ms) + u128::from(tick_ms) * 23 / 20
+            );
+        }
     }
 }
 
 #[test]
 fn no_link_carries_a_hot_origin_alone() {
-    let mut network = Network::new(100);
-    network.run_load(&[0], 20_000, 1000);
-    network.run_until_idle();
-    network.print_summary("one origin");
-    assert_exact_delivery(&network);
-    let total_bytes = 20_000 * 250;
-    assert!(network.link_bytes[0][25..].iter().all(|bytes| *bytes <= total_bytes / 20));
-    assert!(network.link_bytes.iter().flatten().sum::<usize>() <= total_bytes * 100);
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(100, tick_ms);
+        network.run_load(&[0], 20_000, 1000);
+        network.run_until_idle();
+        network.print_summary("one origin");
+        assert_exact_delivery(&network);
+        let total_bytes = 20_000 * 250;
+        assert!(network.link_bytes[0][25..].iter().all(|bytes| *bytes <= total_bytes / 20));
+        assert!(network.link_bytes.iter().flatten().sum::<usize>() <= total_bytes * 100);
+    }
+}
+
+/// The batches of one tick take different relays, and so arrive in any order.
+#[test]
+fn several_batches_per_tick_are_delivered_in_order() {
+    for tick_ms in list_ticks_ms() {
+        for tick_transaction_count in [500, 1000, 1800] {
+            let mut network = Network::new(32, tick_ms);
+            network.run_load(&[0], tick_transaction_count * 1000 / tick_ms, 10 * tick_ms);
+            network.run_until_idle();
+            assert_exact_delivery(&network);
+        }
+    }
 }
 
 #[test]
 fn unreachable_relays_cost_no_latency() {
-    let mut network = Network::new(100);
-    network.reachable = (0..100).map(|index| !is_faulty(index)).collect();
-    network.filter = Box::new(|_, to, message| Vec::from_iter((!is_faulty(to)).then_some(message)));
-    network.run_load(&list_honest(100), 5000, 600);
-    network.run_until_idle();
-    assert_exact_delivery(&network);
-    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(100, tick_ms);
+        network.reachable = (0..100).map(|index| !is_faulty(index)).collect();
+        network.filter = Box::new(|_, to, message| Vec::from_iter((!is_faulty(to)).then_some(message)));
+        network.run_load(&list_honest(100), 5000, 600);
+        network.run_until_idle();
+        assert_exact_delivery(&network);
+        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms));
+    }
 }
 
 /// Drops what a faulty validator sends about other origins.
@@ -99,234 +142,270 @@ fn drop_relayed(from: usize, _: usize, message: GossipMessage) -> Vec<GossipMess
 
 #[test]
 fn dropped_batches_are_pulled_and_their_relays_suspended() {
-    for count in [16, 100, 400] {
-        let mut network = Network::new(count);
-        network.filter = Box::new(drop_relayed);
-        let origins = [0, count / 3 / 3 * 3, count / 2 / 3 * 3 + 2, count - 1];
-        network.run_load(&origins, 2000, 1500);
-        network.run_until_idle();
-        network.print_summary(&format!("{count} validators, a third drop"));
-        assert_eq!((network.count_missing(), network.duplicate_count), (0, 0));
-        assert!(network.min_reordered_latency >= PULL_DELAY);
-        network.latencies.clear();
-        network.reordered_count = 0;
-        network.run_load(&origins, 2000, 600);
-        network.run_until_idle();
-        assert_exact_delivery(&network);
-        assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
+    for tick_ms in list_ticks_ms() {
+        for count in [16, 100, 400] {
+            let mut network = Network::new(count, tick_ms);
+            network.filter = Box::new(drop_relayed);
+            let origins = [0, count / 3 / 3 * 3, count / 2 / 3 * 3 + 2, count - 1];
+            network.run_load(&origins, 2000, 1500);
+            network.run_until_idle();
+            network.print_summary(&format!("{count} validators, a third drop"));
+            assert_eq!(network.count_missing(), 0);
+            assert_only_lost_batches_are_reordered(&network);
+            network.latencies.clear();
+            network.reordered_count = 0;
+            network.run_load(&origins, 2000, 600);
+            network.run_until_idle();
+            assert_exact_delivery(&network);
+            assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms));
+        }
     }
 }
 
 #[test]
 fn the_last_batch_before_silence_is_recovered() {
-    let mut network = Network::new(100);
-    network.filter = Box::new(|from, _, message| {
-        Vec::from_iter((from == 0 || !is_passed_on(&message)).then_some(message))
-    });
-    network.publish_transaction(0);
-    network.run_for(Duration::from_millis(150));
-    assert!(network.count_missing() >= 3 * 24, "the relays of the three other groups drop the batch");
-    network.filter = Box::new(|_, _, message| vec![message]);
-    network.run_for(Duration::from_millis(800));
-    assert_exact_delivery(&network);
-}
-
-#[test]
-fn a_single_transaction_is_recovered_from_any_tick_while_a_third_drop() {
-    for tick_index in 0..25 {
-        let mut network = Network::new(100);
-        network.filter = Box::new(drop_relayed);
-        network.run_for(Duration::from_millis(20) * tick_index);
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(100, tick_ms);
+        network.filter = Box::new(|from, _, message| {
+            Vec::from_iter((from == 0 || !is_passed_on(&message)).then_some(message))
+        });
         network.publish_transaction(0);
-        network.run_for(Duration::from_millis(1700));
+        network.run_for(Duration::from_millis(500));
+        assert!(network.count_missing() >= 3 * 24, "the relays of the three other groups drop the batch");
+        network.run_for(Duration::from_millis(760 + u64::from(tick_ms)));
         assert_exact_delivery(&network);
     }
 }
 
 #[test]
+fn a_single_transaction_is_recovered_from_any_tick_while_a_third_drop() {
+    for tick_ms in list_ticks_ms() {
+        for (count, tick_index) in
+            [4, 16, 100].into_iter().flat_map(|count| (0..25).map(move |index| (count, index)))
+        {
+            let mut network = Network::new(count, tick_ms);
+            network.filter = Box::new(drop_relayed);
+            network.run_for(Duration::from_millis(tick_ms.into()) * tick_index);
+            network.publish_transaction(0);
+            network.run_for(Duration::from_millis(1260 + u64::from(tick_ms)));
+            assert_exact_delivery(&network);
+        }
+    }
+}
+
+#[test]
 fn lossy_links_lose_almost_nothing_and_replay_exactly() {
-    let run_network = |count: usize| {
-        let (mut network, mut rng) = (Network::new(count), ChaCha8Rng::seed_from_u64(3));
-        network.filter =
-            Box::new(move |_, _, message| Vec::from_iter(rng.random_ratio(95, 100).then_some(message)));
-        network.run_load(&Vec::from_iter(0..count), 5000, 1000);
-        network.run_until_idle();
-        network.print_summary(&format!("{count} validators, 5% loss"));
-        assert!(network.count_missing() * 500 <= network.latencies.len());
-        assert!(network.min_reordered_latency >= PULL_DELAY);
-        (network.frame_count, network.latencies)
-    };
-    for count in [4, 16, 100] {
-        assert!(run_network(count) == run_network(count));
+    for tick_ms in list_ticks_ms() {
+        let run_network = |count: usize| {
+            let (mut network, mut rng) = (Network::new(count, tick_ms), ChaCha8Rng::seed_from_u64(3));
+            network.filter =
+                Box::new(move |_, _, message| Vec::from_iter(rng.random_ratio(95, 100).then_some(message)));
+            network.run_load(&Vec::from_iter(0..count), 5000, 1000);
+            network.run_until_idle();
+            network.print_summary(&format!("{count} validators, 5% loss"));
+            assert!(network.count_missing() * 500 <= network.latencies.len());
+            assert_only_lost_batches_are_reordered(&network);
+            // A batch crosses at most two links.
+            assert!(network.reordered_count * 10 <= network.latencies.len());
+            (network.frame_count, network.latencies)
+        };
+        for count in [4, 16, 100] {
+            assert!(run_network(count) == run_network(count));
+        }
     }
 }
 
 #[test]
 fn an_unrecoverable_gap_blocks_briefly() {
-    let mut network = Network::new(16);
-    network.filter = Box::new(|_, _, message| {
-        let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
-        Vec::from_iter(transactions.all(|transaction| transaction.get_nonce() != 5).then(|| message.clone()))
-    });
-    network.run_load(&[0], 50, 2000);
-    network.run_until_idle();
-    assert_eq!((network.count_missing(), network.reordered_count), (15, 0));
-    assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS + 60);
-    assert!(network.get_latency_ms(0.8) <= MAX_HEALTHY_LATENCY_MS);
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(16, tick_ms);
+        network.filter = Box::new(|_, _, message| {
+            let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
+            Vec::from_iter(
+                transactions.all(|transaction| transaction.get_nonce() != 5).then(|| message.clone()),
+            )
+        });
+        network.run_load(&[0], 1000 / tick_ms, 100 * tick_ms);
+        network.run_until_idle();
+        assert_eq!((network.count_missing(), network.reordered_count), (15, 0));
+        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + 60);
+        assert!(network.get_latency_ms(0.8) <= compute_latency_limit_ms(tick_ms));
+    }
 }
 
 #[test]
 fn restarted_validators_resume_their_streams() {
-    let mut network = Network::new(16);
-    network.run_load(&[0, 5], 1000, 1000);
-    network.run_for(Duration::from_millis(200));
-    network.nodes[0] = network.build_node(0);
-    network.run_load(&[0, 5], 1000, 1000);
-    network.run_until_idle();
-    assert_eq!((network.count_missing(), network.reordered_count), (0, 0));
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(16, tick_ms);
+        network.run_load(&[0, 5], 1000, 1000);
+        network.run_for(Duration::from_millis(200));
+        network.nodes[0] = network.build_node(0);
+        network.run_load(&[0, 5], 1000, 1000);
+        network.run_until_idle();
+        assert_eq!((network.count_missing(), network.reordered_count), (0, 0));
+    }
 }
 
 #[test]
 fn lying_relays_lose_nothing_and_wedge_no_stream() {
-    let forgeries: [fn(&mut Batch); 6] = [
-        |_| {},
-        |batch| batch.previous_digest = None,
-        |batch| batch.previous_digest = batch.previous_digest.map(|digest| !digest),
-        |batch| batch.origin = ValidatorIndex(7),
-        |batch| batch.epoch = Epoch(1),
-        |batch| batch.origin = ValidatorIndex(u16::MAX),
-    ];
-    for (forgery_index, forge_batch) in forgeries.into_iter().enumerate() {
-        let mut network = Network::new(100);
-        let filler = network.build_transaction(u64::MAX);
-        network.filter = Box::new(move |from, _, mut message| {
-            if from % 25 == 1 {
-                for batch in message.get_batches_mut().iter_mut().map(Arc::make_mut) {
-                    batch.transactions = vec![filler.clone()];
-                    forge_batch(batch);
+    for tick_ms in list_ticks_ms() {
+        let forgeries: [fn(&mut Batch); 6] = [
+            |_| {},
+            |batch| batch.previous_digest = None,
+            |batch| batch.previous_digest = batch.previous_digest.map(|digest| !digest),
+            |batch| batch.origin = ValidatorIndex(7),
+            |batch| batch.epoch = Epoch(1),
+            |batch| batch.origin = ValidatorIndex(u16::MAX),
+        ];
+        for (forgery_index, forge_batch) in forgeries.into_iter().enumerate() {
+            let mut network = Network::new(100, tick_ms);
+            let filler = network.build_transaction(u64::MAX);
+            network.filter = Box::new(move |from, _, mut message| {
+                if from % 25 == 1 {
+                    for batch in message.get_batches_mut().iter_mut().map(Arc::make_mut) {
+                        batch.transactions = vec![filler.clone()];
+                        forge_batch(batch);
+                    }
                 }
-            }
-            vec![message]
-        });
-        network.run_load(&[0, 30, 60, 90], 2000, 1500);
-        network.run_until_idle();
-        network.print_summary(&format!("forgery {forgery_index}"));
-        assert_eq!(network.count_missing(), 0);
-        assert!(network.sum_counter("gossip_relay_suspensions") > 0);
-        assert!(network.forgers.iter().all(|forger| forger % 25 == 1));
-        assert_eq!(
-            network.forgers.is_empty(),
-            forgery_index >= 4,
-            "only a batch of a known origin has a signature to verify"
-        );
-        network.latencies.clear();
-        network.run_load(&[0, 30, 60, 90], 2000, 600);
-        network.run_until_idle();
-        assert!(network.get_latency_ms(1.0) <= MAX_HEALTHY_LATENCY_MS);
+                vec![message]
+            });
+            network.run_load(&[0, 30, 60, 90], 2000, 1500);
+            network.run_until_idle();
+            network.print_summary(&format!("forgery {forgery_index}"));
+            assert_eq!(network.count_missing(), 0);
+            assert!(network.sum_counter("gossip_relay_suspensions") > 0);
+            assert!(network.forgers.iter().all(|forger| forger % 25 == 1));
+            assert_eq!(
+                network.forgers.is_empty(),
+                forgery_index >= 4,
+                "only a batch of a known origin has a signature to verify"
+            );
+            network.latencies.clear();
+            network.run_load(&[0, 30, 60, 90], 2000, 600);
+            network.run_until_idle();
+            assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms));
+        }
     }
 }
 
 #[test]
 fn arbitrary_messages_wedge_no_stream_and_convict_only_their_sender() {
-    let (mut network, mut rng) = (Network::new(16), ChaCha8Rng::seed_from_u64(4));
-    let filler = network.build_transaction(u64::MAX);
-    for _ in 0..6000 {
-        let batch = Arc::new(Batch {
-            epoch: Epoch(rng.random_range(0..2)),
-            origin: ValidatorIndex(rng.random_range(0..18)),
-            previous_digest: Some(rng.random()),
-            transactions: vec![filler.clone(); rng.random_range(0..1100)],
-            signature: Signature([0xff; 64]),
-        });
-        let message = match rng.random_range(0..6) {
-            0 => GossipMessage::Publish(batch),
-            1 => GossipMessage::Pull(vec![rng.random(); 3]),
-            2 => GossipMessage::Reply(vec![batch]),
-            _ => GossipMessage::Forward(vec![batch]),
-        };
-        if rng.random_ratio(1, 50) {
-            assert_eq!(borsh::from_slice::<GossipMessage>(&encode_value(&message)).unwrap(), message);
+    for tick_ms in list_ticks_ms() {
+        let (mut network, mut rng) = (Network::new(16, tick_ms), ChaCha8Rng::seed_from_u64(4));
+        let filler = network.build_transaction(u64::MAX);
+        for _ in 0..6000 {
+            let batch = Arc::new(Batch {
+                epoch: Epoch(rng.random_range(0..2)),
+                origin: ValidatorIndex(rng.random_range(0..18)),
+                previous_digest: Some(rng.random()),
+                transactions: vec![filler.clone(); rng.random_range(0..1100)],
+                signature: Signature([0xff; 64]),
+            });
+            let message = match rng.random_range(0..6) {
+                0 => GossipMessage::Publish(batch),
+                1 => GossipMessage::Pull(vec![rng.random(); 3]),
+                2 => GossipMessage::Reply(vec![batch]),
+                _ => GossipMessage::Forward(vec![batch]),
+            };
+            if rng.random_ratio(1, 50) {
+                assert_eq!(borsh::from_slice::<GossipMessage>(&encode_value(&message)).unwrap(), message);
+            }
+            network.send_message(1, 0, message);
+            network.run_for(Duration::from_micros(100));
         }
-        network.send_message(1, 0, message);
-        network.run_for(Duration::from_micros(100));
+        network.run_until_idle();
+        network.run_load(&Vec::from_iter(0..16), 2000, 500);
+        network.run_until_idle();
+        assert_eq!((network.count_missing(), network.forgers), (0, [1].into()));
     }
-    network.run_until_idle();
-    network.run_load(&Vec::from_iter(0..16), 2000, 500);
-    network.run_until_idle();
-    assert_eq!((network.count_missing(), network.forgers), (0, [1].into()));
 }
 
 #[test]
 fn late_relays_cause_no_additional_frames() {
-    let (mut network, origins) = (Network::new(100), Vec::from_iter(0..100));
-    for relay in (0..100).filter(|relay| relay % 6 != 0) {
-        network.add_delay_inside_group(relay, Duration::from_millis(150));
+    for tick_ms in list_ticks_ms() {
+        let (mut network, origins) = (Network::new(100, tick_ms), Vec::from_iter(0..100));
+        for relay in (0..100).filter(|relay| relay % 6 != 0) {
+            network.add_delay_inside_group(relay, Duration::from_millis(150));
+        }
+        network.run_load(&origins, 2000, 3000);
+        network.run_until_idle();
+        assert_eq!((network.count_missing(), network.sum_counter("gossip_pulls")), (0, 0));
     }
-    network.run_load(&origins, 2000, 3000);
-    network.run_until_idle();
-    assert_eq!((network.count_missing(), network.sum_counter("gossip_pulls")), (0, 0));
 }
 
 #[test]
 fn frame_count_does_not_depend_on_the_rate_until_batches_are_full() {
-    let count_frames = |rate| {
-        let mut network = Network::new(100);
-        network.run_load(&[0, 30, 60, 90], rate, 200);
-        network.run_until_idle();
-        network.frame_count
-    };
-    assert_eq!(count_frames(3_000), count_frames(30_000));
-    assert!(count_frames(120_000) < 4 * count_frames(30_000));
+    for tick_ms in list_ticks_ms() {
+        /// The mean transactions per origin and tick that still fit into one batch.
+        const FULL_BATCH_LENGTH: u32 = 190;
+        let count_frames = |batch_length: u32| {
+            let mut network = Network::new(100, tick_ms);
+            network.run_load(&[0, 30, 60, 90], 4 * batch_length * 1000 / tick_ms, 10 * tick_ms);
+            network.run_until_idle();
+            network.frame_count
+        };
+        assert_eq!(count_frames(15), count_frames(FULL_BATCH_LENGTH));
+        for batch_count in [2, 3] {
+            assert!(count_frames(batch_count * FULL_BATCH_LENGTH) < batch_count as usize * count_frames(15));
+        }
+    }
 }
 
 #[test]
 fn a_large_tick_is_spread_over_several_relays() {
-    for (origin_count, rate, max_percent) in [(1, 40_000, 30), (25, 100_000, 45)] {
-        let (mut network, origins) = (Network::new(100), Vec::from_iter(0..origin_count));
-        network.run_load(&origins, rate, 200);
-        network.link_bytes.iter_mut().for_each(|row| row.fill(0));
-        network.run_load(&origins, rate, 20);
-        let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
-        // A single relay would send all transactions of a tick to 24 members.
-        let percent = uploads.max().unwrap() * 100 / (rate as usize / 50 * 250 * 24);
-        assert!((1..=max_percent).contains(&percent), "a relay uploads {percent}% at rate {rate}");
+    for tick_ms in list_ticks_ms() {
+        for (origin_count, tick_transaction_count, max_percent) in [(1, 800, 30), (25, 2000, 45)] {
+            let rate = tick_transaction_count * 1000 / tick_ms;
+            let (mut network, origins) = (Network::new(100, tick_ms), Vec::from_iter(0..origin_count));
+            network.run_load(&origins, rate, 10 * tick_ms);
+            network.link_bytes.iter_mut().for_each(|row| row.fill(0));
+            network.run_load(&origins, rate, tick_ms);
+            let uploads = network.link_bytes[25..].iter().map(|row| row.iter().sum::<usize>());
+            // A single relay would send all transactions of a tick to 24 members.
+            let percent = uploads.max().unwrap() * 100 / (tick_transaction_count as usize * 250 * 24);
+            assert!((1..=max_percent).contains(&percent), "a relay uploads {percent}% at rate {rate}");
+        }
     }
 }
 
 #[test]
 fn relay_forwards_a_repeated_batch_once() {
-    let count_frames = |copy_count| {
-        let mut network = Network::new(16);
-        network.filter = Box::new(move |_, _, message| match message {
-            GossipMessage::Publish(_) => vec![message; copy_count],
-            _ => vec![message],
-        });
-        network.run_load(&[0], 500, 200);
-        network.run_until_idle();
-        (network.frame_count, network.link_bytes)
-    };
-    assert_eq!(count_frames(1), count_frames(50));
+    for tick_ms in list_ticks_ms() {
+        let count_frames = |copy_count| {
+            let mut network = Network::new(16, tick_ms);
+            network.filter = Box::new(move |_, _, message| match message {
+                GossipMessage::Publish(_) => vec![message; copy_count],
+                _ => vec![message],
+            });
+            network.run_load(&[0], 500, 200);
+            network.run_until_idle();
+            (network.frame_count, network.link_bytes)
+        };
+        assert_eq!(count_frames(1), count_frames(50));
+    }
 }
 
 #[test]
 fn an_origin_that_names_false_predecessors_causes_a_bounded_number_of_pulls() {
-    let mut network = Network::new(16);
-    let committee = network.committee.clone();
-    network.filter = Box::new(move |_, _, mut message| {
-        if let GossipMessage::Publish(batch) = &mut message {
-            let (transactions, digest) =
-                (batch.transactions.clone(), batch.previous_digest.map(|digest| !digest));
-            *batch = Arc::new(Batch::sign_transactions(
-                transactions,
-                digest,
-                batch.origin,
-                &derive_key(0),
-                &committee,
-            ));
-        }
-        vec![message]
-    });
-    network.run_load(&[0], 500, 10_000);
-    let pull_count = network.sum_counter("gossip_pulls") / 15;
-    assert!((25..=50).contains(&pull_count), "{pull_count} pulls per validator");
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(16, tick_ms);
+        let committee = network.committee.clone();
+        network.filter = Box::new(move |_, _, mut message| {
+            if let GossipMessage::Publish(batch) = &mut message {
+                let (transactions, digest) =
+                    (batch.transactions.clone(), batch.previous_digest.map(|digest| !digest));
+                *batch = Arc::new(Batch::sign_transactions(
+                    transactions,
+                    digest,
+                    batch.origin,
+                    &derive_key(0),
+                    &committee,
+                ));
+            }
+            vec![message]
+        });
+        network.run_load(&[0], 500, 10_000);
+        let pull_count = network.sum_counter("gossip_pulls") / 15;
+        assert!((25..=50).contains(&pull_count), "{pull_count} pulls per validator");
+    }
 }

@@ -26,6 +26,7 @@ enum Event {
 }
 
 pub struct Network {
+    tick_ms: u32,
     pub nodes: Vec<Gossip>,
     pub reachable: Vec<bool>,
     pub clock_offsets: Vec<Duration>,
@@ -38,6 +39,8 @@ pub struct Network {
     pub latencies: Vec<Duration>,
     pub duplicate_count: usize,
     pub reordered_count: usize,
+    /// The part of `reordered_count` that no reply to a pull has carried.
+    pub unpulled_reordered_count: usize,
     /// The lowest latency among the deliveries of `reordered_count`.
     pub min_reordered_latency: Duration,
     /// The summed sizes of the delivered batches, including the forged ones.
@@ -53,6 +56,8 @@ pub struct Network {
     timers: Vec<Option<MonotonicTime>>,
     /// By nonce: the time of publication and the validators that have the transaction.
     published: Vec<(MonotonicTime, Vec<bool>)>,
+    /// The pairs of a validator and a nonce that it has received in a reply.
+    pulled_nonces: BTreeSet<(usize, u64)>,
     /// By validator and origin.
     highest_nonces: Vec<Vec<u64>>,
     template: Vec<u8>,
@@ -60,12 +65,13 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(count: usize) -> Self {
+    pub fn new(count: usize, tick_ms: u32) -> Self {
         let committee =
             Arc::new(build_genesis(0, count, Duration::from_millis(200), Hash::default()).to_committee());
         let validators = &committee.validators;
         let regions = || validators.as_slice().iter().map(|validator| validator.region.as_str());
         let mut network = Self {
+            tick_ms,
             nodes: Vec::new(),
             reachable: vec![true; count],
             clock_offsets: vec![Duration::ZERO; count],
@@ -76,6 +82,7 @@ impl Network {
             latencies: Vec::new(),
             duplicate_count: 0,
             reordered_count: 0,
+            unpulled_reordered_count: 0,
             min_reordered_latency: Duration::MAX,
             delivered_bytes: 0,
             forgers: BTreeSet::new(),
@@ -89,6 +96,7 @@ impl Network {
             event_count: 0,
             timers: vec![None; count],
             published: Vec::new(),
+            pulled_nonces: BTreeSet::new(),
             highest_nonces: vec![vec![0; count]; count],
             template: sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &[0; 129]).as_bytes().to_vec(),
             rng: ChaCha8Rng::seed_from_u64(1),
@@ -101,7 +109,7 @@ impl Network {
         let (committee, topology) = (self.committee.clone(), self.topology.clone());
         let membership = Membership { committee, topology, own_index: ValidatorIndex(index as u16) };
         Gossip::new(
-            GossipConfig { tick: Duration::from_millis(20) },
+            GossipConfig { tick: Duration::from_millis(self.tick_ms.into()) },
             membership,
             derive_key(index),
             index as u64,
@@ -156,6 +164,10 @@ impl Network {
             let ((time, _), (index, event)) = entry.remove_entry();
             self.time = time;
             let (now, mut actions) = (self.get_now(index), Vec::new());
+            if let Event::Message(_, GossipMessage::Reply(batches)) = &event {
+                let transactions = batches.iter().flat_map(|batch| &batch.transactions);
+                self.pulled_nonces.extend(transactions.map(|transaction| (index, transaction.get_nonce())));
+            }
             let node = &mut self.nodes[index];
             match event {
                 Event::Message(from, message) => node.handle_message(
@@ -227,6 +239,7 @@ impl Network {
         let highest_nonce = &mut self.highest_nonces[index][origin.to_usize()];
         if nonce < *highest_nonce {
             self.reordered_count += 1;
+            self.unpulled_reordered_count += usize::from(!self.pulled_nonces.contains(&(index, nonce)));
             self.min_reordered_latency = self.min_reordered_latency.min(self.time - *published_at);
         }
         *highest_nonce = nonce.max(*highest_nonce);
@@ -253,7 +266,8 @@ impl Network {
         let latencies = [0.5, 0.99, 1.0].map(|quantile| self.get_latency_ms(quantile));
         let counts = [self.latencies.len(), self.count_missing(), self.reordered_count, self.duplicate_count];
         println!(
-            "{label}: p50, p99, max {latencies:?} ms; delivered, missing, reordered, duplicate {counts:?}"
+            "{label}, tick {} ms: p50, p99, max {latencies:?} ms; delivered, missing, reordered, duplicate {counts:?}",
+            self.tick_ms
         );
     }
 }
