@@ -139,6 +139,39 @@ fn relabelled_shards_and_fragments_are_rejected() {
 }
 
 #[test]
+fn faulty_third_of_each_group_does_not_delay_a_sharded_announcement() {
+    let faults: [fn(&mut Vec<Shard>); 3] =
+        [Vec::clear, |shards| shards[0].index ^= 1, |shards| shards[0].bytes[0] ^= 1];
+    for (validator_count, faulty_period) in [(16, 4), (100, 3)] {
+        for (fault_index, apply_fault) in faults.into_iter().enumerate() {
+            let (mut network, block) = build_filled_network(validator_count, SHARDED_TRANSACTION_COUNT);
+            // Without votes, no validator can pull the announcement.
+            network.is_voting_enabled = false;
+            network.filter = Box::new(move |from, _, mut message| {
+                if let PropagationMessage::Shards { bundle, .. } = &mut message
+                    && from % faulty_period == 1
+                {
+                    apply_fault(&mut bundle.shards);
+                    if bundle.shards.is_empty() {
+                        return Vec::new();
+                    }
+                }
+                deliver_message(message)
+            });
+            network.propose_block(0, &block);
+            assert_eq!(
+                network.nodes[0].sent_message_count,
+                validator_count - 1,
+                "expected one bundle per member"
+            );
+            network.run_for_millis(90);
+            network.assert_ready(&block, 1..validator_count);
+            assert_eq!(network.sum_counter("rejected_copies") > 0, fault_index > 0);
+        }
+    }
+}
+
+#[test]
 fn forged_signature_in_the_block_is_proven_everywhere() {
     let (mut network, block) = build_filled_network(16, 300);
     let mut transactions = block.get_transactions().to_vec();

@@ -43,13 +43,15 @@ fn complete_mempools_need_no_repair() {
 
 #[test]
 fn gossip_lag_stays_within_the_latency_and_upload_targets() {
-    let (healthy, block) = run_proposal(Network::new(100), 8000, 300, |_, _| true);
-    let (lagging, _) = run_proposal(Network::new(100), 8000, 300, is_pending_under_lag);
-    assert!(lagging.compute_commit_time(&block) <= healthy.compute_commit_time(&block).mul_f64(1.1));
-    assert!(lagging.sum_counter("repaired_txs") > 15_000);
-    assert_eq!(lagging.sum_counter("repaired_txs_from_proposer"), 0);
-    assert_eq!(lagging.sum_counter("proposer_bytes"), lagging.nodes[0].sent_bytes as u64);
-    assert!(lagging.nodes[0].sent_bytes <= 3_000_000);
+    for transaction_count in [8000, SHARDED_TRANSACTION_COUNT] {
+        let (healthy, block) = run_proposal(Network::new(100), transaction_count, 300, |_, _| true);
+        let (lagging, _) = run_proposal(Network::new(100), transaction_count, 300, is_pending_under_lag);
+        assert!(lagging.compute_commit_time(&block) <= healthy.compute_commit_time(&block).mul_f64(1.1));
+        assert!(lagging.sum_counter("repaired_txs") > 15_000);
+        assert_eq!(lagging.sum_counter("repaired_txs_from_proposer"), 0);
+        assert_eq!(lagging.sum_counter("proposer_bytes"), lagging.nodes[0].sent_bytes as u64);
+        assert!(lagging.nodes[0].sent_bytes <= 3_000_000 * transaction_count / 8000);
+    }
 }
 
 #[test]
@@ -188,7 +190,13 @@ fn crashed_validators_do_not_delay_the_others() {
 #[test]
 fn proposer_crash_during_the_shards_completes_from_peers() {
     // About 30% of the messages leave: one per validator for 13,000 transactions, and two per group for 500.
-    let cases = [(4, 500, 1), (16, 500, 2), (100, 500, 2), (16, 13_000, 4), (100, 13_000, 30)];
+    let cases = [
+        (4, 500, 1),
+        (16, 500, 2),
+        (100, 500, 2),
+        (16, SHARDED_TRANSACTION_COUNT, 4),
+        (100, SHARDED_TRANSACTION_COUNT, 30),
+    ];
     for (validator_count, transaction_count, max_sent_count) in cases {
         let transactions = get_transactions(transaction_count);
         let (mut network, block) = (Network::new(validator_count), build_block(transactions));

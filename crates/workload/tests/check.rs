@@ -252,6 +252,10 @@ fn differences_from_the_replay_are_reported() {
     assert_violations(&[AssetTotalChanged], |_, records| {
         records.replay.as_mut().unwrap().asset_totals.get_mut(&TIP).unwrap()[0].balance_sum += 1;
     });
+    assert_violations(&[AssetTotalChanged], |_, records| {
+        let total = &mut records.replay.as_mut().unwrap().asset_totals.get_mut(&TIP).unwrap()[0];
+        total.certified_supply = Some(total.issued + 1);
+    });
 }
 
 #[test]

@@ -155,8 +155,11 @@ impl Simulation<'_> {
         let members = (0..self.nodes.len())
             .filter(|node| self.is_member(*node, &validators))
             .map(|node| &self.nodes[node]);
+        // After a shorter quarantine, a faulty validator must recover too.
+        let has_long_quarantine = self.plan.engine.consensus.quarantine_duration >= PROGRESS_TIMEOUT;
         let must_recover = |node: &&Node| {
-            node.role == Role::Honest && !node.is_excluded && !self.is_quarantined_for_fault(node)
+            let is_exempt = node.is_excluded || has_long_quarantine && self.is_quarantined_for_fault(node);
+            node.role == Role::Honest && !is_exempt
         };
         if members.filter(must_recover).all(has_recovered) {
             self.check_stored_chain()?;

@@ -26,6 +26,8 @@ mod scheduler;
 #[cfg(test)]
 mod scripted_tests;
 mod simulation;
+#[cfg(test)]
+mod slow_node_tests;
 mod violation;
 
 pub use command::{SimulateArguments, SimulationReport, run_simulate, simulate_seeds};

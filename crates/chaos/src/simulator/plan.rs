@@ -169,7 +169,12 @@ impl Plan {
         if faults.contains(&Fault::ValidatorChange) {
             // Several changes in a run leave a node more than one epoch behind.
             faults.extend([Fault::ValidatorChange; 2]);
-            faults.extend(has_parameter_changes.then_some(Fault::ParameterChange));
+            // A fee weakens the recovery check of the clients, so half of the sampled seeds keep their parameters.
+            if has_parameter_changes && (options.faults.len() <= MAX_UNSAMPLED_FAULTS || rng.random()) {
+                // Twice the injections keep the set changes as frequent as without parameter changes.
+                faults.extend([Fault::ValidatorChange; 3]);
+                faults.push(Fault::ParameterChange);
+            }
             roles.extend([Role::Honest; SPARE_VALIDATOR_COUNT]);
         }
         let node_count = roles.len() + roles.iter().filter(|role| **role == Role::Twins).count();

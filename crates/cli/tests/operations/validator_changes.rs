@@ -69,6 +69,8 @@ fn set_changes_under_load_without_a_halt() {
 fn set_changes_right_after_a_start_lose_no_accepted_transaction() {
     let report = run_changes(false);
     assert!(report["expired"] == 0 && report["unresolved"] == 0, "{}", report["causes"]);
+    let [confirmed_count, offered_count] = ["confirmed", "offered"].map(|key| report[key].as_u64().unwrap());
+    assert!(2 * confirmed_count >= offered_count, "{}", report["causes"]);
     let mut refusals =
         report["causes"].as_object().unwrap().keys().filter_map(|it| it.strip_prefix("refused: "));
     assert!(refusals.all(|name| ["ChainStalled", "NodeBehind"].contains(&name)), "{}", report["causes"]);

@@ -213,6 +213,7 @@ mod tests {
         let is_asked = (0..=33).any(|_| {
             now = now + REQUEST_TIMEOUT;
             downloader.expire_requests(&reachable, now);
+            assert!(downloader.pending.is_empty(), "a pending request would prevent the next attempt");
             let peer = downloader.select_peer(|_| true, None, now).expect("expected an available peer");
             downloader.record_request(SyncRequest::Block(Height(1)), peer, now);
             honest_peers.contains(&peer.0)

@@ -14,6 +14,8 @@ use super::to_index;
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 pub const HEIGHT: Height = Height(1);
 pub const BLOCK_TIME: Timestamp = Timestamp(1_000_000);
+/// The announcement of this many transactions is too large for relays, so each member of a group gets a part.
+pub const SHARDED_TRANSACTION_COUNT: usize = 13_000;
 
 /// Signs 250-byte transactions of distinct accounts. Each `variant` has the same nonces.
 pub fn sign_transactions(accounts: std::ops::Range<u64>, variant: u8) -> Vec<VerifiedTransaction> {
@@ -22,10 +24,10 @@ pub fn sign_transactions(accounts: std::ops::Range<u64>, variant: u8) -> Vec<Ver
     verify_transactions(CHAIN_ID, signed.collect()).into_iter().flatten().collect()
 }
 
-/// Returns the first `count` of 13,000 shared transactions.
+/// Returns the first `count` of `SHARDED_TRANSACTION_COUNT` shared transactions.
 pub fn get_transactions(count: usize) -> &'static [VerifiedTransaction] {
     static TRANSACTIONS: LazyLock<Vec<VerifiedTransaction>> =
-        LazyLock::new(|| sign_transactions(0..13_000, 0));
+        LazyLock::new(|| sign_transactions(0..SHARDED_TRANSACTION_COUNT as u64, 0));
     &TRANSACTIONS[..count]
 }
 

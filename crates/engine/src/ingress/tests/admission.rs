@@ -204,3 +204,37 @@ fn room_that_one_commit_frees_is_not_open_to_every_origin() {
     fixture.advance_time(Duration::from_millis(550));
     assert_eq!(fixture.list_pending(&transactions), transactions);
 }
+
+/// Returns a fixture whose origin has used up a window of 100 transactions.
+fn build_fixture_without_credit() -> Fixture {
+    let mut fixture = Fixture::new(100);
+    let token = fixture.submit_transactions(&sign_payloads(0, 0..100, b""));
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New); 100]);
+    fixture
+}
+
+#[test]
+fn only_the_cancels_of_a_small_account_overdraw_the_share() {
+    for (payload, count, expected_count) in
+        [(&b""[..], 1, 0), (CANCEL_PAYLOAD, 1, 1), (CANCEL_PAYLOAD, 40, 40), (CANCEL_PAYLOAD, 41, 0)]
+    {
+        let (mut fixture, transactions) =
+            (build_fixture_without_credit(), sign_payloads(1, 0..count, payload));
+        fixture.submit_transactions(&transactions);
+        assert_eq!(fixture.list_pending(&transactions).len(), expected_count, "{count} times {payload:?}");
+    }
+}
+
+#[test]
+fn cancels_of_many_small_accounts_overdraw_the_share_by_at_most_40_percent() {
+    let mut fixture = build_fixture_without_credit();
+    let cancels = Vec::from_iter((1..=200).flat_map(|account| sign_payloads(account, 0..1, CANCEL_PAYLOAD)));
+    for chunk in cancels.chunks(25) {
+        fixture.submit_transactions(chunk);
+        fixture.advance_time(Duration::from_millis(100));
+    }
+    fixture.advance_time(Duration::from_millis(600));
+    assert_eq!(fixture.list_pending(&cancels).len(), 40);
+    let results = fixture.answers.values().flatten();
+    assert_eq!(results.filter(|result| **result == Err(Refusal::Overloaded)).count(), 160);
+}
