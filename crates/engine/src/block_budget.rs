@@ -22,13 +22,13 @@ const MIN_SAMPLED_BLOCK_WORK: u64 = 256 * TYPICAL_WORK;
 const SAMPLE_COUNT: usize = 12;
 const INITIAL_CAPACITY: f64 = 100_000.0 * TYPICAL_WORK as f64;
 /// The rate that may be admitted before any commit justifies it, like TCP's initial window.
-const INITIAL_WORK_RATE_PER_CORE: f64 = 31_000.0 * TYPICAL_WORK as f64;
+const INITIAL_WORK_RATE_PER_CORE: f64 = 45_000.0 * TYPICAL_WORK as f64;
 /// What votes, ticks and the kernel take at any rate.
-const FIXED_CORE_COUNT: f64 = 0.7;
+const FIXED_CORE_COUNT: f64 = 0.9;
 /// The core counts for which that holds. Beyond them, single threads limit a node.
 const CORE_COUNTS: RangeInclusive<usize> = 2..=4;
 /// Admission may exceed the rate of the recent blocks by this factor, as in TCP's slow start.
-const GROWTH_FACTOR: f64 = 1.25;
+const GROWTH_FACTOR: f64 = 1.5;
 
 pub(crate) struct BlockBudget {
     time_limit: Duration,
@@ -153,7 +153,7 @@ mod tests {
         let get_idle_rate =
             |budget: &BlockBudget| budget.get_admission_rate(budget.updated_at + Duration::from_secs(10));
         assert_eq!((budget.get_work_limit(Round(0)), get_idle_rate(&budget)), (20_000, 40_000.0));
-        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 43.0);
+        assert_eq!((budget.get_admission_rate(budget.updated_at) / 1000.0).round(), 52.0);
         (0..SAMPLE_COUNT).for_each(|_| run_block(&mut budget, 10_000, 0));
         assert_eq!(budget.get_admission_rate(budget.updated_at), budget.initial_rate);
     }

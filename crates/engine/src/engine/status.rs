@@ -28,7 +28,7 @@ pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
 
 /// The rest of the window is room for bursts. In a saturated chain it would be a standing queue, which the slowest
 /// third of the hosts could not work off.
-const SATURATED_WINDOW_FRACTION: f64 = 0.62;
+const SATURATED_WINDOW_FRACTION: f64 = 0.37;
 
 impl Engine {
     pub fn get_phase(&self) -> NodePhase {

@@ -12,8 +12,8 @@ use crate::decaying_sum::DecayingSum;
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
 const OVERDRAFT_FACTOR: f64 = 1.4;
-/// The chain is saturated once this many commits have left the window full. Fewer drain a burst or a failed round.
-const SATURATION_COMMIT_COUNT: u32 = 4;
+/// The chain is saturated once this many commits have left the window full. The first one drains a burst or a failed round.
+const SATURATION_COMMIT_COUNT: u32 = 2;
 
 /// It spans more than a window. Otherwise what an origin admits would enlarge its share by more than it uses.
 type Demand = DecayingSum<1200>;

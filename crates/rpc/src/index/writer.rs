@@ -17,6 +17,9 @@ use super::{AccountTable, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, Transac
 use crate::{Backend, BackendError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// All validators compact at the same height, so a compaction must use only the time that blocks leave.
+#[cfg(target_os = "linux")]
+const NICE_VALUE: i32 = 15;
 const ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Stops the writer thread. Entries that are only in memory are rebuilt at the next start.
@@ -63,8 +66,12 @@ impl TransactionIndex {
             next_retry_at: Instant::now(),
         };
         let (stop_signal, receiver) = mpsc::channel();
-        let thread =
-            std::thread::Builder::new().name("rpc-index".into()).spawn(move || writer.run_loop(&receiver))?;
+        let thread = std::thread::Builder::new().name("rpc-index".into()).spawn(move || {
+            // Only on Linux does the nice value belong to the thread. At the normal one the index still works.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(NICE_VALUE);
+            writer.run_loop(&receiver)
+        })?;
         Ok((index, IndexWriter { stop_signal, thread }))
     }
 }
