@@ -8,6 +8,9 @@ use super::BlockReader;
 use super::segment::is_backfilled;
 use crate::error::{StorageResult, discard_damage};
 
+/// An eviction also drops what the kernel has read ahead.
+const EVICTION_INTERVAL_HEIGHTS: u64 = 8;
+
 impl BlockReader {
     pub fn is_available(&self, height: Height) -> bool {
         self.catalog.read().available_heights.contains(&height)
@@ -51,11 +54,17 @@ impl BlockReader {
     /// Verifies the checksums of the commit at `height`, and updates its availability. Returns its size if it
     /// is intact. An error that shows no damage, such as a lack of file descriptors, changes nothing.
     pub fn verify_commit(&self, height: Height) -> Option<usize> {
-        let byte_count = self.locate_commit(height).ok()??.get_size();
+        let extents = self.locate_commit(height).ok()??;
+        // A scrub would otherwise fill the page cache with the whole log.
+        if height.0.is_multiple_of(EVICTION_INTERVAL_HEIGHTS)
+            && let Some(Ok(file)) = extents.find_path().map(|path| self.disk.open_file(path))
+        {
+            file.evict_cached_pages();
+        }
         if !self.is_available(height) {
             self.catalog.write().available_heights.insert(height..height + 1);
         }
-        Some(byte_count)
+        Some(extents.get_size())
     }
 
     /// Returns whether `height` was available.

@@ -41,6 +41,13 @@ impl Extent {
 }
 
 impl CommitExtents {
+    pub(super) fn find_path(&self) -> Option<&str> {
+        self.0.iter().flatten().find_map(|extent| match extent {
+            Extent::File { path, .. } => Some(path.as_str()),
+            Extent::Memory(_) => None,
+        })
+    }
+
     pub fn get_size(&self) -> usize {
         self.0.iter().flatten().map(Extent::get_size).sum()
     }

@@ -33,6 +33,9 @@ use crate::recovery::rewrite_file;
 
 /// Also about the most that a start scans.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 128 << 20;
+/// The written pages leave the page cache in steps of this size, so that later writes reuse them. In a virtual
+/// machine, each untouched page faults in the host, which costs more than the write.
+const MAX_CACHED_BYTES: u64 = 8 << 20;
 
 /// The writing end. After an error it must be dropped.
 pub struct BlockLog {
@@ -42,6 +45,8 @@ pub struct BlockLog {
     /// Whether the commits of the active segment have receipts; `None` before the first.
     has_outputs: Option<bool>,
     next_backfill_sequence: u64,
+    /// Synced since the last eviction.
+    cached_bytes: u64,
 }
 
 impl BlockLog {
@@ -78,6 +83,7 @@ impl BlockLog {
             segment_bytes,
             has_outputs: None,
             next_backfill_sequence,
+            cached_bytes: 0,
         })
     }
 
@@ -106,7 +112,12 @@ impl BlockLog {
     }
 
     pub fn sync_records(&mut self) -> StorageResult<()> {
+        self.cached_bytes += self.writer.get_unsynced_bytes();
         self.writer.sync_data()?;
+        if self.cached_bytes >= MAX_CACHED_BYTES {
+            self.writer.evict_cached_pages();
+            self.cached_bytes = 0;
+        }
         let last_height = self.reader.get_last_height().unwrap_or_default();
         self.reader.catalog.write().synced_height = last_height;
         Ok(())
