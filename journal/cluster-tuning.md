@@ -61,9 +61,4 @@ One run of 5 minutes drew a rate between 10,000 and 100,000 tx/s every 10 s, wit
 42,000 to 57,000 tx/s before that and 28,000 to 41,000 after. Recovery is too slow: 2 s after an overload, intervals of 11,000 to 20,000 still had a p99 of 560 to 1,270 by second,
 and one of them refused 367 submissions. The chain stalled at about 262 s, which left 32,460 unresolved. A 34th machine was lost during the run, which is the likely cause.
 
-## What to try next
-
-1. Fewer frames, about 700 a second now. Combine a group's votes and batches before they cross regions.
-2. The window in a surge. 43,000 tx/s at a median of 1.9 s is 80,000 transactions under way, and the window should allow about 30,000. Suspects: the
-   executed rate peaks after each large block, late gossip makes an origin overrate its share, and lagging nodes confirm late.
-3. Hot ingress. One relay forwards all of asia's tick to its group, and 1.2 million transactions were repaired in 45 s. Split a large tick among relays.
+[critical-path.md](critical-path.md) continues this work.

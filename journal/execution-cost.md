@@ -59,7 +59,7 @@ Profile-guided optimization, with thin link-time optimization, ran beside that b
 
 - **Evicting the block log's pages after each 8 MiB failed.** On fresh virtual machines, half of that thread's time went to clearing
   untouched pages. On 100 machines that had run before, the thread took 0.019 cores with eviction and 0.017 without, and the
-  scrub, which then read from the disk, 0.009 instead of 0.003. It was reverted.
+  scrub, which then read from the disk, 0.009 instead of 0.003. It was reverted, and [restored](critical-path.md) after longer runs.
 - Checkpoints take 0.005-0.011 cores, and the index 0.008 at 20,000 tx/s. The per-second latencies of two runs of 120 s at that rate
   showed no spike with the period of either, so neither was changed. Those runs end before the first compaction.
 - **The index's compaction grows with the history, and is not solved.** With runs and tables scaled down 32 times, 8 million entries, which stand
