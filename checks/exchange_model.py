@@ -132,6 +132,8 @@ class State:
     """The origin of the current transaction."""
     later_items: list[Json] = field(default_factory=list)
     """The items that the current signer signed after the current transaction, and that executed before it."""
+    has_scheduled: bool = False
+    """Whether the current transaction has set or cleared a deadline."""
 
     def copy_state(self) -> "State":
         return State(**{name: copy(value) for name, value in vars(self).items()})
@@ -165,6 +167,7 @@ class State:
             return
         if account in self.list_expiring_accounts(self.time):
             require_condition(all(owner != account for owner, _ in self.orders), "deadline_passed")
+        self.has_scheduled = True
         self.deadlines.pop(account, None)
         self.pending_deadlines.discard(account)
         if deadline is not None:

@@ -72,7 +72,7 @@ class Replay:
         operation, delegation = transaction.payload["operation"], transaction.payload.get("delegation")
         if transaction.is_funding:
             state.totals[transaction.signer, operation["asset"]] += operation["amount"]
-        state.transaction_index = position[1]
+        state.transaction_index, state.has_scheduled = position[1], False
         account = delegation["account"] if delegation else transaction.signer
         state.origin = Origin(account, delegation and delegation["grantId"], transaction.valid_from)
         past_items = self.past_items[transaction.signer]
@@ -84,6 +84,7 @@ class Replay:
         if receipt not in map(encode_failure, ("unauthorized_key", "malformed_payload")):
             sender = account
             items = operation.get("items", [operation])
+            items = [item for item in items if item["op"] != "schedule_cancel" or state.has_scheduled]
             past_items += [(state.origin, item) for item in items if item["op"] in ORDER_OPERATIONS]
         if "to" in operation and receipt == SUCCESS_RECEIPT and operation["to"] != sender:
             recipient = operation["to"]

@@ -16,7 +16,7 @@ use crate::schema::{
     CANCEL_LOG_KEY, FULL_PAGE_TAG, HEAD_PAGE_TAG, InlineBytes, build_head_page_key, concatenate_parts,
     get_key_suffix,
 };
-use crate::{FailureReason, GrantId, MarketId, Operation, OrderId};
+use crate::{FailureReason, GrantId, MarketId, Operation, OrderId, Receipt};
 
 /// Above this count, the oldest full pages are deleted before they expire.
 pub const MAX_CANCEL_LOG_PAGES: u64 = if cfg!(test) { 8 } else { 1 << 19 };
@@ -191,8 +191,13 @@ impl Ledger<'_, '_> {
     }
 
     /// Appends the cancels, cancel-alls, replacements and schedule-cancels among `items` to the log of the current signer.
-    pub(crate) fn record_cancels(&mut self, items: &[Operation]) {
-        let mut targets = items.iter().filter_map(Operation::get_target).peekable();
+    /// A schedule-cancel counts only with a success in `results`: otherwise it has replaced no deadline.
+    pub(crate) fn record_cancels(&mut self, items: &[Operation], results: &[Receipt]) {
+        let get_target = |(index, item): (usize, &Operation)| match item {
+            Operation::ScheduleCancel { .. } if results.get(index) != Some(&Receipt::EMPTY_SUCCESS) => None,
+            _ => item.get_target(),
+        };
+        let mut targets = items.iter().enumerate().filter_map(get_target).peekable();
         if targets.peek().is_none() || !self.can_have_account(self.account) {
             return;
         }
@@ -304,7 +309,7 @@ mod tests {
         let mut ledger = Ledger::new(&mut overlay);
         for order_id in 1..=200 {
             ledger.order_origin.valid_from = Timestamp(order_id);
-            ledger.record_cancels(&[Operation::Cancel { market: 0, order_id }]);
+            ledger.record_cancels(&[Operation::Cancel { market: 0, order_id }], &[]);
         }
         ledger.expire_full_pages(Timestamp(200), usize::MAX);
         assert_eq!(ledger.cancel_log.count_pages(), MAX_CANCEL_LOG_PAGES + 1);

@@ -155,7 +155,7 @@ fn execute_request(
         ledger.charge_fee(owner, parameters);
     }
     if !ledger.is_version_1 {
-        ledger.record_cancels(operation.get_items());
+        ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));
     }
     result
 }

@@ -82,6 +82,18 @@ fn overtaken_schedule_cancel_changes_nothing() {
 }
 
 #[test]
+fn only_an_executed_schedule_cancel_overtakes_another() {
+    let items = [CLEAR, Operation::Cancel { market: 0, order_id: 7 }];
+    for (mode, expected) in [(BatchMode::AllOrNothing, Some(DEADLINE)), (BatchMode::PerItem, None)] {
+        let mut chain = build_chain(2, StateLimits::DEFAULT);
+        chain.commit_timed(1, 2, build_batch(mode, &items));
+        assert_eq!(chain.commit_timed(1, 1, SCHEDULE), Receipt::EMPTY_SUCCESS);
+        assert_eq!(chain.run_query(CancelDeadlineQuery { address: get_address(1) }).deadline, expected);
+        assert_eq!(chain.commit_timed(1, 1, build_order(7, Side::Sell, 10, 1)), OrderNotFound.into());
+    }
+}
+
+#[test]
 fn full_state_refuses_a_deadline_only_to_an_account_without_orders() {
     let mut chain = build_chain(3, StateLimits { max_state_entries: 20, ..StateLimits::DEFAULT });
     chain.commit_operations((0..20).map(|id| (1, build_order(id, Side::Sell, 10, 1))));

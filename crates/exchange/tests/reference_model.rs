@@ -117,8 +117,13 @@ impl Model {
         if self.is_version_2
             && !matches!(receipt.get_failure_reason(), Some(InsufficientFee | UnauthorizedKey))
         {
-            let items = payload.operation.get_items().iter();
-            self.past_items.extend(items.map(|item| (payer, self.origin, item.clone())));
+            for (index, item) in payload.operation.get_items().iter().enumerate() {
+                let has_failed = receipt.get_failure_reason().is_some()
+                    || receipt.get_results()[index].get_failure_reason().is_some();
+                if !(has_failed && matches!(item, Operation::ScheduleCancel { .. })) {
+                    self.past_items.push((payer, self.origin, item.clone()));
+                }
+            }
         }
         let is_success = receipt.get_failure_reason().is_none();
         let is_unpaid_new =
