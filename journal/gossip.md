@@ -53,3 +53,15 @@ validators and 5% loss: a group of one skipped both member pulls. It now sends t
 
 A liar can forge numbers that make its group pull, and so get honest relays suspended. If all are suspended, the
 origin uses them regardless. Signed batches would prevent this, at one signature check per batch and validator.
+
+## Tests at the default tick
+
+The tests ran only with a 20 ms tick. Running each at the default of 40 ms too, and on small groups, found two faults.
+
+- One origin with 20,000 tx/s sends four batches per tick, through four relays. A receiver inserted a batch before its successor, but left
+  its ancestors where they had arrived, so 14% of the deliveries on a healthy network were out of order. It now moves the whole chain.
+- Trailing batches are four or eight ticks apart, so in a group of four they all took the relay that had dropped the last batch. Another
+  interval would fail for another group size. Sending the last batch itself to all peers costs up to 64 KiB each. Sending the first empty
+  one would cost an estimated 80 frames a second per validator at 2,000 tx/s. The origin therefore sends the three empty batches to all peers
+  together, after about 500 ms of silence. With every relay dropping, the last batch arrives within 1,300 ms; the earlier design took 800 ms,
+  because it pulled at once.

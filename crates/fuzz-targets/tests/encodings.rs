@@ -139,9 +139,11 @@ fn vote_log_encoding_is_stable() {
          e2d3f8901f732e871f50b39173a99cafca07109b23519f4bff3f1a878d329d0f
          c956d53934d96f5f00dc0850a41c900f96d93457ec79cf8e7a7fc5aac540010e";
     let encoded_bounds = "00 0400000000000000 0500000000000000 00000000";
+    // Room for another frame of 219 bytes, and three times the 231 bytes before it.
+    let padding = "a5".repeat(219 + 3 * 231);
     let expected = format!(
-        "4a51564c 02000000 5ae1993c cb000000 71fcbdc2 d8fd0927 01 0100000000000000 00 0100000000000000
-         0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds}"
+        "4a51564c 02000000 5ae1993c cf000000 b92b56fc f22197e4 01 0100000000000000 00 0100000000000000
+         00000000 0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} {padding}"
     );
     disk.edit_file(VOTE_LOG_PATH, |bytes| assert_bytes(bytes, &expected)).unwrap();
     let read_content = |disk: &SimulatedDisk| VoteLog::open_log(disk.to_shared()).unwrap().1;
