@@ -39,7 +39,7 @@ pub struct HistoryResult {
     /// Proves where a page without a cursor starts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heads: Option<StateResult<ListHeads>>,
-    /// In descending order of height.
+    /// The batches are in descending order of height.
     pub batches: Vec<AccountBatch>,
     /// The link of the oldest entry, for callers that trust the node. `None` at the end of the history.
     pub next_cursor: Option<Position>,

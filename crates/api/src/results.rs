@@ -25,7 +25,8 @@ pub struct ConfirmationBatch {
     /// Set if the block is only executed. Its receipts count once a certified header of `height` has this commitment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unproven: Option<ReceiptsCommitment>,
-    /// In ascending order of index. Empty in a notification that only delivers `certified_header`.
+    /// The transactions are in ascending order of index. The list is empty in a notification that only
+    /// delivers `certified_header`.
     pub transactions: Vec<ConfirmedTransaction>,
     pub proof: Encoded<Vec<Hash>>,
 }

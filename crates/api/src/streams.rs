@@ -71,7 +71,7 @@ pub enum Notification {
 pub struct EventBatch {
     pub height: Height,
     pub certified_header: OptionalHeader,
-    /// In ascending order of market.
+    /// The events are in ascending order of market.
     pub markets: Vec<ProvenEvents>,
 }
 

@@ -141,7 +141,7 @@ pub fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     run_to_completion(Runtime::new()?, future)
 }
 
-/// For a command of a few calls, which a thread for each core would only delay.
+/// Runs a command of a few calls, which a thread for each core would only delay.
 fn run_on_current_thread<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     run_to_completion(Builder::new_current_thread().enable_all().build()?, future)
 }

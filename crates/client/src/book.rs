@@ -16,7 +16,7 @@ const MIN_KNOWN_LEVEL_COUNT: usize = MAX_QUERY_LIMIT as usize / 2;
 pub enum BookUpdate {
     /// Replaces all earlier state. It is the first update, and recurs only in a book of over 1,000 levels.
     Snapshot(OrderBook),
-    /// Of the height after that of the previous update, and only of prices that the last snapshot covers.
+    /// The changes are of the height after the previous update, and only of prices that the last snapshot covers.
     Changes(Vec<LevelChange>),
 }
 

@@ -48,7 +48,7 @@ pub(crate) struct Context {
 /// The endpoints of a view.
 pub(crate) struct Route {
     pub id: RouteId,
-    /// In order of preference; never empty.
+    /// The endpoints are in order of preference, and there is at least one.
     pub order: Vec<EndpointIndex>,
     pub tip_polls: TipPolls,
     pub expiry_queue: ExpiryQueue,

@@ -9,9 +9,9 @@ pub(crate) const REFERENCE_BLOCK_INTERVAL: Duration = Duration::from_millis(200)
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// For the TCP and WebSocket handshakes together.
+    /// Timeout of each TCP handshake, and then of the WebSocket handshake.
     pub connect_timeout: Duration,
-    /// For one call to one node. Keep it above the 500 ms for which a node waits for `minHeight`.
+    /// Timeout of one call to one node. Keep it above the 500 ms for which a node waits for `minHeight`.
     pub request_timeout: Duration,
     /// Minimum time between two `sendTransactions` calls to one node. The first submission after an
     /// idle period is sent at once.

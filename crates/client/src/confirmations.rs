@@ -18,7 +18,7 @@ use crate::routing::{EndpointIndex, Event};
 use crate::verification::UnprovenReceipts;
 use crate::{ClientError, Confirmation, Delivery, VerificationError};
 
-/// Of one endpoint. More end its connection, which resends its transactions.
+/// Limit on the unproven receipts of one endpoint. Exceeding it closes its connection, which resends its transactions.
 const MAX_UNPROVEN_BYTES: usize = 64 << 20;
 /// Receipts this many heights below a certificate are dropped. Their node has skipped their commit.
 const MAX_UNPROVEN_DEPTH: u64 = 256;

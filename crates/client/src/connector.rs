@@ -18,7 +18,7 @@ pub(crate) struct Connector {
     name: String,
     url: Url,
     dialer: HostDialer,
-    /// By `Purpose`.
+    /// The slots are indexed by `Purpose`.
     slots: [Slot; 2],
 }
 

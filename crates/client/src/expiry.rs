@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::id_lists::get_prefix;
 use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 
-/// Between two scans. The requests of that time share the next one.
+/// Time between two scans. The requests of that time share the next one.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 /// Windows that start within this time are scanned together. A pruned block then fails no much later window.
 const GROUP_DURATION: Duration = Duration::from_secs(1);

@@ -20,7 +20,7 @@ pub struct AccountEntry {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryPage {
-    /// Newest first.
+    /// The entries are newest first.
     pub entries: Vec<AccountEntry>,
     /// `None` on the last page. An earlier page may have fewer entries than the limit.
     pub next_cursor: Option<Position>,

@@ -25,7 +25,7 @@ pub(crate) type Prefix = u64;
 /// The sorted prefixes of one block.
 type PrefixList = Arc<[Prefix]>;
 
-/// Keyed also by the latest epoch that was known, because a change proof voids what the retired set signed after it.
+/// The key includes the latest epoch that was known, because a change proof voids what the retired set signed after it.
 #[derive(Default)]
 pub(crate) struct IdListCache(Mutex<BTreeMap<(Epoch, Height), PrefixList>>);
 

@@ -39,11 +39,11 @@ pub struct Stream<T> {
 struct Source {
     endpoint_index: usize,
     subscription: Subscription<Notification>,
-    /// Not reset when the caller cancels a call.
+    /// The deadline is not reset when the caller cancels a call.
     deadline: Option<Instant>,
     /// Notifications received since the transport dropped one, because its queue was full.
     count_since_overflow: usize,
-    /// Of the previous update.
+    /// Block time of the previous update.
     block_time: Option<Timestamp>,
     /// By how much the waits for updates have exceeded the advance of their block times.
     delay: Duration,
@@ -249,7 +249,7 @@ impl<T> Stream<T> {
         let deadline = *source.deadline.get_or_insert_with(|| Instant::now() + timeout);
         let expected_at = deadline - timeout + self.topic.probe_delay;
         let received = source.wait_for_notification(&self.client, expected_at, deadline).await;
-        // From the deadline, so that it includes the waits of cancelled calls.
+        // The wait is computed from the deadline, so that it includes the waits of cancelled calls.
         let wait_duration = timeout.saturating_sub(deadline.saturating_duration_since(Instant::now()));
         source.deadline = None;
         if !source.check_continuity() || matches!(received, Err(Interruption::Failover)) {

@@ -65,9 +65,9 @@ pub struct Rotation {
 pub struct Schedule {
     height: Height,
     order: Vec<ValidatorIndex>,
-    /// By round, repeating, below `FIRST_PLAIN_ROUND`.
+    /// The proposers of the rounds below `FIRST_PLAIN_ROUND`, indexed by round modulo the length.
     early_proposers: Vec<ValidatorIndex>,
-    /// By validator.
+    /// The flags are indexed by validator.
     is_skipped: Vec<bool>,
     thresholds: Thresholds,
 }

@@ -19,7 +19,7 @@ pub(crate) const MIN_BLOCK_TIME_STEP: Duration = Duration::from_micros(1);
 pub(crate) struct Chain {
     rotation: Rotation,
     genesis_id: BlockId,
-    /// Of the latest epoch, which the chain may not have reached.
+    /// First height of the latest epoch, which the chain may not have reached.
     first_height: Height,
     height_window: u64,
     quorum: usize,

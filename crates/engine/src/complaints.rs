@@ -75,7 +75,7 @@ struct Sample {
 }
 
 pub(crate) struct Complaints {
-    /// In heights.
+    /// The duration is in heights.
     base_duration: u64,
     overdue_age: Duration,
     window_block_count: usize,

@@ -16,7 +16,7 @@ use crate::{Message, PeerTable, SnapshotManifest, SyncRequest, VerifiedMessage};
 
 /// What a node recovered from its disk. The application state is at the last of `recent_blocks`.
 pub struct BootState {
-    /// From the genesis. It has every change of the committed blocks, and may have later ones.
+    /// The history starts at the genesis. It has every change of the committed blocks, and may have later ones.
     pub history: Arc<ValidatorHistory>,
     /// `None` if the vote log is missing, or damaged before its tail.
     pub signing_state: Option<SigningState>,

@@ -99,7 +99,7 @@ pub enum SyncResponse {
         index: u32,
         bytes: Option<Vec<u8>>,
     },
-    /// Of consecutive epochs. Validators also send it unrequested, to a peer in an earlier epoch.
+    /// The proofs are of consecutive epochs. Validators also send them unrequested, to a peer in an earlier epoch.
     ChangeProofs(Vec<ChangeProof>),
     Page(PagePart),
     /// The sender lacks the block or the receipts of each height above `next_height`, up to `height`. It has

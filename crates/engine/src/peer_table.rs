@@ -22,7 +22,7 @@ pub struct MeshPeer {
     pub mesh_index: ValidatorIndex,
     pub public_key: PublicKey,
     pub region: String,
-    /// From the last change that added the key.
+    /// The address is from the last change that added the key.
     pub peer_address: Option<String>,
 }
 
@@ -31,12 +31,12 @@ pub struct PeerTable {
     history: Arc<ValidatorHistory>,
     /// The latest set, then the validators that its change removed, then this node if it is neither.
     peers: Vec<MeshPeer>,
-    /// By mesh index.
+    /// The map is keyed by mesh index.
     indexes: BTreeMap<ValidatorIndex, ValidatorIndex>,
     own_index: ValidatorIndex,
     /// Whether the removed validators are still connected. They may hold the only copies of a block.
     pub(crate) keeps_removed_peers: bool,
-    /// By mesh index.
+    /// The map is keyed by mesh index.
     pub(crate) quarantined_peers: BTreeMap<ValidatorIndex, Misbehavior>,
 }
 
@@ -118,7 +118,7 @@ impl PeerTable {
         allowed.filter(|peer| !self.quarantined_peers.contains_key(&peer.mesh_index))
     }
 
-    /// Keyed by mesh index.
+    /// The map is keyed by mesh index.
     pub fn get_quarantined_peers(&self) -> &BTreeMap<ValidatorIndex, Misbehavior> {
         &self.quarantined_peers
     }

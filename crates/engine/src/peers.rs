@@ -46,11 +46,11 @@ pub(crate) struct Peer {
     pub(crate) newest_votes: Vec<SignedVote>,
     /// Likewise, the newest proposal of each height.
     pub(crate) newest_proposals: Vec<SignedProposal>,
-    /// For the requests that are answered with certificates.
+    /// Limits the requests that are answered with certificates.
     pub(crate) certificate_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
     pub(crate) proof_limiter: RateLimiter,
-    /// For the requests of blocks for which `has_committed` is true.
+    /// Limits the requests of blocks for which `has_committed` is true.
     pub(crate) redundant_sync_limiter: RateLimiter,
     /// When the highest vote arrived, if during the current connection, and the commit that it implies.
     voted_at: Option<(MonotonicTime, Height)>,

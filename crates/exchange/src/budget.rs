@@ -49,7 +49,7 @@ pub(crate) struct WorkBudget {
     remaining_steps: StepCounts,
     /// `remaining_steps` at the start of the current transaction, if it is an all-or-nothing batch.
     savepoint: Option<StepCounts>,
-    /// Never refunded.
+    /// The reserves are never refunded.
     reserves: StepCounts,
     /// What remains to the accounts that have drawn on a reserve.
     reserve_shares: BTreeMap<Address, StepCounts>,

@@ -16,7 +16,7 @@ use crate::{AccountList, DecodeError, Link, MarketId, OrderId, Position, QUOTE_A
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct MarketEvents {
-    /// In matching order.
+    /// The trades are in matching order.
     pub trades: Vec<Trade>,
     /// The net changes of the block: bids, then asks, each from the best price.
     pub level_changes: Vec<LevelChange>,

@@ -20,7 +20,7 @@ pub struct Ledger<'a, 'state> {
     /// By market and side: no level has a lower price rank. It saves the search for the best level of most
     /// orders, and affects no result.
     min_price_ranks: Vec<[u64; 2]>,
-    /// By number: the listed markets that the block has read.
+    /// The listed markets that the block has read, indexed by market number.
     markets: Vec<Option<Market>>,
     /// The index in the block of the transaction that is executing.
     pub transaction_index: u32,

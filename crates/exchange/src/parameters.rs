@@ -29,7 +29,7 @@ pub struct ChainParameters {
     #[serde_as(as = "DurationMicroSeconds")]
     #[serde(rename = "blockIntervalUs")]
     pub block_interval: Duration,
-    /// Indexed by asset.
+    /// The list is indexed by asset.
     pub assets: Vec<Asset>,
     /// The listed markets in ascending order. A number below `market_count` may be missing.
     pub markets: Vec<Market>,

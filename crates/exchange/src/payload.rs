@@ -162,7 +162,7 @@ pub struct Payload {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delegation: Option<Delegation>,
     pub operation: Operation,
-    /// Not interpreted by the exchange. Hex in JSON.
+    /// The exchange does not interpret the memo. It is hex in JSON.
     #[serde(with = "hex")]
     pub memo: Vec<u8>,
 }

@@ -107,7 +107,7 @@ pub struct AllOpenOrdersQuery(pub OpenOrdersQuery);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub address: Address,
-    /// By ascending asset.
+    /// The balances are sorted by ascending asset.
     pub balances: Vec<AssetBalance>,
 }
 

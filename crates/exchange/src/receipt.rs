@@ -14,7 +14,7 @@ use crate::{DecodeError, GrantId, LinkedReceipt, OrderId, PayloadError, Side};
 pub enum Receipt {
     /// All fields are empty or zero unless the operation has placed or reduced an order.
     Success {
-        /// In matching order.
+        /// The fills are in matching order.
         fills: Vec<Fill>,
         /// The signer's resting orders that were cancelled to prevent a self-trade.
         #[serde_as(as = "Vec<DisplayFromStr>")]

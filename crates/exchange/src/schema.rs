@@ -106,7 +106,7 @@ pub struct OrderOrigin {
     pub grant_id: GrantId,
 }
 
-/// Never deleted, so that an account does not reuse a grant ID.
+/// The counters are never deleted, so that an account does not reuse a grant ID.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct GrantCounters {
     pub key_count: u32,

@@ -27,7 +27,7 @@ pub struct TradeKeysQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeKeys {
     pub address: Address,
-    /// By ascending key.
+    /// The list is sorted by ascending key.
     pub keys: Vec<TradeKey>,
 }
 

@@ -26,7 +26,7 @@ struct Model {
     /// Free plus held.
     totals: BTreeMap<(Address, AssetId), i128>,
     orders: Vec<(Address, OpenOrder)>,
-    /// By account: every key that it has granted, oldest first, or `None` once it is revoked.
+    /// Every key that each account has granted, oldest first, or `None` once it is revoked.
     grants: BTreeMap<Address, Vec<Option<Address>>>,
     height: Height,
     transaction_index: u32,
@@ -43,7 +43,7 @@ struct Model {
     /// Every item of every paid transaction of version 2, with its account.
     past_items: Vec<(Address, Origin, Operation)>,
     time: Timestamp,
-    /// By asset, the issuer and the supply.
+    /// The issuer and the supply, indexed by asset.
     assets: Vec<(Option<Address>, i128)>,
     /// The tick size and the lot size of each listed market.
     markets: BTreeMap<MarketId, (u64, u64)>,

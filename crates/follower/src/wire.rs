@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 pub const FEED_VERSION: u16 = 2;
-/// Above the largest batch of a forwarder. A longer frame closes the connection.
+/// The limit is above the largest batch of a forwarder. A longer frame closes the connection.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Both ends send a frame at least this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ pub struct Hello {
     pub chain_id: ChainId,
 }
 
-/// From a follower to its upstream.
+/// A message from a follower to its upstream.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     Heartbeat,
@@ -44,7 +44,7 @@ pub enum Request {
     Submit(Vec<Transaction>),
 }
 
-/// From an upstream to a follower.
+/// A message from an upstream to a follower.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     Heartbeat(NodePhase),

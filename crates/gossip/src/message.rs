@@ -32,9 +32,9 @@ pub struct Batch {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum GossipMessage {
-    /// From the origin to a relay, which forwards the batch to its group.
+    /// Sent from the origin to a relay, which forwards the batch to its group.
     Publish(Arc<Batch>),
-    /// From a relay to its group.
+    /// Sent from a relay to its group.
     Forward(Vec<Arc<Batch>>),
     /// Asks the origin for batches that no relay has delivered.
     Pull(Vec<Digest>),

@@ -61,7 +61,7 @@ pub(crate) struct Publisher {
     history: VecDeque<SentBatch>,
     history_bytes: usize,
     suspensions: Vec<Suspension>,
-    /// By validator. Empty until the election has an opinion.
+    /// The flags are indexed by validator. The list is empty until the election sets it.
     pub(crate) is_avoided: Vec<bool>,
     reply_limiter: PeerRateLimiter,
     empty_batch_count: u8,

@@ -31,8 +31,8 @@ pub(crate) struct Relay {
     message_limiter: TokenBucket,
     /// Within this interval of a message, the batches of the same group count as late.
     late_interval: Duration,
-    /// By the origin's group, because a substitute relay also serves a region whose batches are not late.
-    /// Each entry has the time of the last message, and whether its batches were late.
+    /// The times are indexed by the origin's group, because a substitute relay also serves a region whose
+    /// batches are not late. Each entry has the time of the last message, and whether its batches were late.
     forward_times: Vec<Option<(MonotonicTime, bool)>>,
     origin_limiters: Vec<TokenBucket>,
     queue: Vec<Arc<Batch>>,

@@ -75,7 +75,7 @@ pub struct State {
     validators: [Validator; HONEST_COUNT],
     /// By block: the highest round with a prevote certificate.
     valid_rounds: [Option<u8>; BLOCKS.len()],
-    /// By block and result.
+    /// The flags are indexed by block and result.
     is_committed: [[bool; RESULTS.len()]; BLOCKS.len()],
 }
 

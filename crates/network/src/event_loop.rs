@@ -43,7 +43,7 @@ pub(crate) struct EventLoop<Handler> {
     mailbox: Arc<Mailbox>,
     handler: Handler,
     counters: Arc<NetworkCounters>,
-    /// By peer index, up to the highest that has had a session.
+    /// The slots are indexed by peer, up to the highest that has had a session.
     slots: Vec<PeerSlot>,
     quota_bytes: usize,
     /// Each schedule holds a peer at most once.
@@ -259,7 +259,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
             self.counters.received_frames.add_count(frame_count);
             self.handler.finish_batch();
         }
-        // After `finish_batch`, which may throttle a sender.
+        // Reads are scheduled after `finish_batch`, which may throttle a sender.
         peer_indexes.drain(..).for_each(|index| self.schedule_read(index));
     }
 

@@ -36,7 +36,7 @@ pub use crate::mailbox::FrameSender;
 use crate::mailbox::{Command, Mailbox};
 pub use crate::quota::InboundPermit;
 
-/// Indexed by `channel as usize`.
+/// The array is indexed by `channel as usize`.
 const CHANNELS: [Channel; 2] = [Channel::Consensus, Channel::Bulk];
 /// Exceeds two heartbeat intervals, so that one late heartbeat does not end a session.
 const MIN_PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,10 +47,10 @@ pub struct TransportConfig {
     /// A session ends when its consensus connection has been silent for this long.
     #[serde(with = "humantime_serde")]
     pub peer_timeout: Duration,
-    /// Per peer. A frame that finds this many bytes queued is dropped and counted.
+    /// The limit applies per peer. A frame that finds this many bytes queued is dropped and counted.
     pub consensus_send_queue_bytes: usize,
     pub bulk_send_queue_bytes: usize,
-    /// Per peer. The socket is not read while [`InboundPermit`]s for this many bytes are alive.
+    /// The limit applies per peer. The socket is not read while [`InboundPermit`]s for this many bytes are alive.
     pub consensus_inbound_quota_bytes: usize,
     pub bulk_inbound_quota_bytes: usize,
 }

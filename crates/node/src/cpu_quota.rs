@@ -36,7 +36,7 @@ pub(crate) struct CpuQuota {
     table: Arc<PeerTable>,
     genesis_interval: Duration,
     burst_cost: Duration,
-    /// By index in `table`.
+    /// The buckets have the indexes of `table`.
     buckets: Vec<Bucket>,
 }
 

@@ -102,7 +102,7 @@ impl<P: Protocol> EngineThread<P> {
             if !self.ports.inbox.take_batch(self.clock.to_instant(deadline), &mut batch) {
                 return Ok(());
             }
-            // Before the timeout: votes that have arrived must count against it.
+            // Consensus input precedes the timeout, because votes that have arrived must count against it.
             for (_, input) in batch.drain(..batch.partition_point(|(lane, _)| *lane == Lane::Consensus)) {
                 self.handle_input(input)?;
             }

@@ -34,11 +34,11 @@ use crate::request_queue::RequestQueue;
 use crate::threads::ThreadPriority::{self, Background, Idle, Normal};
 use crate::threads::ThreadSet;
 
-/// Of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
+/// Capacity of the queues whose jobs hold a block. When one is full the engine waits: a slow disk or a slow
 /// execution must slow the node, not fill its memory.
 const MAX_QUEUED_BLOCK_JOBS: usize = 128;
-/// Of the other queues. Sync requests and evidence that find it full are dropped and counted; for
-/// the rest the engine waits.
+/// Capacity of the queues whose jobs hold no block. Sync requests and evidence that find it full are dropped
+/// and counted; for the rest the engine waits.
 const MAX_QUEUED_SMALL_JOBS: usize = 1024;
 /// The serial part of execution leaves little for more to gain.
 pub const MAX_EXECUTION_HELPERS: usize = 3;

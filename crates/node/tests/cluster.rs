@@ -16,7 +16,7 @@ use jonquil_workers::write_genesis_state;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-/// Only bounds a failing test.
+/// The timeout only bounds a failing test.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Cluster {

@@ -24,7 +24,7 @@ pub(crate) struct Assembly {
     metadata: BlockMetadata,
     fragment_hashes: Vec<Hash>,
     scheme: ShortIdScheme,
-    /// Empty if the announcement had full IDs.
+    /// The list is empty if the announcement had full IDs.
     short_ids: Vec<ShortId>,
     fragments: Vec<FragmentState>,
     /// Bytes accepted from peers by short ID. Past `Header::body_bytes`, only full IDs are trusted.

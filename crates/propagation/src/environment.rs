@@ -26,7 +26,7 @@ pub(crate) struct Environment {
     pub own_index: ValidatorIndex,
     pub limiter: PeerRateLimiter,
     pub statistics: Statistics,
-    /// By validator.
+    /// The flags are indexed by validator.
     pub is_avoided: Vec<bool>,
     seed: u64,
     /// Smoothed round trip to each group.

@@ -10,7 +10,7 @@ use crate::PropagationMessage;
 pub struct Context<'a> {
     pub now: Now,
     pub mempool: &'a mut Mempool,
-    /// Indexed by validator; true for the own index.
+    /// The flags are indexed by validator, and the own one is true.
     pub reachable: &'a [bool],
     pub actions: &'a mut Vec<PropagationAction>,
 }

@@ -22,7 +22,7 @@ pub struct BlockKey {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PropagationMessage {
-    /// From the proposer to a group member, which forwards it unchanged to its group.
+    /// Sent from the proposer to a group member, which forwards it unchanged to its group.
     Shards {
         proposal: SignedProposal,
         bundle: ShardBundle,
@@ -58,7 +58,7 @@ pub enum PropagationMessage {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ShardBundle {
-    /// In ascending order of index.
+    /// The shards are in ascending order of index.
     pub shards: Vec<Shard>,
     /// One Merkle proof for all of `shards` under `AnnouncementCommitment::shards_root`.
     pub proof: Vec<Hash>,

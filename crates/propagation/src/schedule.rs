@@ -95,7 +95,7 @@ pub(crate) struct RepairSchedule {
     /// A quorum certified the block.
     pub is_required: bool,
     proposer_allowed_at: Option<MonotonicTime>,
-    /// Indexed by validator.
+    /// The records are indexed by validator.
     peers: Vec<PeerRecord>,
     fragments: BTreeMap<usize, FragmentSchedule>,
 }

@@ -12,7 +12,7 @@ use crate::call::Call;
 use crate::conversion::ToPython;
 use crate::errors::build_closed_error;
 
-/// Enough for several times the rate at which one interpreter can sign and collect.
+/// This many threads are enough for several times the rate at which one interpreter can sign and collect.
 const WORKER_THREAD_COUNT: usize = 2;
 
 pub struct Executor {

@@ -18,7 +18,7 @@ use proxy::RawConnection;
 use serde_json::{Value, json};
 
 const SAMPLE_COUNT: usize = 21;
-/// Longer than the interval of write coalescing, which would otherwise be measured.
+/// The interval is longer than the interval of write coalescing, which would otherwise be measured.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const LARGE_BLOCK_COUNT: usize = 100;
 const LARGE_BLOCK_TRANSACTIONS: u64 = 4000;

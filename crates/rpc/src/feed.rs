@@ -13,7 +13,7 @@ use crate::service::Service;
 use crate::submission::ExecutionNumber;
 use crate::{CommittedBlock, ExecutedBlock};
 
-/// In block time.
+/// The interval is in block time.
 const EXPIRY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 enum QueuedBlock {

@@ -14,7 +14,7 @@ pub struct IdleStreams(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// Of the last block that was passed to `wake_streams`.
+    /// Height of the last block that was passed to `wake_streams`.
     height: Height,
     waiters: Vec<Waiter>,
 }

@@ -36,7 +36,7 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct State {
-    /// Indexed by [`Priority`].
+    /// The queues are indexed by [`Priority`].
     queues: [Queue; 2],
     is_closed: bool,
 }

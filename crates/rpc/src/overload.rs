@@ -70,7 +70,7 @@ pub struct ReadShedder {
 
 #[derive(Default)]
 struct ShedderState {
-    /// Newest first.
+    /// The delays are newest first.
     probe_delays: VecDeque<Duration>,
     /// Grows by the refused share with each read, and falls by one with each refusal.
     refusal_debt: f64,

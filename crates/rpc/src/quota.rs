@@ -27,7 +27,7 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 2048;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RpcLimits {
-    /// Of all clients together. The open-file limit may reduce it.
+    /// Limit on the connections of all clients together. The open-file limit may reduce it.
     pub max_connections: NonZeroU32,
     /// Requests, responses and notifications in memory, of all clients together.
     pub max_buffered_bytes: NonZeroUsize,
@@ -68,7 +68,7 @@ const EXEMPT_ALLOWANCE: Allowance = Allowance {
     subscription_count: UNLIMITED,
 };
 
-/// Of all clients together.
+/// The counters of all clients together.
 #[derive(Default)]
 struct ClientCounters {
     refusals: AtomicU64,

@@ -30,7 +30,7 @@ pub(crate) struct Delta {
     pub inserted_keys: Vec<(KeyHash, Slot)>,
     /// The new links of the key list. For one `next`, the last is final.
     pub links: Vec<Link>,
-    /// In ascending order.
+    /// The batches are in ascending order.
     pub leaf_batches: Vec<LeafBatch>,
 }
 

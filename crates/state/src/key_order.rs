@@ -26,7 +26,7 @@ pub(crate) struct KeyOrder {
     skip_links: HashMap<Slot, AtomicU32>,
     /// An entry that has become present or absent, and the index of the previous element of its group.
     log: Vec<(EntryIndex, Option<u32>)>,
-    /// By group: its last element in `log` that is not yet sorted in.
+    /// The last unsorted element of each group in `log`.
     last_elements: Vec<Option<u32>>,
 }
 

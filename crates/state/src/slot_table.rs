@@ -71,7 +71,7 @@ mod tests {
             ..Default::default()
         })]
 
-        /// Only 8 fingerprints, so that probe sequences collide and wrap around the end of the table.
+        /// There are only 8 fingerprints, so that probe sequences collide and wrap around the end of the table.
         #[test]
         fn table_matches_set(slots in prop::collection::vec(1..40u32, 0..200)) {
             let get_fingerprint = |slot: Slot| !((slot % 8) << 29);

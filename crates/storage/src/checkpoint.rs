@@ -120,7 +120,7 @@ impl Checkpoint {
         self.chunk_offsets.get(chunk_index).map(|&offset| self.reader.read_payload(offset)).transpose()
     }
 
-    /// For a caller that finds the content invalid despite its checksums.
+    /// Builds the error for a caller that finds the content invalid despite its checksums.
     pub fn build_damage_error(&self, reason: String) -> StorageError {
         self.reader.build_damage_error(reason)
     }

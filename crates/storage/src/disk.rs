@@ -17,7 +17,7 @@ const LOCK_FILE_NAME: &str = "lock";
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FileIdentity {
     pub(crate) inode_number: u64,
-    /// Since the Unix epoch, if the file system reports it. ext4 reuses an inode number at once.
+    /// Nanoseconds since the Unix epoch, if the file system reports it. ext4 reuses an inode number at once.
     pub(crate) birth_time_nanos: Option<u64>,
 }
 

@@ -42,7 +42,7 @@ pub struct BlockMetadata {
     /// Commit certificate of the block one height window below, with late precommits; `None` in the first
     /// window of an epoch.
     pub certificate: Option<Certificate>,
-    /// In ascending order of validator.
+    /// The entries are in ascending order of validator.
     pub reputation: Vec<ReputationEntry>,
     /// Makes this block the last of its epoch.
     pub validator_change: Option<Arc<SignedChange>>,

@@ -11,7 +11,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
     pub vote: Vote,
-    /// In strictly ascending order of signer.
+    /// The signatures are in strictly ascending order of signer.
     pub signatures: Vec<(ValidatorIndex, Signature)>,
 }
 

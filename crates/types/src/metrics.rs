@@ -10,7 +10,7 @@ pub type Counters = BTreeMap<String, u64>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MetricKind {
-    /// Never decreases while the process runs.
+    /// The value never decreases while the process runs.
     Counter,
     Gauge,
 }

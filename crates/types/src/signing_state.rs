@@ -25,7 +25,7 @@ pub struct SigningState {
     pub votes: Vec<SignedVote>,
     /// The proposals of the newest round of each height.
     pub proposals: Vec<SignedProposal>,
-    /// At most one per height, in ascending order.
+    /// There is at most one lock per height, in ascending order.
     pub locks: Vec<Lock>,
     /// A rollback is known and its bounds are not: they need answers from a quorum of other validators.
     pub is_rolled_back: bool,

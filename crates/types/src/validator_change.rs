@@ -44,7 +44,7 @@ pub struct ValidatorChange {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedChange {
     pub change: ValidatorChange,
-    /// In strictly ascending order of signer.
+    /// The approvals are in strictly ascending order of signer.
     pub approvals: Vec<(ValidatorIndex, Signature)>,
 }
 

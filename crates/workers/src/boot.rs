@@ -65,7 +65,7 @@ struct ChainCursor {
     /// Unknown at the start of a checkpoint's history.
     parent_id: Option<BlockId>,
     recent_blocks: VecDeque<CertifiedBlock>,
-    /// Of the blocks that were read.
+    /// The change proofs of the blocks that were read.
     change_proofs: Vec<ChangeProof>,
     mempool: Mempool,
 }
@@ -145,7 +145,7 @@ pub fn boot_workers<A: Application>(
     load_genesis_state: impl FnOnce() -> Result<State, WorkerError>,
 ) -> Result<(BootState, Workers<A>), WorkerError> {
     let (disk, config) = (&parameters.disk, parameters.storage);
-    // Only for the log.
+    // The stage times are only for the log.
     let mut stage_started_at = Instant::now();
     let mut end_stage = || std::mem::replace(&mut stage_started_at, Instant::now()).elapsed().as_millis();
     // First, because it frees the space of an incomplete checkpoint, which may have filled the disk.

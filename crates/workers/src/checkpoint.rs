@@ -36,7 +36,7 @@ pub struct CheckpointWorker {
     committed: SharedState,
     checkpoints: CheckpointStore,
     blocks: BlockReader,
-    /// Of the newest checkpoint. It never decreases, because block times increase.
+    /// First height of the history of the newest checkpoint. It never decreases, because block times increase.
     history_start: Height,
     active: Option<ActiveCheckpoint>,
     event: Option<Event>,

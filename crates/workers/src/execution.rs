@@ -39,13 +39,13 @@ pub struct CommittedBlock {
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "a few short-lived values per block")]
 pub enum ExecutionOutcome {
-    /// For the engine.
+    /// An event for the engine.
     Event(Event),
-    /// For RPC, in ascending order of height.
+    /// A block for RPC, in ascending order of height.
     Committed(CommittedBlock),
     /// For RPC: the committed state jumped to this height.
     Restored(Arc<CertifiedHeader>),
-    /// For `CheckpointWorker::start_checkpoint`.
+    /// A job for `CheckpointWorker::start_checkpoint`.
     Checkpoint(CheckpointJob),
 }
 
@@ -59,7 +59,7 @@ pub struct ExecutionWorker<A> {
     overlays: OverlayTree,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
-    /// Of the state that was last loaded or given to the checkpoint worker.
+    /// Height of the state that was last loaded or given to the checkpoint worker.
     checkpoint_height: Height,
     defers_checkpoints: bool,
     application: PhantomData<fn() -> A>,

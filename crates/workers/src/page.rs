@@ -16,7 +16,7 @@ const MAX_OPEN_PAGES: usize = 16;
 
 pub(crate) struct PageServer {
     blocks: BlockReader,
-    /// By the first height of the page.
+    /// The pages are keyed by their first height.
     open_pages: VecDeque<(Height, CommitExtents)>,
     verified_bytes: usize,
 }

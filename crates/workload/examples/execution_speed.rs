@@ -35,7 +35,7 @@ const WARM_UP_SECONDS: u32 = 12;
 const EVICTION_BYTES: usize = 64 << 20;
 const BOOK_ORDER_COUNT: u64 = 1_000_000;
 const SWEEP_ORDER_COUNT: u64 = 50_000;
-/// Above the order IDs of the generator.
+/// This ID is above the order IDs of the generator.
 const FIRST_BOOK_ORDER_ID: u64 = 1 << 40;
 
 #[derive(Parser)]

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-/// Between us-east, us-west, europe and asia.
+/// Round trips between us-east, us-west, europe and asia.
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[3, 64, 92, 148], [64, 3, 142, 98], [92, 142, 3, 226], [148, 98, 226, 3]];
 const CHUNK_BYTES: usize = 1 << 18;

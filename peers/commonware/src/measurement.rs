@@ -82,7 +82,7 @@ struct CommitTime {
 
 #[derive(Default)]
 pub struct Recording {
-    /// By height, from 1.
+    /// The commits are ordered by height, from 1.
     commits: Vec<CommitTime>,
     pub blocks: BTreeMap<u64, DeliveredBlock>,
 }

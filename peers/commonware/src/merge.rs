@@ -11,7 +11,7 @@ use crate::histogram::{Histogram, Percentiles};
 use crate::measurement::{StepResult, ValidatorResult};
 
 const MAX_GAP_P99_MS: f64 = 400.0;
-/// Below 1, because the measured time cuts through a block at each end.
+/// The share is below 1, because the measured time cuts through a block at each end.
 const MIN_ACHIEVED_SHARE: f64 = 0.97;
 
 /// Print each step's percentiles over all validators, and the highest sustained rate.

@@ -38,7 +38,8 @@ pub const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 pub const EPOCHER: FixedEpocher = FixedEpocher::new(NZU64!(1 << 40));
 
 const NAMESPACE: &[u8] = b"commonware-peer";
-/// Per peer and channel. A sender drops what exceeds it, and each inbox is allocated for a burst per peer.
+/// The quota applies per peer and channel. A sender drops what exceeds it, and each inbox is allocated for a
+/// burst per peer.
 const CHANNEL_QUOTA: Quota = Quota::per_second(NZU32!(1000)).allow_burst(NZU32!(64));
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 20);
 const RETAINED_BLOCKS: u64 = 128;

@@ -62,7 +62,7 @@ pub struct LyingEngine {
     behavior: Behavior,
     /// `behavior`, or the current draw of `Behavior::Mixed`.
     active_behaviors: Vec<Behavior>,
-    /// Without one, the validator always lies.
+    /// Without a switch, the behaviour is always enabled.
     switch: Option<FaultSwitch>,
     key: SigningKey,
     own_index: ValidatorIndex,
@@ -70,9 +70,9 @@ pub struct LyingEngine {
     topology: Arc<Topology>,
     verifier: Verifier,
     accomplice_mesh_indexes: Vec<ValidatorIndex>,
-    /// In the current set. Excludes this validator.
+    /// The indexes are those of the current set, and exclude this validator.
     accomplices: Vec<ValidatorIndex>,
-    /// Ascending, and so the same at every accomplice.
+    /// The indexes ascend, so every accomplice has the same list.
     honest_validators: Vec<ValidatorIndex>,
     shared_seed: u64,
     rng: ChaCha8Rng,

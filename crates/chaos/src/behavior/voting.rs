@@ -12,7 +12,7 @@ use rand::RngExt;
 use super::forging::RETAINED_HEIGHT_COUNT;
 use super::{Behavior, LyingEngine, Outgoing};
 
-/// Per signer. Beyond it the oldest is dropped.
+/// The limit applies per signer. Beyond it the oldest is dropped.
 const MAX_RECORDED_VOTES: usize = 64;
 /// Up to the default vote timeout, so that the quorum may also complete after the nil precommit.
 const MAX_HIDDEN_VOTE_DELAY_MS: u64 = 200;

@@ -61,13 +61,13 @@ impl Findings {
         *self.fault_evidence.entry(name).or_default() += count;
     }
 
-    /// For a limit that holds on any machine.
+    /// Records a limit that holds on any machine.
     pub fn require_at_most(&mut self, name: impl Into<String>, value: u64, limit: u64) {
         let (value, limit) = (value as f64, limit as f64);
         self.expectations.push(Expectation { name: name.into(), value, limit, depends_on_speed: false });
     }
 
-    /// For a limit that depends on the speed of the machine.
+    /// Records a limit that depends on the speed of the machine.
     pub fn expect_at_most(&mut self, name: impl Into<String>, value: f64, limit: f64) {
         self.expectations.push(Expectation { name: name.into(), value, limit, depends_on_speed: true });
     }

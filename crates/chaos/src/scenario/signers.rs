@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 #[derive(Clone, Default)]
 pub struct Signers {
-    /// Empty on a chain without a fee.
+    /// The list is empty on a chain without a fee.
     funded_keys: Arc<[SigningKey]>,
 }
 

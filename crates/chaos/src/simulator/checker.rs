@@ -42,7 +42,7 @@ pub(super) struct Checker {
     chain: Vec<ReferenceBlock>,
     inclusion_heights: BTreeMap<TransactionId, Height>,
     nonce_expiries: BTreeMap<NonceKey, Timestamp>,
-    /// By the mesh index of the signer.
+    /// The votes are indexed by the mesh index of the signer.
     votes: Vec<BTreeMap<VotePosition, Ballot>>,
     proposals: BTreeMap<(ValidatorIndex, Height, Round, BlockId), Proposal>,
     /// Each block whose body some node has stored.

@@ -27,7 +27,7 @@ use super::violation::{Checked, require};
 use super::{Defect, Fault, ViolationKind};
 
 const ACCOUNT_COUNT: usize = 6;
-/// Enough for a snapshot of several chunks.
+/// This many accounts are enough for a snapshot of several chunks.
 const IDLE_ACCOUNT_COUNT: usize = 8_500;
 /// Every second run has one of these fees. With the highest, accounts run out of funds and most submissions are refused.
 pub(super) const FEES: [u64; 3] = [1, 1, 20];
@@ -173,7 +173,7 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Enough transactions for a block of several fragments.
+    /// Submits enough transactions for a block of several fragments.
     pub fn submit_burst(&mut self, node: NodeIndex) {
         const MAX_SUBMITTED_COUNT: usize = 200;
         if self.clients.submitted.len() < MAX_SUBMITTED_COUNT {

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::scheduler::NodeIndex;
 
-/// At an MTU of 1,500.
+/// This is the TCP payload at an MTU of 1,500.
 const SEGMENT_BYTES: usize = 1448;
 /// TCP, IP and TLS headers of a frame.
 const FRAME_OVERHEAD_BYTES: usize = 90;

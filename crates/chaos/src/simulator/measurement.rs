@@ -99,7 +99,7 @@ pub struct MeasureArguments {
     pub restarts: RestartConditions,
 }
 
-/// In milliseconds.
+/// The values are in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Percentiles {
     pub p50: u64,
@@ -111,10 +111,10 @@ pub struct Percentiles {
 pub struct LatencyReport {
     pub latency: Percentiles,
     pub latency_after_warm_up: Percentiles,
-    /// At one honest validator, as are the counts.
+    /// The gaps are measured at one honest validator, as are the counts.
     pub commit_gap: Percentiles,
     pub commit_gap_after_warm_up: Percentiles,
-    /// At all validators, after the warm-up.
+    /// The latency is measured at all validators, after the warm-up.
     pub propose_to_commit: Percentiles,
     /// Mean of all validators.
     pub upload_mbit: u64,
@@ -129,7 +129,7 @@ pub struct LatencyReport {
     /// Validators that the election skips at the end of the run.
     pub skipped_honest_count: usize,
     pub skipped_lying_count: usize,
-    /// By validator.
+    /// The reports are keyed by validator.
     pub restarts: BTreeMap<usize, RestartReport>,
 }
 

@@ -28,7 +28,7 @@ const NO_SESSION: u64 = 0;
 struct Link {
     delay: Duration,
     session: u64,
-    /// By `Channel`: when the last frame that this side sent arrives.
+    /// The arrival time of the last frame that this side sent, indexed by `Channel`.
     last_arrivals: [MonotonicTime; 2],
     is_dialing: bool,
 }
@@ -61,9 +61,9 @@ pub(super) struct Network {
     links: Vec<Link>,
     session_count: u64,
     pub rules: Vec<LinkRule>,
-    /// By node. A node of a Twins validator connects only to nodes of its own side.
+    /// The sides are indexed by node. A node of a Twins validator connects only to nodes of its own side.
     pub sides: Vec<bool>,
-    /// By validator: its second node.
+    /// The second node of each Twins validator, indexed by validator.
     twins: Vec<Option<NodeIndex>>,
 }
 

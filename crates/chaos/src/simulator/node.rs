@@ -57,7 +57,7 @@ pub(super) struct Slowdown {
 }
 
 pub(super) enum CrashTrigger {
-    /// After this many more frames.
+    /// The node crashes after this many more frames.
     Send(u32),
     /// After the next precommit for a block; the node then returns with `old_disk`, if any.
     Precommit { fault: Fault, old_disk: Option<SimulatedDisk> },

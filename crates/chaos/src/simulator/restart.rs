@@ -33,7 +33,7 @@ pub struct RestartConditions {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestartReport {
-    /// From the start of the process. `None` if the run ended before.
+    /// The delay is measured from the start of the process. `None` if the run ended before.
     pub first_vote_delay: Option<Duration>,
     /// Sent and received until the first vote. Each costs CPU time, which is not modelled.
     pub frame_count: u64,

@@ -23,7 +23,7 @@ const SEEDS: Range<u64> = 0..8;
 const VALIDATOR_COUNT: usize = 4;
 /// The height that is committed before the first fault.
 const INITIAL_HEIGHT: Height = Height(5);
-/// In virtual time.
+/// The timeout is in virtual time.
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Simulation<'_> {

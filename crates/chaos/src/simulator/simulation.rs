@@ -69,7 +69,7 @@ pub(super) struct Simulation<'a> {
     pub all_paused_until: MonotonicTime,
     /// The true wall-clock time at virtual time zero. A time jump advances it.
     pub epoch: Timestamp,
-    /// By `Fault`.
+    /// The counts are indexed by `Fault`.
     pub fault_counts: Vec<u64>,
     pub effects: Counters,
     pub trace_hasher: DefaultHasher,

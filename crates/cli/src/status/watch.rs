@@ -28,7 +28,7 @@ struct Observation {
     endpoint_index: usize,
     status: NodeStatus,
     header: Header,
-    /// From the height of the previous line to that of `header`.
+    /// The timelines range from the height of the previous line to that of `header`.
     timelines: Vec<BlockTimeline>,
 }
 

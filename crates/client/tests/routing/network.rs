@@ -11,7 +11,7 @@ use jonquil_types::{
 };
 
 pub const REGION_SIZE: usize = 5;
-/// From the client to each region. Like all times here, they are in milliseconds.
+/// Round trips from the client to each region. Like all times here, they are in milliseconds.
 const ROUND_TRIPS: [u64; 3] = [4, 92, 148];
 const BLOCK_INTERVAL: u64 = 135;
 const REQUEST_TIMEOUT: u64 = 1500;

@@ -16,7 +16,7 @@ use crate::{
     ACCOUNT_COUNT, GENESIS, GENESIS_STATE, START_TIME, check_cases, get_address, parse_member, read_vectors,
 };
 
-/// More than one fragment, and odd, so that the last receipt has no sibling.
+/// The count exceeds one fragment, and is odd so that the last receipt has no sibling.
 const TRANSACTION_COUNT: usize = 67;
 
 pub struct Fixture {

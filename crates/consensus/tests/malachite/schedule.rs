@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// Beyond `FIRST_PLAIN_ROUND`, so that both sets of rules are compared.
+/// The rounds go beyond `FIRST_PLAIN_ROUND`, so that both sets of rules are compared.
 const MAX_ROUND_COUNT: u32 = 10;
 const ROUND_DURATION: u32 = 100;
 const LOSS_PROBABILITY: f64 = 0.06;

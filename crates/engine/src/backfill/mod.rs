@@ -104,7 +104,7 @@ struct Page {
     /// Set while a request is open.
     requested_at: Option<MonotonicTime>,
     block_count: u32,
-    /// As announced with the first part.
+    /// The size that the first part announced.
     byte_count: Option<usize>,
     parts: Vec<Vec<u8>>,
 }

@@ -35,7 +35,7 @@ const MAX_SPECULATIONS_PER_HEIGHT: usize = 2;
 pub enum FollowerEvent {
     /// An upstream's newest commit arrives as `Message::Certificate`.
     Engine(Event),
-    /// From the body source, and not verified.
+    /// An unverified body from the body source.
     Body(Arc<Block>),
     /// The phase that an upstream claims.
     Heartbeat(ValidatorIndex, NodePhase),

@@ -38,7 +38,7 @@ struct AccountQueue {
 
 #[derive(Default)]
 pub(super) struct SubmissionQueue {
-    /// In the order of arrival for each account.
+    /// The submissions of each account are in order of arrival.
     submissions: Vec<Submission>,
     work: u64,
 }

@@ -20,7 +20,7 @@ const JOB_DELAYS: [(usize, Duration); 3] =
 /// A job ends with the gossip batch that reaches either size. With this many signatures it starts at once.
 const MAX_JOB_SIGNATURES: usize = 2048;
 const MAX_JOB_BYTES: usize = 2 << 20;
-/// Enough to occupy the verification threads.
+/// This many jobs are enough to occupy the verification threads.
 const MAX_JOB_COUNT: usize = 4;
 const MAX_ORIGIN_BYTES: usize = 32 << 20;
 /// Beyond this total, only origins below `RESERVED_ORIGIN_BYTES` may add batches.

@@ -13,7 +13,7 @@ pub(crate) const SERVING_LIMIT: RateLimit = RateLimit { interval: Duration::from
 /// Requests that a node serves per peer for blocks that the peer has. An honest peer sends almost none.
 pub(crate) const REDUNDANT_SERVING_LIMIT: RateLimit =
     RateLimit { interval: Duration::from_secs(4), burst: 1 };
-/// Below `SERVING_LIMIT`, so that an honest requester is never dropped.
+/// The limit is below `SERVING_LIMIT`, so that an honest requester is never dropped.
 const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(5), burst: 64 };
 /// Requests that await one peer's answer at once. A server queues twice as many.
 pub const MAX_PENDING_SYNC_REQUESTS: usize = 16;

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Upstreams;
 
-/// Below half of the client's request timeout, so that the answer of a second upstream is still in time.
+/// The timeout is below half of the client's request timeout, so that the answer of a second upstream is still in time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(700);
 /// Retrying all that an overloaded network refuses would multiply the overload, so each retried
 /// transaction costs this much of a budget.

@@ -23,7 +23,7 @@ use self::unconfirmed::{Tracking, UnconfirmedSet};
 use crate::feed::Subject;
 use crate::{Publisher, Upstreams};
 
-/// Of the submissions that have no answer yet. Further ones are refused.
+/// Limit on the size of the submissions that have no answer yet. Further ones are refused.
 const MAX_PENDING_BYTES: usize = 32 << 20;
 /// Charged on top of each transaction's size, so that the byte limits also bound the counts.
 const TRANSACTION_OVERHEAD_BYTES: usize = 256;

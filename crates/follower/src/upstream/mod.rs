@@ -26,7 +26,7 @@ const MAX_QUEUED_PUSHES: usize = 3 * MAX_HEIGHT_WINDOW as usize;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
 
 pub struct Upstreams {
-    /// In order of preference.
+    /// The upstreams are in order of preference.
     members: Vec<Upstream>,
     /// The validators of the genesis, or of a later checkpoint.
     trusted: Committee,
@@ -46,11 +46,11 @@ struct Upstream {
 struct UpstreamState {
     /// `None` while there is no connection.
     commands: Option<mpsc::Sender<Command>>,
-    /// As claimed.
+    /// The phase that the upstream claims.
     phase: NodePhase,
-    /// Of the highest certificate that it has sent in this session and that was verified.
+    /// Height of the highest verified certificate that the upstream has sent in this session.
     height: Height,
-    /// Of the validators that signed it.
+    /// Epoch of the validators that signed that certificate.
     epoch: Option<Epoch>,
     pushes_bodies: bool,
     suspended_until: Option<Instant>,

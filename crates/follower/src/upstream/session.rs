@@ -43,7 +43,7 @@ enum Push {
 #[derive(Default)]
 struct OpenRequests {
     sync: VecDeque<(SyncRequest, oneshot::Sender<SyncResponse>)>,
-    /// With the number of transactions.
+    /// Each submission is stored with its number of transactions.
     submissions: VecDeque<(usize, oneshot::Sender<Admission>)>,
 }
 

@@ -58,7 +58,7 @@ pub struct Network {
     published: Vec<(MonotonicTime, Vec<bool>)>,
     /// The pairs of a validator and a nonce that it has received in a reply.
     pulled_nonces: BTreeSet<(usize, u64)>,
-    /// By validator and origin.
+    /// The nonces are indexed by validator and origin.
     highest_nonces: Vec<Vec<u64>>,
     template: Vec<u8>,
     rng: ChaCha8Rng,

@@ -17,7 +17,7 @@ const MAX_DEFERRED_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct DeferredList {
-    /// In order of arrival. `None` stands for an entry that has left the pool, and is never first.
+    /// The slots are in order of arrival. `None` stands for an entry that has left the pool, and is never first.
     slots: VecDeque<Option<Slot>>,
     /// The position of the first of `slots`. Positions wrap around.
     first_position: u16,

@@ -18,7 +18,7 @@ const SORTED_POSITION: u32 = u32::MAX;
 pub struct ExpiryIndex {
     /// No bucket is empty.
     buckets: BTreeMap<u64, Vec<(Timestamp, Slot)>>,
-    /// By slot: the index in its bucket.
+    /// The index of each entry in its bucket, indexed by slot.
     positions: Vec<u32>,
     sorted: BTreeSet<(Timestamp, Slot)>,
 }

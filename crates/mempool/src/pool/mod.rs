@@ -132,7 +132,7 @@ pub struct Mempool {
     expiry_index: ExpiryIndex,
     conflicts: ConflictStore,
     unverified: Arena<Transaction>,
-    /// At most one block per height above `committed_height`.
+    /// The list has at most one block per height above `committed_height`.
     undecided: Vec<UndecidedBlock>,
     /// The last committed block, and how many of its transactions `remove_committed` has handled.
     removal: Option<(Arc<Block>, usize)>,

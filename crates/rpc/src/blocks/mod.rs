@@ -36,7 +36,7 @@ pub struct BlockStore {
     recent_blocks: BlockCache<BlockReceipts>,
     loaded_blocks: BlockCache<BlockReceipts>,
     loaded_events: BlockCache<EventProver>,
-    /// Indexed by [`Priority`], so that no scan of old blocks delays the lookups of a submission.
+    /// The queues are indexed by [`Priority`], so that no scan of old blocks delays the lookups of a submission.
     disk_queues: [DiskQueue; 2],
     replay_lock: tokio::sync::Mutex<()>,
 }

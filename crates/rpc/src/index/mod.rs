@@ -79,7 +79,7 @@ struct Memory {
     gaps: Gaps,
     /// Every block of the log up to this height is indexed, except those of `gaps` and `unreadable_heights`.
     indexed_height: Height,
-    /// At most one element per stored block. A damaged block must not hide all later ones.
+    /// The set has at most one element per stored block. A damaged block must not hide all later ones.
     unreadable_heights: BTreeSet<Height>,
     /// The newest consecutive heights that are indexed. Lower ones come from the block log.
     live_heights: Range<Height>,

@@ -49,7 +49,7 @@ pub struct Submissions {
 
 /// A well-formed transaction of a call.
 struct Candidate<'a> {
-    /// In the call.
+    /// Index of the transaction in the call.
     index: usize,
     transaction: Transaction,
     registration: Registration<'a>,
@@ -59,7 +59,7 @@ struct Candidate<'a> {
 
 /// A refused transaction that may already be committed.
 struct PossibleResend {
-    /// In the call.
+    /// Index of the transaction in the call.
     index: usize,
     id: TransactionId,
     valid_from: Timestamp,

@@ -60,7 +60,7 @@ pub struct Registration<'a> {
     tracker: &'a Tracker,
     id: TransactionId,
     is_accepted: bool,
-    /// Of the shard, when the call began. An acceptance from before a gap counts for nothing after it.
+    /// The shard's `gap_count` when the call began. An acceptance from before a gap counts for nothing after it.
     gap_count: u64,
 }
 

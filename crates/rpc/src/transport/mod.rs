@@ -27,7 +27,8 @@ use crate::service::Service;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The subscribers of a failed node all connect at once.
 const LISTEN_BACKLOG: u32 = 4096;
-/// Between TCP keepalive probes. A connection whose client has vanished must not count against its address forever.
+/// Time between TCP keepalive probes. A connection whose client has vanished must not count against its
+/// address forever.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Input is discarded for this long after the last write. To close a socket with unread input resets the
 /// connection, which may discard the response.

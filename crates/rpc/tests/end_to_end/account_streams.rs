@@ -137,7 +137,7 @@ async fn each_kind_of_omission_is_detected_and_another_node_fills_it() {
 
 #[tokio::test]
 async fn a_replay_from_any_height_skips_exactly_the_idle_heights() {
-    /// More than the blocks of one index run, so that entries are on the disk and in memory.
+    /// This is more than the blocks of one index run, so that entries are on the disk and in memory.
     const BLOCK_COUNT: u64 = 2100;
     let (chain, mut random, mut active_heights) = (Chain::new(1), ChaCha8Rng::seed_from_u64(3), Vec::new());
     for height in 1..=BLOCK_COUNT {

@@ -10,7 +10,7 @@ use crate::outdated_nodes::fetch_verdict;
 use crate::proxy::RawConnection;
 use crate::streams::sign_order;
 
-/// More than the blocks of one index run, so that a restart finds the gaps on the disk.
+/// This is more than the blocks of one index run, so that a restart finds the gaps on the disk.
 const BLOCK_COUNT: u64 = 2100;
 
 #[tokio::test]

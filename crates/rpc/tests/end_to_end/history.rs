@@ -31,7 +31,7 @@ async fn look_up_height(client: &Client, transaction: &Transaction) -> Option<He
 
 #[tokio::test]
 async fn the_index_survives_a_restart_a_rollback_damage_and_loss() {
-    /// More than the blocks of one index run.
+    /// This is more than the blocks of one index run.
     const BLOCK_COUNT: u64 = 2100;
     let chain = Chain::new(1);
     let transactions: Vec<_> = (0..BLOCK_COUNT).map(|_| chain.sign_transfer(1)).collect();
@@ -103,7 +103,7 @@ async fn a_transaction_in_a_block_that_a_snapshot_skipped_is_neither_pending_nor
 
 #[tokio::test]
 async fn a_damaged_block_hides_no_later_transaction_and_is_not_forgotten_by_a_restart() {
-    /// More than the blocks of one index run.
+    /// This is more than the blocks of one index run.
     const BLOCK_COUNT: u64 = 2100;
     let chain = Chain::new(1);
     let transactions: Vec<_> = (0..BLOCK_COUNT).map(|_| chain.sign_transfer(1)).collect();

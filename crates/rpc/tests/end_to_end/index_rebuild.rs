@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::mock_chain::*;
 use crate::outdated_nodes::fetch_verdict;
 
-/// More than the blocks of one index run.
+/// This is more than the blocks of one index run.
 const BLOCK_COUNT: u64 = 2100;
 
 /// Returns the tables of the index in the `directory` of a node, once a run is complete.

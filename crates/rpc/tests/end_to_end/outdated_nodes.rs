@@ -97,7 +97,7 @@ async fn a_new_client_reads_the_newest_state_beside_outdated_nodes_and_in_a_stal
         let height = chain.commit_block(Vec::new());
         let client = chain.build_client(&[current.get_endpoint()]);
         client.get_block(Some(height), BlockDetail::Header).await.unwrap();
-        // More outdated endpoints than `max_read_attempt_count`.
+        // There are more outdated endpoints than `max_read_attempt_count`.
         let mut endpoints = vec![outdated.get_endpoint(); 5];
         endpoints.push(current.get_endpoint());
         let build_client = || chain.build_client(&endpoints);

@@ -14,7 +14,8 @@ use crate::proxy::start_proxy;
 async fn stream_leaves_a_node_that_is_slower_than_the_chain() {
     const BLOCK_COUNT: u64 = 40;
     let chain = Chain::new(4);
-    // Before the start, because a burst of commits can overflow the dispatch queue, and no later block follows.
+    // The blocks commit before the start, because a burst of commits can overflow the dispatch queue, and no
+    // later block follows.
     (0..BLOCK_COUNT).for_each(|_| _ = chain.commit_block(Vec::new()));
     let node = chain.start_node().await;
     let delayed_count = Arc::new(AtomicU64::new(0));

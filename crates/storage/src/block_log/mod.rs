@@ -31,7 +31,7 @@ use crate::error::{IoContext, StorageResult, discard_damage};
 use crate::frame::{FrameWriter, prepare_directory};
 use crate::recovery::rewrite_file;
 
-/// Also about the most that a start scans.
+/// This is also about the most that a start scans.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 128 << 20;
 /// The written pages leave the page cache in steps of this size, so that later writes reuse them. In a virtual
 /// machine, each untouched page faults in the host, which costs more than the write.

@@ -63,7 +63,7 @@ impl Catalog {
         self.iter_ranges().any(|range| range.sequence == sequence)
     }
 
-    /// Newest segment first.
+    /// Yields the newest segment first.
     fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
         self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
     }

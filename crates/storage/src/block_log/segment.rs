@@ -64,9 +64,9 @@ pub(super) struct UndecidedBody {
 pub(super) struct UnsealedSegment {
     pub sequence: u64,
     pub first_height: Height,
-    /// In ascending order of height.
+    /// The offsets are in ascending order of height.
     pub commit_offsets: VecDeque<u64>,
-    /// Oldest first.
+    /// The bodies are oldest first.
     pub undecided_bodies: Vec<UndecidedBody>,
 }
 

@@ -56,7 +56,7 @@ pub struct Chain {
     pub config: StorageConfig,
     block_spacing: Duration,
     blocks: Vec<CertifiedBlock>,
-    /// By height.
+    /// The roots are indexed by height.
     roots: Vec<Hash>,
 }
 

@@ -27,7 +27,7 @@ use crate::{History, ReceiptDigest, Violation};
 /// The input of [`check_records`].
 #[derive(Clone, Debug)]
 pub struct Records {
-    /// From the genesis. Validator indexes refer to its latest set.
+    /// The history starts at the genesis. Validator indexes refer to its latest set.
     pub validator_history: ValidatorHistory,
     /// Validators that were made to lie. Their chains are ignored and they may equivocate.
     pub faulty: BTreeSet<ValidatorIndex>,

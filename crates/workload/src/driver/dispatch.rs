@@ -26,8 +26,8 @@ use crate::report::{RequestKey, RunDescription};
 
 /// Requests that are due within one tick are sent together, which saves wake-ups and frames.
 const TICK: Duration = Duration::from_millis(1);
-/// Per client thread. Further requests fail at once. This also bounds the recorder's queue, which gets two
-/// events for each.
+/// The limit applies per client thread. Further requests fail at once. This also bounds the recorder's queue,
+/// which gets two events for each.
 const MAX_OUTSTANDING_REQUESTS: usize = 1_000_000;
 /// The dispatch thread waits for a client thread that is this many requests behind.
 const MAX_QUEUED_REQUESTS: usize = 16_384;

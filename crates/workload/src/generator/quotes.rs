@@ -18,7 +18,7 @@ use crate::trace::{BatchShape, TraceOperation};
 const QUOTE_CYCLE_LENGTH: u64 = 50;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 const LADDER_LENGTHS: RangeInclusive<u8> = 20..=MAX_BATCH_ITEMS as u8;
-/// Above the order IDs of the single quotes.
+/// This ID is above the order IDs of the single quotes.
 const FIRST_LADDER_ORDER_ID: u64 = 1 << 32;
 
 pub(super) struct Quotes {

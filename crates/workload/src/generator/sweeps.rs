@@ -11,7 +11,7 @@ use super::{Content, MID_PRICE};
 use crate::population::Population;
 use crate::trace::{BatchShape, TraceOperation};
 
-/// Above the order IDs of all quotes. The traders' other orders have random IDs.
+/// This ID is above the order IDs of all quotes. The traders' other orders have random IDs.
 const FIRST_ORDER_ID: u64 = 1 << 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

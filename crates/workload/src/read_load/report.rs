@@ -19,11 +19,11 @@ pub struct ReadLoadReport {
     pub reads: Outcomes,
     pub reads_per_second: f64,
     pub updates_per_second: f64,
-    /// From the scheduled time to the verified answer.
+    /// Latency from the scheduled time to the verified answer.
     pub read_ms: Percentiles,
     /// From the first verified update of a height on an endpoint to each other one.
     pub fan_out_ms: Percentiles,
-    /// From the block's proposal to the verified update. It needs synchronized clocks.
+    /// Latency from the block's proposal to the verified update. It needs synchronized clocks.
     pub block_age_ms: Percentiles,
     pub nodes: Vec<NodeUsage>,
     /// Counts by message.

@@ -16,7 +16,7 @@ pub struct BlockFigures {
     pub proposer: ValidatorIndex,
     /// `None` if no node reported the parent.
     pub commit_gap_ms: Option<f64>,
-    /// By stage. A block that the node fetched after its commit lacks most stages.
+    /// The times are keyed by stage. A block that the node fetched after its commit lacks most stages.
     pub since_proposal_ms: BTreeMap<String, f64>,
 }
 

@@ -43,7 +43,7 @@ pub struct Counts {
     pub expired: u64,
     pub offered_cancels: u64,
     pub refused_cancels: u64,
-    /// From accounts that were within their fair share.
+    /// Cancels from accounts that were within their fair share.
     pub offered_fair_cancels: u64,
     pub offered_bytes: u64,
     pub offered_reads: u64,
@@ -89,7 +89,7 @@ pub struct Measurements {
     pub run: RunDescription,
     pub started_at: Timestamp,
     pub parts: Vec<Part>,
-    /// By the second of the scheduled send time.
+    /// The tallies are indexed by the second of the scheduled send time.
     pub seconds: Vec<Tally>,
     /// Counts cover the whole run; the histograms leave out the warm-up and include infinite samples.
     pub regions: BTreeMap<String, Tally>,
@@ -120,7 +120,7 @@ pub struct ClientFigures {
     pub cancel_latency_ms: Percentiles,
     /// Cancels of the accounts that were within their fair share. A refused one is infinite.
     pub fair_cancel_latency_ms: Percentiles,
-    /// Until the first acceptance or the final refusal.
+    /// Latency until the first acceptance or the final refusal.
     pub decision_latency_ms: Percentiles,
     pub refusal_latency_ms: Percentiles,
     pub read_latency_ms: Percentiles,

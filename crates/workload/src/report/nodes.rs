@@ -25,7 +25,7 @@ pub struct NodeFigures {
     pub observed_nodes: usize,
     pub node_restarts: u64,
     pub blocks: u64,
-    /// Over all nodes and blocks.
+    /// The percentiles are over all nodes and blocks.
     pub commit_gap_ms: Percentiles,
     pub worst_node_commit_gap_p99_ms: Option<f64>,
     /// Has samples only in a run with a surge.
@@ -69,7 +69,7 @@ pub struct CommitFigures {
 /// One answer to `getStatus`.
 #[derive(Clone, Debug, Default)]
 pub struct StatusSample {
-    /// By the client's clock.
+    /// The time is by the client's clock.
     pub requested_at: Timestamp,
     pub round_trip: Duration,
     pub node_time: Timestamp,

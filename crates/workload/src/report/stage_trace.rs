@@ -41,7 +41,7 @@ pub struct ClientTrace {
     pub verified_at_us: u64,
     pub height: Height,
     pub proposer: ValidatorIndex,
-    /// By the proposer's clock.
+    /// The time is by the proposer's clock.
     pub block_time: Timestamp,
 }
 

@@ -18,7 +18,7 @@ const RECOVERY_SECOND_COUNT: usize = 3;
 pub struct SurgeFigures {
     #[serde(flatten)]
     pub surge: Surge,
-    /// From the end of the warm-up.
+    /// This period runs from the end of the warm-up.
     pub before: ClientFigures,
     pub during: ClientFigures,
     pub after: ClientFigures,
@@ -26,7 +26,7 @@ pub struct SurgeFigures {
     #[serde(default)]
     pub goodput_per_s: f64,
     pub commit_gap_ms: Percentiles,
-    /// From the end of the surge. `None` if the run ended first.
+    /// The time is counted from the end of the surge. `None` if the run ended first.
     pub recovery_s: Option<usize>,
 }
 

@@ -17,7 +17,7 @@ const REFUSAL_LIMIT: Duration = Duration::from_secs(3);
 const MIN_MISSED_BLOCKS: u64 = 6;
 /// The longest commit gap at the onset of an outage, beyond the block interval.
 const ONSET_GAP_LIMIT: Duration = Duration::from_millis(1300);
-/// Below `peer_timeout`, so the connections survive and deliver their old messages afterwards.
+/// The pause is below `peer_timeout`, so the connections survive and deliver their old messages afterwards.
 const SHORT_PAUSE: Duration = Duration::from_secs(1);
 /// Lets a read reach the socket of a paused node.
 const READ_DELIVERY_DELAY: Duration = Duration::from_millis(20);

@@ -24,7 +24,7 @@ const OLD_DATA_DIRECTORY_NAME: &str = "data.old";
 enum Damage {
     /// As from a snapshot of the volume: only peers can reveal it.
     Old,
-    /// From a copy of the files, which the node detects by itself.
+    /// The data is restored from a copy of the files, which the node detects by itself.
     Copied,
     Empty,
     Corrupted,

@@ -13,7 +13,7 @@ use super::{MAX_PROMPT_ANSWER_DELAY, Routes};
 use crate::routing::health::{AnsweredProbe, Fault, Health, Region};
 use crate::routing::{Action, EndpointIndex, RouteId, TICK_INTERVAL};
 
-/// Between the probes of an endpoint that nothing makes urgent. They also keep the standbys connected.
+/// Time between the probes of an endpoint that nothing makes urgent. They also keep the standbys connected.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// A route is busy with this many open requests, or after this many submissions without an idle period.
 const BUSY_REQUEST_COUNT: usize = 4;

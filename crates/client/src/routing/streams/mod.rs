@@ -22,7 +22,7 @@ use crate::{ClientConfig, ClientError};
 
 /// A stream that is not on the active endpoint of its route returns there after this time.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
-/// Until a stream resends a transaction that may be pending, after no endpoint has accepted it.
+/// Delay until a stream resends a transaction that may be pending, after no endpoint has accepted it.
 const RESUME_DELAY: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 /// A signer that submits more often than this, after a burst of `MAX_SUBMISSION_DEBT`, gets no priority for its cancels
 /// and post-only orders. It would use the priority up.
@@ -71,7 +71,7 @@ struct Entry {
 enum State {
     /// The stream was paused when the transaction was submitted.
     Held,
-    /// In an outbox or in an unanswered call.
+    /// The transaction is in an outbox or in an unanswered call.
     InFlight,
     Accepted,
     Refused {
@@ -92,7 +92,7 @@ enum Mode {
 
 struct Stream {
     endpoint: EndpointIndex,
-    /// By sequence.
+    /// The IDs are keyed by sequence.
     ids: BTreeMap<u64, TransactionId>,
     in_flight_count: usize,
     /// The highest sequence that has been accepted or confirmed since the last move.

@@ -37,15 +37,15 @@ pub enum FeeJob {
 /// Answers the [`FeeJob`] of the same name.
 #[derive(Clone, Debug)]
 pub enum FeeReport {
-    /// For [`Mempool::insert_funded`].
+    /// The input for [`Mempool::insert_funded`].
     Submission {
         transactions: Vec<VerifiedTransaction>,
         funding: FundingList,
     },
-    /// For [`Mempool::finish_audit`].
+    /// The input for [`Mempool::finish_audit`].
     Audit(FundingList),
     Preparation,
-    /// For [`ProposalDraft::finish_check`] and [`Mempool::remove_unpaid`].
+    /// The input for [`ProposalDraft::finish_check`] and [`Mempool::remove_unpaid`].
     Proposal {
         draft_id: BlockId,
         block: Arc<Block>,
