@@ -25,7 +25,7 @@ use toml_edit::{DocumentMut, table, value};
 use crate::allocations::read_allocations;
 use crate::files::{STATE_FILE_NAME, check_existing_genesis, create_directory};
 use crate::output::{build_row, format_table, print_output};
-use crate::record_checks::check_new_records;
+use crate::record_checks::{check_new_records, check_region_list};
 use crate::testnet::DEFAULT_BLOCK_INTERVAL;
 
 pub const ASSEMBLE_EXAMPLE: &str = "Example:\n  \
@@ -45,7 +45,7 @@ pub enum GenesisCommand {
 #[derive(Debug, Args)]
 pub struct AssembleArguments {
     /// TOML with chain_name, asset_count, market_count, fee, fee_account and optionally block_interval,
-    /// max_state_entries and max_account_orders
+    /// max_state_entries, max_account_orders and regions
     #[arg(long, value_name = "FILE")]
     parameters: PathBuf,
     /// CSV with the columns address, asset and amount
@@ -93,6 +93,8 @@ struct ChainParameters {
     fee_account: Address,
     max_state_entries: Option<u64>,
     max_account_orders: Option<u32>,
+    /// The order of the regions, which determines the proposer rotation. By default they are sorted by name.
+    regions: Option<Vec<String>>,
 }
 
 fn read_parameters(path: &Path) -> Result<ChainParameters> {
@@ -134,6 +136,10 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
         chain;
     let mut records = read_records(&arguments.records)?;
     records.sort_by(|left, right| (&left.region, &left.name).cmp(&(&right.region, &right.name)));
+    if let Some(regions) = &chain.regions {
+        check_region_list(regions, &records)?;
+        records.sort_by_key(|record| regions.iter().position(|region| *region == record.region));
+    }
     let validators = records.iter().map(ValidatorRecord::to_validator).collect::<Vec<_>>().try_into()?;
     check_new_records(&records, &[])?;
     let parameters = Parameters { asset_count, market_count, fee, fee_account };

@@ -1,7 +1,7 @@
 //! Finds the mistakes of operators who write their validator records separately.
 
-use anyhow::{Result, bail};
-use jonquil_types::{Validator, ValidatorRecord};
+use anyhow::{Result, bail, ensure};
+use jonquil_types::{Validator, ValidatorRecord, ValidatorSet, check_label};
 
 fn is_equal_ignoring_case(left: &str, right: &str) -> bool {
     left.to_lowercase() == right.to_lowercase()
@@ -30,4 +30,34 @@ pub fn check_new_records(records: &[ValidatorRecord], validators: &[Validator]) 
         validators.push(record.to_validator());
     }
     Ok(())
+}
+
+/// Requires that `regions` lists each region of `records` exactly once, and no other.
+pub fn check_region_list(regions: &[String], records: &[ValidatorRecord]) -> Result<()> {
+    for (index, region) in regions.iter().enumerate() {
+        check_label("regions", region)?;
+        ensure!(!regions[..index].contains(region), "regions lists {region:?} twice");
+    }
+    if let Some(ValidatorRecord { name, region, .. }) =
+        records.iter().find(|it| !regions.contains(&it.region))
+    {
+        if let Some(other) = regions.iter().find(|it| is_equal_ignoring_case(it, region)) {
+            bail!("{other:?} in regions and the region {region:?} of validator {name:?} differ only in case");
+        }
+        bail!("regions lacks {region:?}, the region of validator {name:?}");
+    }
+    for region in regions {
+        ensure!(
+            records.iter().any(|it| it.region == *region),
+            "regions lists {region:?}, which no record has"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the regions of `validators` that `other` has too, in the order that the proposer rotation uses.
+pub fn list_common_regions<'a>(validators: &'a ValidatorSet, other: &ValidatorSet) -> Vec<&'a str> {
+    let groups = validators.group_by_region();
+    let regions = groups.iter().map(|members| validators.as_slice()[members[0].to_usize()].region.as_str());
+    regions.filter(|region| other.as_slice().iter().any(|it| it.region == *region)).collect()
 }

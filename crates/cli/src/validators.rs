@@ -14,7 +14,7 @@ use crate::approvals::{SignArguments, SubmitArguments, describe_change, sign_cha
 use crate::files::read_json_file;
 use crate::genesis::read_records;
 use crate::output::{build_row, format_table};
-use crate::record_checks::check_new_records;
+use crate::record_checks::{check_new_records, list_common_regions};
 use crate::session::{Session, SessionOptions};
 
 pub const EXAMPLE: &str = "Example:\n  jonquil validators propose --add epsilon/validator.json --output change.json\n  \
@@ -118,6 +118,14 @@ async fn propose_change(session: &Session, arguments: &ProposeArguments) -> Resu
         eprintln!(
             "warning: {remaining_count} validators remain and the next quorum is {next_quorum}: the chain will wait \
              for the added validators, so sync and start them first"
+        );
+    }
+    let current_regions = list_common_regions(&committee.validators, &next);
+    let next_regions = list_common_regions(&next, &committee.validators);
+    if current_regions != next_regions {
+        eprintln!(
+            "warning: the region order of the proposer rotation changes from {current_regions:?} to {next_regions:?}; \
+             to restore it, remove and add the validators of the later regions again"
         );
     }
     write_json_file(&arguments.output, &change)?;

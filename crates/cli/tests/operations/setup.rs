@@ -3,6 +3,8 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use jonquil_types::{Genesis, ValidatorRecord};
+
 use crate::network::{Network, Operator, format_assemble_command, get_text};
 use crate::support::Workspace;
 
@@ -127,6 +129,64 @@ fn assemble_and_propose_refuse_the_same_records() {
     }
     assert!(!workspace.get_path("change.json").exists());
     workspace.run_json("validators propose --remove v3 --add name/validator.json --output change.json");
+}
+
+#[test]
+fn regions_have_the_listed_order_in_the_genesis_and_after_a_change() {
+    let Network { workspace, operators, .. } = &mut Network::create_homes();
+    let regions = ["us-east", "us-west", "europe", "us-east"];
+    for (index, region) in regions.iter().enumerate() {
+        let path = workspace.get_path(&format!("v{index}/validator.json"));
+        let address = ValidatorRecord::read_file(&path).unwrap().peer_address;
+        let options = format!("--name v{index} --region {region} --peer-address {address}");
+        fs::write(
+            path,
+            workspace.run_command(&format!("keys record v{index}/validator.key {options}")).stdout,
+        )
+        .unwrap();
+        fs::remove_file(workspace.get_path(&format!("v{index}/genesis.json"))).unwrap();
+    }
+    let parameters = fs::read_to_string(workspace.get_path("chain.toml")).unwrap();
+    let write_setting =
+        |line: &str| fs::write(workspace.get_path("chain.toml"), format!("{parameters}\n{line}")).unwrap();
+    let command = format_assemble_command("balances.csv", "v3 v2 v1 v0", "net");
+    for (list, expected_message) in [
+        ("'us-east', 'us-west'", r#"regions lacks "europe""#),
+        ("'us-east', 'us-west', 'Europe'", "differ only in case"),
+        ("'us-east', 'us-west', 'europe '", "no outer space"),
+        ("'us-east', 'us-west', 'europe', 'us-east'", r#""us-east" twice"#),
+        ("'us-east', 'us-west', 'europe', 'asia'", r#""asia", which no record has"#),
+    ] {
+        write_setting(&format!("regions = [{list}]"));
+        workspace.assert_failure(&command, expected_message);
+    }
+    for (setting, expected_names) in [
+        ("", ["v2", "v0", "v3", "v1"]),
+        ("regions = ['us-east', 'us-west', 'europe']", ["v0", "v3", "v1", "v2"]),
+    ] {
+        write_setting(setting);
+        fs::remove_dir_all(workspace.get_path("net")).unwrap();
+        workspace.run_json(&command);
+        let genesis = Genesis::read_file(&workspace.get_path("net/genesis.json")).unwrap();
+        assert_eq!(
+            genesis.validators.as_slice().iter().map(|it| &it.name).collect::<Vec<_>>(),
+            expected_names
+        );
+    }
+
+    for operator in operators.iter_mut() {
+        workspace.run_json(&format!("genesis install --home {} --from net", operator.home));
+        operator.start_node(workspace);
+    }
+    operators.iter().for_each(|operator| operator.wait_for_readiness("ok"));
+    for (names, is_reordered) in [("v0", false), ("v2", false), ("v1", true), ("v1 v2", false)] {
+        let records: String = names.split(' ').map(|name| format!(" {name}/validator.json")).collect();
+        let output = workspace
+            .run_command(&format!("validators propose --remove {names} --add{records} --output change.json"));
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{stderr}");
+        assert_eq!(stderr.contains("region order"), is_reordered, "{names}: {stderr}");
+    }
 }
 
 struct NoFrames;
