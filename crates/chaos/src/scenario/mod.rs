@@ -24,8 +24,8 @@ pub use self::node::{NodeArguments, run_node};
 use self::run::Run;
 use crate::behavior::Behavior;
 
-/// Five times the rate that a network is sized for.
-const DEFAULT_OVERLOAD_RATE: &str = "100000";
+/// Ten times the rate that a network is sized for, because four validators on 32 cores sustain half of it.
+const DEFAULT_OVERLOAD_RATE: &str = "200000";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -50,7 +50,7 @@ pub enum Scenario {
     DiskRollback,
     /// f validators lie
     Byzantine,
-    /// An unsustainable --rate [default: 100000], a large mempool, and subscribers that never read
+    /// An unsustainable --rate [default: 200000], a large mempool, and subscribers that never read
     Overload,
 }
 
