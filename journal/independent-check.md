@@ -260,3 +260,60 @@ Before the fixes, `check_network.py` passed its 19 checks and reported its 83 fa
 After the backfill and the revert of the standing limit, on `d4aba4e`, all seven scenarios passed their 22 checks again and reported all 808
 falsified records. On separate machines, with 100 validators at 20,000 tx/s for 50 s and 33 of them faulty, `check_network.py` passed its 19 checks
 on 10,936 calls, 275 blocks and 1,000,691 transactions, and reported its 83 falsified records. `jonquil check` passed on all four clients' histories.
+
+## Streamed heights, early receipts, the padded vote log and parameter changes
+
+A release build of `7971d90`, on 32 cores of which ten ran simulator seeds. The promises are the seven sections of `docs/guarantees.md`, whose tables
+name the check of each. No run showed a fork, a lost or repeated transaction, a wrong balance or a stale read.
+
+All 25 checks passed in all nine scenarios, which ran at once, and all 1,095 falsified records were reported. `check_upgrade.py` passed from `bd677d7`.
+
+| Scenario | Calls and notifications | Blocks | Transactions | Receipts verified | Stalls |
+|---|---|---|---|---|---|
+| `outages` | 99,646 | 1,159 | 227,395 | 57,371 | 4 |
+| `disks` | 93,427 | 1,833 | 272,635 | 47,681 | 1 |
+| `liars` | 118,463 | 1,790 | 334,862 | 72,646 | 1 |
+| `retention` | 93,887 | 1,998 | 251,428 | 47,671 | 0 |
+| `followers` | 85,926 | 1,428 | 206,371 | 40,161 | 3 |
+| `changes` | 50,520 | 1,517 | 185,279 | 11,219 | 1 |
+| `parameters` | 34,752 | 761 | 154,602 | 18,003 | 0 |
+| `recovery` | 41,861 | 655 | 129,025 | 21,121 | 1 |
+| `replacements` | 50,393 | 1,290 | 248,978 | 25,941 | 1 |
+
+Six of the nine reproductions of earlier faults passed beside that run, at a load average of up to 400. The other three gave no verdict: those of
+the damaged index and of the rolling disk replacement reached their 115 s timeout, and that of the huge block could not send its burst
+between two proposals. All three passed in a second run, on a less busy machine.
+
+Ten `jonquil-chaos` scenarios passed at the first attempt, with their speed limits. `overload` ran once at each rate, and its default is now 200,000:
+
+| `--rate` | Refused | Longest answer (limit 1,000 ms) | Longest gap | Peak memory | Result |
+|---|---|---|---|---|---|
+| 100,000 | 0 | | 186 ms | 1.68 GB | `fault_not_injected` |
+| 200,000 | 2,176,694 | 972 ms | 261 ms | 2.20 GB | Passed, with almost no margin |
+| 500,000 | 4,849,168 | 1,859 ms | 311 ms | 2.08 GB | **Missed the limit**; not fixed. The driver lacked CPU, and sent a third of the flood |
+
+### New hypotheses
+
+Each ran on four validators and two followers with a fee, at 2,000 tx/s, through the command line, JSON-RPC and the Python package. None was confirmed.
+
+| Hypothesis | Test | Result |
+|---|---|---|
+| An early receipt of a discarded block becomes a confirmation | 24 clients, while two validators were paused and two nodes killed, 18 times | 4 of the 251 early roots that raw sockets saw did not commit. All 1,695 confirmations matched the chain, none of 16 refused payments committed, and the balances equal the payments and fees |
+| Padding hides lost votes | Half the frames, or 4 KB from their middle, overwritten with padding | Both were detected as rollbacks. No node has evidence of a double vote |
+| Damaged padding stops a node | Padding removed, zeroed or with garbage; a torn last frame | The node voted again each time |
+| A restored node keeps the genesis parameters | Fee 3, 7 and 2 with intervals of 80, 200 and 50 ms, each changed while a validator and a follower were down | Both restored a snapshot, served the new values and charged the new fee. The measured intervals were 200 and 85 ms, the latter on the overloaded machine |
+| An order fills after its deadline | 40,000 orders, a trade key that renews by batch and stops, 16 takers, a killed validator | All 193 orders before the deadline filled, and none of the 64 after it. The balances equal the supply |
+
+The same network ran the JavaScript walk-through, reductions, mints and burns, tick and lot sizes, `async with` and a halt. One WebSocket made 7,131 sequential reads a second.
+
+### Review of the product changes since `3d47963`
+
+| Change | Finding |
+|---|---|
+| Gossip order | Correct. The search removes only entries at or after the successor, so the insertion index stays valid. Only the origin's own `Publish` is relayed, so the direct trailing batches add one message per peer and idle period |
+| Only a successful schedule-cancel voids | Correct, and confirmed on the network above. An aborted batch has one result, which is no success. The Rust model judges each item and the Python model each transaction, which is equivalent, because only the existence of a later one matters |
+| Split vote batches, the window after a change, the change counter, page eviction | No defect found |
+| Admission constants | They change only speed. That commit also gives the index thread a nice value of 15, which its message omits |
+
+**Not fixed.** Regions are ordered by their first validator, and a change appends the added ones. Replacing all genesis validators of a region can therefore
+reorder the rotation. Stored change proofs depend on the order of the set, so `validators propose` only warns, and says how to restore it.
