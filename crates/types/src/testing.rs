@@ -87,9 +87,9 @@ pub fn sign_transaction(
         .expect("payload is within the size limit")
 }
 
-/// Returns the key of `validator` if `derive_validator_key` made it from `seed` and an index below 256.
+/// Returns the key of `validator` if `derive_validator_key` made it from `seed` and an index below 2,048.
 fn find_validator_key(seed: u64, validator: &Validator) -> SigningKey {
-    let mut keys = (0..256).map(|index| derive_validator_key(seed, ValidatorIndex(index)));
+    let mut keys = (0..2048).map(|index| derive_validator_key(seed, ValidatorIndex(index)));
     keys.find(|key| key.get_public_key() == validator.public_key).expect("the key is derived from seed")
 }
 
