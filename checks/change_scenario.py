@@ -5,11 +5,12 @@ import signal
 import time
 from base64 import b64encode
 
-from clients import Connection
+from clients import Connection, get_address
 from cluster import OWN_MARKETS
 from formats import Committee, build_committee, decode_address
 from run import LOAD_RATE, Run
 from settings import Settings, encode_settings
+from subscribers import generate_keys
 from validator_sets import encode_change, find_validator_key, sign_change, verify_change_proof
 
 
@@ -119,19 +120,35 @@ def run_changes(run: Run) -> None:
 
 
 def run_parameter_changes(run: Run) -> None:
-    """Issuers, sizes and the block interval change while the traders mint, burn and trade."""
+    """Issuers, sizes, the fee and the block interval change while the traders mint, burn and trade."""
     cluster, operators, traders = run.cluster, Operators(run), run.cluster.record.traders
     cluster.start_nodes(cluster.nodes)
     run.start_traffic()
     first, second = OWN_MARKETS
     issued_assets = (first + 1, "FIRST", 2, traders[0]), (second + 1, "SECOND", 0, traders[1])
+    fee_accounts = run.clients.fee_accounts = list(map(get_address, generate_keys(2)))
     steps: list[tuple[Settings, list[int]]] = [
         (Settings(assets=issued_assets, markets=((first, 2, 1),)), [1]),
         (
-            Settings(250_000, ((second + 2, "THIRD", 8, None),), ((second + 1, 5, 5), (second, 1, 2))),
+            Settings(
+                250_000,
+                ((second + 2, "THIRD", 8, None),),
+                ((second + 1, 5, 5), (second, 1, 2)),
+                fee=3,
+                fee_account=fee_accounts[0],
+            ),
             cluster.nodes,
         ),
-        (Settings(50_000, ((first + 1, "FIRST", 2, traders[2]),), ((first, 1, 1),)), []),
+        (
+            Settings(
+                50_000,
+                ((first + 1, "FIRST", 2, traders[2]),),
+                ((first, 1, 1),),
+                fee=1,
+                fee_account=fee_accounts[1],
+            ),
+            [],
+        ),
     ]
     for settings, killed in steps:
         operators.commit_change([], [], killed, settings)

@@ -1,7 +1,7 @@
 """A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
 
-It follows rules version 2, which every block of a checked network has. It has no fee and no limit on work or
-state: the test genesis sets no fee, and the own books stay small.
+It follows rules version 2, which every block of a checked network has. It has no limit on work or state,
+because the own books stay small.
 """
 
 import struct
@@ -23,6 +23,7 @@ from settings import Settings
 from transactions import ENUMERATIONS, ORDER_OPERATIONS
 
 REASONS = {
+    "insufficient_fee": 0,
     "malformed_payload": 1,
     "zero_amount": 5,
     "insufficient_balance": 7,
@@ -124,6 +125,9 @@ class State:
     """The tick size and the lot size of each market that a change has set."""
     minted: Counter[int] = field(default_factory=Counter)
     """The mints less the burns, by asset."""
+    fee: int = 0
+    fee_account: str = ""
+    """Empty until a change sets it. The test genesis has no fee."""
     time: int = 0
     trades: list[Trade] = field(default_factory=list)
     """Of the current block."""
@@ -150,6 +154,8 @@ class State:
     def apply_settings(self, settings: Settings) -> None:
         self.assets |= {item[0]: item[1:] for item in settings.assets}
         self.markets |= {item[0]: item[1:] for item in settings.markets}
+        self.fee = self.fee if settings.fee is None else settings.fee
+        self.fee_account = settings.fee_account or self.fee_account
 
     def check_sizes(self, market: int, price: int, quantity: int) -> None:
         tick_size, lot_size = self.markets.get(market, (1, 1))
@@ -334,14 +340,36 @@ class State:
             vars(self).update(vars(before))
             return encode_failure(error.args[0])
 
+    def charge_fee(self, payer: str) -> bool:
+        """Returns whether the free balance of `payer` covered the fee. Otherwise nothing is charged."""
+        is_payable = self.get_balance(payer, 0)[0] >= self.fee
+        if is_payable and self.fee:
+            self.move_funds(payer, self.fee_account, 0, self.fee)
+        return is_payable
+
+    def execute_removal(self, account: str, operation: Json) -> bytes:
+        """Returns the receipt of an operation whose fee exceeds the free balance of `account`."""
+        names = {item["op"] for item in operation.get("items", [operation])}
+        if names <= {"cancel", "cancel_all", "revoke_key"}:
+            entry_count = len(self.orders) + len(self.grants)
+            receipt = self.execute_operation(account, operation)
+            if len(self.orders) + len(self.grants) < entry_count:
+                self.charge_fee(account)
+                return receipt
+        return encode_failure("insufficient_fee")
+
+    def is_authorized(self, signer: str, payload: Json) -> bool:
+        if (delegation := payload.get("delegation")) is None:
+            return True
+        is_granted: bool = self.grants.get((delegation["account"], signer)) == delegation["grantId"]
+        return is_granted and payload["operation"]["op"] in {*ORDER_OPERATIONS, "batch"}
+
     def execute_payload(self, signer: str, payload: Json) -> bytes:
-        delegation, operation = payload.get("delegation"), payload["operation"]
-        if delegation is None:
-            return self.execute_operation(signer, operation)
-        is_granted = self.grants.get((delegation["account"], signer)) == delegation["grantId"]
-        if not is_granted or operation["op"] not in {*ORDER_OPERATIONS, "batch"}:
-            return encode_failure("unauthorized_key")
-        return self.execute_operation(delegation["account"], operation)
+        if not self.is_authorized(signer, payload):
+            return encode_failure("unauthorized_key" if self.charge_fee(signer) else "insufficient_fee")
+        if self.charge_fee(self.origin.account):
+            return self.execute_operation(self.origin.account, payload["operation"])
+        return self.execute_removal(self.origin.account, payload["operation"])
 
 
 def encode_events(before: State, after: State, market: int) -> bytes:

@@ -120,5 +120,7 @@ def generate_exchange_mutations(history: History) -> Iterator[Mutation]:
     assets = [item | {"supply": str(int(item["supply"]) + 1)} for item in read.result["value"]["assets"]]
     inflated = replace(read, result=read.result | {"value": read.result["value"] | {"assets": assets}})
     yield "a supply without a mint", checks.check_parameters, append_call(history.record, inflated)
+    wrong_fee = replace(read, result=read.result | {"value": read.result["value"] | {"fee": "99"}})
+    yield "a fee without a change", checks.check_parameters, append_call(history.record, wrong_fee)
     without_streams = [call for call in history.record.calls if not call.stream]
     yield "no streams", checks.check_exchange_coverage, replace(history.record, calls=without_streams)

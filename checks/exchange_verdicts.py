@@ -90,9 +90,18 @@ def check_parameters(history: History) -> Iterator[str]:
             dict.fromkeys(range(OWN_MARKETS[-1] + 1), (1, 1)) | state.markets,
             [GENESIS_BALANCE + state.minted[market + 1] for market in OWN_MARKETS],
             [parse_block_interval(history.record.genesis), *filter(None, intervals)][-1],
+            (state.fee, state.fee_account or value["feeAccount"]),
         )
-        if (actual := (assets, markets, supplies, value["blockIntervalUs"])) != expected:
+        fee = int(value["fee"]), value["feeAccount"]
+        if (actual := (assets, markets, supplies, value["blockIntervalUs"], fee)) != expected:
             yield f"{describe_call(call)}: parameters {actual}, expected {expected}"
+
+
+def check_fees(history: History) -> Iterator[str]:
+    """Honest proposers include no transaction that cannot pay. `check_balances` compares the amounts."""
+    for transaction_id, receipt in history.replay.receipts.items():
+        if receipt == model.encode_failure("insufficient_fee") and not history.record.liars:
+            yield f"{transaction_id} at {history.own_positions[transaction_id]} cannot pay its fee"
 
 
 def list_positions(batch: Json) -> list[Position]:
@@ -205,6 +214,11 @@ def check_exchange_coverage(history: History) -> Iterator[str]:
         cases["supply changes"] = sum(
             old.minted != new.minted for old, new in pairwise(history.replay.states)
         )
+    for fee, account in {(state.fee, state.fee_account) for state in history.replay.states if state.fee}:
+        cases[f"reads of the fee account at fee {fee}"] = sum(
+            call.parameters["address"] == account and state.fee == fee
+            for call, state in list_answers(history, "getAccount")
+        )
     cases["trades"] = sum(len(state.trades) for state in history.replay.states)
     streams = group_streams(history)
     cases["book snapshots"] = sum("snapshot" in calls[0].result for calls in streams.values())
@@ -222,6 +236,7 @@ EXCHANGE_CHECKS = [
     check_trade_keys,
     check_deadlines,
     check_parameters,
+    check_fees,
     check_exchange_coverage,
 ]
 """For the records that have traders."""

@@ -55,6 +55,7 @@ class History:
             self.transactions,
             times,
             {item.height: item.settings for item in self.changes},
+            {height: len(ids) for height, (_, ids) in self.blocks.items()},
         )
 
     def apply_mutation(self, record: Record) -> "History":

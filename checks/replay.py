@@ -31,6 +31,7 @@ class Replay:
         transactions: dict[str, Transaction],
         times: dict[int, int],
         changes: dict[int, Settings],
+        transaction_counts: dict[int, int],
     ) -> None:
         """`positions` is in execution order. The block `times` and the `changes` are by ascending height."""
         self.receipts: dict[str, bytes] = {}
@@ -52,6 +53,7 @@ class Replay:
             if (
                 height not in blocks
                 and height not in changes
+                and not self.states[-1].fee
                 and not self.states[-1].list_expiring_accounts(time)
             ):
                 continue
@@ -60,6 +62,9 @@ class Replay:
             self.expired_order_count += len(self.states[-1].orders) - len(state.orders)
             for transaction_id, position in blocks.get(height, []):
                 self.execute_transaction(state, transactions[transaction_id], position)
+            # The accounts of the background load can always pay the fee.
+            background_count = transaction_counts[height] - len(blocks.get(height, []))
+            state.totals[state.fee_account, 0] += state.fee * background_count
             state.apply_settings(changes.get(height, Settings()))
             for market, address in sorted(
                 {(item.market, key) for item in state.trades for key in item.parties}
@@ -72,6 +77,7 @@ class Replay:
         operation, delegation = transaction.payload["operation"], transaction.payload.get("delegation")
         if transaction.is_funding:
             state.totals[transaction.signer, operation["asset"]] += operation["amount"]
+            state.totals[transaction.signer, 0] += state.fee
         state.transaction_index, state.has_scheduled = position[1], False
         account = delegation["account"] if delegation else transaction.signer
         state.origin = Origin(account, delegation and delegation["grantId"], transaction.valid_from)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from formats import Reader, decode_address, encode_address, encode_string, require_valid
 
-ASSET_TAG, MARKET_TAG = 0, 1
+ASSET_TAG, MARKET_TAG, FEE_TAG, FEE_ACCOUNT_TAG = range(4)
 
 
 @dataclass(frozen=True)
@@ -15,6 +15,8 @@ class Settings:
     """The number, the symbol, the decimals and the issuer."""
     markets: tuple[tuple[int, int, int], ...] = ()
     """The number, the tick size and the lot size."""
+    fee: int | None = None
+    fee_account: str | None = None
 
 
 def encode_settings(settings: Settings) -> bytes:
@@ -24,6 +26,10 @@ def encode_settings(settings: Settings) -> bytes:
         items += struct.pack("<BH", ASSET_TAG, asset) + encode_string(symbol) + bytes([decimals])
         items += b"\1" + decode_address(issuer) if issuer else b"\0"
     items += b"".join(struct.pack("<BHQQ", MARKET_TAG, *market) for market in settings.markets)
+    if settings.fee is not None:
+        items += struct.pack("<BQ", FEE_TAG, settings.fee)
+    if settings.fee_account:
+        items += bytes([FEE_ACCOUNT_TAG]) + decode_address(settings.fee_account)
     interval = (
         b"\0" if settings.block_interval_us is None else struct.pack("<BQ", 1, settings.block_interval_us)
     )
@@ -34,14 +40,17 @@ def read_settings(reader: Reader) -> Settings:
     require_valid(reader.read_integer("B") == 1, "the change has neither keys nor parameters")
     interval = reader.read_fields("<Q")[0] if reader.read_integer("B") else None
     items, assets, markets = Reader(reader.read(reader.read_integer())), [], []
+    fee = fee_account = None
     while tag := items.read(1):
-        require_valid(
-            tag[0] in (ASSET_TAG, MARKET_TAG), f"no scenario approves a setting with the tag {tag[0]}"
-        )
         if tag[0] == MARKET_TAG:
             markets.append(items.read_fields("<HQQ"))
-            continue
-        asset, symbol = items.read_fields("<H")[0], items.read(items.read_integer()).decode()
-        decimals, has_issuer = items.read_fields("<BB")
-        assets.append((asset, symbol, decimals, encode_address(items.read(32)) if has_issuer else None))
-    return Settings(interval, tuple(assets), tuple(markets))
+        elif tag[0] == FEE_TAG:
+            fee = items.read_fields("<Q")[0]
+        elif tag[0] == FEE_ACCOUNT_TAG:
+            fee_account = encode_address(items.read(32))
+        else:
+            require_valid(tag[0] == ASSET_TAG, f"no scenario approves a setting with the tag {tag[0]}")
+            asset, symbol = items.read_fields("<H")[0], items.read(items.read_integer()).decode()
+            decimals, has_issuer = items.read_fields("<BB")
+            assets.append((asset, symbol, decimals, encode_address(items.read(32)) if has_issuer else None))
+    return Settings(interval, tuple(assets), tuple(markets), fee, fee_account)

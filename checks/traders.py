@@ -59,6 +59,8 @@ class Traders(Subscribers):
         self.record.traders = list(self.trader_keys)
         self.grant_ids: dict[tuple[str, str], list[int]] = {}
         """Each grant ID that was read, also the revoked ones, by account and trade key."""
+        self.fee_accounts: list[str] = []
+        """A scenario that changes the fee adds its recipients, whose balances are then read."""
         trader, sparse_trader = self.record.traders[0], self.record.traders[-1]
         self.history_addresses += [trader, get_address(self.trade_keys[trader][0])]
         self.replay_topics += [("subscribeFills", {"address": self.dormant_address})]
@@ -138,6 +140,9 @@ class Traders(Subscribers):
             self.read_grants(connection, trader)
             if generator.random() < 0.1:
                 self.call_node(connection, "getParameters", minHeight=self.shown_height)
+            if self.fee_accounts:
+                address = generator.choice(self.fee_accounts)
+                self.call_node(connection, "getAccount", address=address, minHeight=self.shown_height)
             method = generator.choice(["getAccount", "getOpenOrders", "getCancelDeadline"])
             self.call_node(connection, method, address=trader, minHeight=self.shown_height)
 
