@@ -3,6 +3,7 @@
 from ._native import Signer as Signer
 from ._native import SigningKey as SigningKey
 from ._native import Transaction as Transaction
+from ._native import describe_change as describe_change
 from .client import AsyncClient as AsyncClient
 from .client import Client as Client
 from .client import ClientOptions as ClientOptions

@@ -1,7 +1,7 @@
 from collections.abc import Mapping, Sequence
 from os import PathLike
 from types import GenericAlias
-from typing import Any, Generic, Self, TypeVar, final
+from typing import Any, Generic, Self, TypedDict, TypeVar, Unpack, final
 
 from .errors import SubmissionError
 from .operations import Delegation, Operation
@@ -9,12 +9,14 @@ from .results import (
     Account,
     AccountEntry,
     AccountFill,
+    Asset,
     Block,
     BookUpdate,
     CancelDeadline,
     Confirmation,
     HistoryPage,
     LevelChange,
+    Market,
     NodeStatus,
     OpenOrders,
     OrderBook,
@@ -25,9 +27,29 @@ from .results import (
     Update,
 )
 
-__all__ = ["Call", "CompletionQueue", "NativeClient", "NativeStream", "Signer", "SigningKey", "Transaction"]
+__all__ = [
+    "Call",
+    "CompletionQueue",
+    "NativeClient",
+    "NativeStream",
+    "Signer",
+    "SigningKey",
+    "Transaction",
+    "describe_change",
+]
 
 _T_co = TypeVar("_T_co", covariant=True)
+
+class _Settings(TypedDict, total=False):
+    assets: Sequence[Asset]
+    markets: Sequence[Market]
+    fee: int
+    fee_account: str
+    max_state_entries: int
+    max_account_orders: int
+    block_interval: float
+
+def describe_change(change: str | PathLike[str]) -> str: ...
 
 @final
 class SigningKey:
@@ -40,6 +62,7 @@ class SigningKey:
     @staticmethod
     def derive_test_account(index: int, *, seed: int = 0) -> SigningKey: ...
     def write_file(self, path: str | PathLike[str]) -> None: ...
+    def sign_change(self, change: str | PathLike[str], output: str | PathLike[str]) -> str: ...
     @property
     def address(self) -> str: ...
 
@@ -130,6 +153,12 @@ class NativeClient:
     def get_trade_keys(self, address: str) -> Call[TradeKeys]: ...
     def get_cancel_deadline(self, address: str) -> Call[CancelDeadline]: ...
     def get_parameters(self) -> Call[Parameters]: ...
+    def propose_parameter_change(
+        self, output: str | PathLike[str], **settings: Unpack[_Settings]
+    ) -> Call[str]: ...
+    def submit_change(
+        self, change: str | PathLike[str], approvals: Sequence[str | PathLike[str]]
+    ) -> Call[Parameters]: ...
     def fetch_checkpoint(self) -> Call[str]: ...
     def get_status(self) -> Call[NodeStatus]: ...
     def get_account_history(

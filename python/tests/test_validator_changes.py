@@ -50,6 +50,50 @@ def test_new_issuer_mints_and_burns(tmp_path: Path) -> None:
         assert (new.markets, new.fee) == ((*old.markets, jonquil.Market(asset - 1, 5, 2)), 1)
 
 
+def test_parameter_change_shares_files_with_the_command_line(tmp_path: Path, recipient: str) -> None:
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms")
+        client, change = stack.enter_context(localnet.create_client()), tmp_path / "change.json"
+        asset = jonquil.Asset(len(client.get_parameters().assets), "GOLD", 3, recipient, supply=0)
+        market = jonquil.Market(asset.asset - 1, tick_size=5, lot_size=2)
+        with pytest.raises(ValueError, match="an asset that does not exist"):
+            client.propose_parameter_change(change, markets=[market])
+        with pytest.raises(ValueError, match="at least one setting"):
+            client.propose_parameter_change(change)
+        with pytest.raises(TypeError, match="unknown setting"):
+            client.propose_parameter_change(change, fees=1)  # type: ignore[call-arg]
+        with pytest.raises(FileNotFoundError):
+            client.submit_change(change, [])
+
+        description = client.propose_parameter_change(
+            change,
+            markets=[market],
+            assets=[asset],
+            fee=2,
+            fee_account=recipient,
+            max_state_entries=9_000_000,
+            max_account_orders=77,
+            block_interval=0.12,
+        )
+        assert "set fee to 2" in description
+        assert jonquil.describe_change(change) == description
+        keys = [f"{home}/validator.key" for home in localnet.homes]
+        approvals = [tmp_path / f"{index}.approval" for index in range(3)]
+        for index in range(2):
+            assert (
+                jonquil.SigningKey.read_file(keys[index]).sign_change(change, approvals[index]) == description
+            )
+        with pytest.raises(ValueError, match="2 approvals, but needs 3"):
+            client.submit_change(change, approvals[:2])
+        command = [BINARY, "parameters", "sign", str(change), "--key", keys[2], "--output", str(approvals[2])]
+        subprocess.run(command, timeout=TIMEOUT_SECONDS, check=True)
+
+        new = client.submit_change(change, approvals)
+        assert (new.assets[-1], new.markets[-1], new.fee, new.fee_account) == (asset, market, 2, recipient)
+        assert (new.max_state_entries, new.max_account_orders) == (9_000_000, 77)
+        assert new.block_interval_us == 120_000
+
+
 def test_client_follows_the_removal_of_a_validator(tmp_path: Path, recipient: str) -> None:
     with ExitStack() as stack:
         localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms")

@@ -4,15 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+pub use jonquil_client::changes::read_json_file;
 use jonquil_node::GENESIS_FILE_NAME;
 use jonquil_types::Genesis;
-use serde::de::DeserializeOwned;
 
 pub const STATE_FILE_NAME: &str = "genesis.state";
-
-pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    jonquil_types::read_json_file(path).with_context(|| format!("cannot read {}", path.display()))
-}
 
 pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))

@@ -6,15 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use humantime::format_duration;
-use jonquil_exchange::{
-    Asset, AssetDefinition, AssetId, ChainParameters, Market, QUOTE_ASSET, Setting, decode_settings,
-    encode_settings,
-};
+use jonquil_client::changes::{describe_change, format_issuer};
+use jonquil_exchange::{Asset, AssetDefinition, AssetId, ChainParameters, Market, Setting, encode_settings};
 use jonquil_node::write_json_file;
-use jonquil_types::{ParameterChange, ValidatorChange};
+use jonquil_types::ParameterChange;
 use serde_json::json;
 
-use crate::approvals::{SignArguments, SubmitArguments, describe_change, sign_change, submit_change};
+use crate::approvals::{SignArguments, SubmitArguments, sign_change, submit_change};
 use crate::output::{build_row, format_table};
 use crate::query::show_parameters;
 use crate::session::{AccountName, Session, SessionOptions};
@@ -148,40 +146,7 @@ fn build_change(
     settings.extend(fee_account.map(Setting::FeeAccount));
     settings.extend(arguments.max_state_entries.map(Setting::MaxStateEntries));
     settings.extend(arguments.max_account_orders.map(Setting::MaxAccountOrders));
-    let supply = apply_settings(&settings)?.assets[usize::from(QUOTE_ASSET)].supply;
-    if let Some((fee, supply)) = arguments.fee.zip(supply) {
-        ensure!(u128::from(fee) <= supply, "nobody could pay --fee {fee}: the supply of asset 0 is {supply}");
-    }
     Ok(to_change(&settings))
-}
-
-fn format_issuer(definition: &AssetDefinition) -> String {
-    definition.issuer.map_or("none".to_owned(), |issuer| issuer.to_string())
-}
-
-/// Returns whole lines. The change may come from anyone, so its text is escaped.
-pub fn describe_parameter_change(change: &ParameterChange) -> Result<String> {
-    let describe_setting = |setting| match setting {
-        Setting::Asset(asset, it) => {
-            format!(
-                "define asset {asset} as {:?} with {} decimals and issuer {}\n",
-                it.symbol,
-                it.decimals,
-                format_issuer(&it)
-            )
-        }
-        Setting::Market(Market { market, tick_size, lot_size }) => {
-            let asset = u32::from(market) + 1;
-            format!("list market {market} for asset {asset} with tick {tick_size} and lot {lot_size}\n")
-        }
-        Setting::Fee(fee) => format!("set fee to {fee}\n"),
-        Setting::FeeAccount(address) => format!("set fee_account to {address}\n"),
-        Setting::MaxStateEntries(count) => format!("set max_state_entries to {count}\n"),
-        Setting::MaxAccountOrders(count) => format!("set max_account_orders to {count}\n"),
-    };
-    let interval =
-        change.get_block_interval().map(|it| format!("set block_interval to {}\n", format_duration(it)));
-    Ok(decode_settings(&change.settings)?.into_iter().map(describe_setting).chain(interval).collect())
 }
 
 pub fn format_parameters(
@@ -209,15 +174,9 @@ pub fn format_parameters(
 
 async fn propose_change(arguments: &ProposeArguments) -> Result<()> {
     let session = Session::new(&arguments.session)?;
-    // In this order, the parameters are those of the change's epoch, or that epoch has ended.
-    let (history, current) =
-        (session.client.get_validator_history().await?, session.client.get_parameters().await?);
-    let committee = history.get_latest();
-    let change =
-        ValidatorChange::from_parameters(committee, build_change(arguments, &current.value, &session)?);
-    change.build_next_set(committee)?;
+    let (change, approval_count) =
+        session.client.propose_parameter_change(|current| build_change(arguments, current, &session)).await?;
     write_json_file(&arguments.output, &change)?;
-    let approval_count = committee.validators.get_quorum();
     session.print_result(
         &json!({"changeHash": change.compute_hash(), "requiredApprovalCount": approval_count}),
         format!("{}needs {approval_count} approvals", describe_change(&change)?),

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
+use jonquil_client::changes::describe_change;
 use jonquil_node::{load_keyless_home, write_json_file};
 use jonquil_storage::{ChangeProofStore, FileSystemDisk, bind_chain};
 use jonquil_types::{Committee, PublicKey, ValidatorChange, ValidatorSet};
 use serde_json::json;
 
-use crate::approvals::{SignArguments, SubmitArguments, describe_change, sign_change, submit_change};
+use crate::approvals::{SignArguments, SubmitArguments, sign_change, submit_change};
 use crate::files::read_json_file;
 use crate::genesis::read_records;
 use crate::output::{build_row, format_table};

@@ -4,6 +4,7 @@
 //! I/O. [`Client`] adds the connections.
 
 mod book;
+pub mod changes;
 mod client;
 mod config;
 mod confirmations;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use jonquil_client::changes::describe_change;
 use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
 use jonquil_types::{Committee, Genesis, Height, read_json_file};
 use pyo3::exceptions::PyTypeError;
@@ -10,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
 use crate::call::Call;
+use crate::changes::{build_change, write_json_file};
 use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
 use crate::errors::{Returned, Submitted, convert_error};
 use crate::executor::Executor;
@@ -184,6 +186,30 @@ impl NativeClient {
     /// Return the verified assets with their supplies, the markets, the fee, the limits and the block interval.
     fn get_parameters(&self, py: Python<'_>) -> PyResult<Call> {
         self.start_call(py, async move |client| client.get_parameters().await)
+    }
+
+    /// Validate `settings` against the current parameters, write the change to `output`, and describe it.
+    #[pyo3(signature = (output, **settings))]
+    fn propose_parameter_change(
+        &self,
+        py: Python<'_>,
+        output: PathBuf,
+        settings: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Call> {
+        let parameters = build_change(settings)?;
+        self.start_call(py, async move |client| {
+            let (change, _) = client.propose_parameter_change(|_| Ok(parameters)).await?;
+            write_json_file(&output, &change)?;
+            describe_change(&change)
+        })
+    }
+
+    /// Submit the file `change` with the files `approvals`, wait for its commit, and return the new parameters.
+    fn submit_change(&self, py: Python<'_>, change: PathBuf, approvals: Vec<PathBuf>) -> PyResult<Call> {
+        self.start_call(py, async move |client| {
+            client.submit_change_files(&change, &approvals).await?;
+            anyhow::Ok(client.get_parameters().await?)
+        })
     }
 
     /// Return the verified block at `height`, or else the latest block.

@@ -70,6 +70,25 @@ impl<T: ToPython> ToPython for Result<T, ClientError> {
     }
 }
 
+/// Keeps the kind of an I/O error, which selects the subclass of `OSError`.
+pub fn convert_file_error(error: &anyhow::Error) -> PyErr {
+    let message = format!("{error:#}");
+    match error.downcast_ref::<std::io::Error>() {
+        Some(cause) => std::io::Error::new(cause.kind(), message).into(),
+        None => build_value_error(message),
+    }
+}
+
+impl<T: ToPython> ToPython for anyhow::Result<T> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
+        let convert_cause = |error: &anyhow::Error| match error.downcast_ref::<ClientError>() {
+            Some(cause) => convert_error(py, cause),
+            None => convert_file_error(error),
+        };
+        self.as_ref().map_err(convert_cause)?.to_python(py)
+    }
+}
+
 impl Submitted {
     fn convert_outcome<'py>(&self, py: Python<'py>) -> PythonResult<'py> {
         let Self(id, outcome) = self;

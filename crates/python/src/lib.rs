@@ -4,6 +4,7 @@
 //! collects the result converts it. So a busy or exiting interpreter cannot stall or crash the client.
 
 mod call;
+mod changes;
 mod client;
 mod conversion;
 mod errors;
@@ -17,6 +18,8 @@ mod stream;
 mod native {
     #[pymodule_export]
     use crate::call::{Call, CompletionQueue};
+    #[pymodule_export]
+    use crate::changes::describe_change;
     #[pymodule_export]
     use crate::client::NativeClient;
     #[pymodule_export]

@@ -5,6 +5,7 @@
 
 use std::path::PathBuf;
 
+use jonquil_client::changes::{approve_change, describe_change, read_json_file};
 use jonquil_client::{TransactionSigner, build_default_window, reserve_window};
 use jonquil_exchange::{Delegation, Operation, Payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
@@ -13,10 +14,12 @@ use jonquil_types::{Timestamp, ValidityWindow};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
+use crate::changes::write_json_file;
 use crate::conversion::{
     Bytes, FromPython, PythonResult, ToPython, build_value_error, convert_argument, convert_memo,
     convert_seconds,
 };
+use crate::errors::convert_file_error;
 
 /// An Ed25519 secret key. It cannot be pickled, and its `repr` shows only the address.
 #[pyclass(frozen, module = "jonquil._native")]
@@ -33,15 +36,6 @@ pub struct Signer {
 #[pyclass(frozen, eq, from_py_object, module = "jonquil._native")]
 #[derive(Clone, PartialEq)]
 pub struct Transaction(pub jonquil_types::Transaction);
-
-/// Keeps the kind of an I/O error, which selects the subclass of `OSError`.
-fn convert_file_error(error: anyhow::Error) -> PyErr {
-    let message = format!("{error:#}");
-    match error.downcast_ref::<std::io::Error>() {
-        Some(cause) => std::io::Error::new(cause.kind(), message).into(),
-        None => build_value_error(message),
-    }
-}
 
 fn read_random_bytes<const LENGTH: usize>() -> PyResult<[u8; LENGTH]> {
     let mut bytes = [0; LENGTH];
@@ -65,7 +59,7 @@ impl SigningKey {
     /// Read a file that `jonquil keys` or `write_file` created.
     #[staticmethod]
     fn read_file(path: PathBuf) -> PyResult<Self> {
-        Ok(Self(read_key_file(&path).map_err(convert_file_error)?))
+        Ok(Self(read_key_file(&path).map_err(|error| convert_file_error(&error))?))
     }
 
     /// Return the key of a funded account of a test network. Anyone can derive it.
@@ -77,7 +71,16 @@ impl SigningKey {
 
     /// Create `path` with mode 0600. An existing file is never overwritten.
     fn write_file(&self, path: PathBuf) -> PyResult<()> {
-        write_key_file(&path, &self.0).map_err(convert_file_error)
+        write_key_file(&path, &self.0).map_err(|error| convert_file_error(&error))
+    }
+
+    /// Approve the file `change` with this validator key, write the approval to `output`, and describe the change.
+    fn sign_change(&self, change: PathBuf, output: PathBuf) -> PyResult<String> {
+        let write_approval = |change| {
+            let description = describe_change(&change)?;
+            write_json_file(&output, &approve_change(&change, &self.0)).map(|()| description)
+        };
+        read_json_file(&change).and_then(write_approval).map_err(|error| convert_file_error(&error))
     }
 
     #[getter]
