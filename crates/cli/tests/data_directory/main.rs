@@ -109,7 +109,7 @@ fn check_recovery(home_directory: &Path, expected: &ExpectedContent) {
     let home = load_home(home_directory).unwrap();
     read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root).unwrap();
     let parameters = BootParameters {
-        disk: Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory()).unwrap()),
+        disk: Arc::new(FileSystemDisk::new(home.get_data_directory())),
         genesis: &home.genesis,
         storage: &home.config.storage,
         mempool: &home.config.engine.mempool,

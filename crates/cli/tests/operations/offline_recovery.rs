@@ -9,7 +9,7 @@ use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, FileSystemDisk, Vot
 use jonquil_types::testing::*;
 use jonquil_types::*;
 
-use crate::support::Workspace;
+use crate::support::{Workspace, parse_output};
 
 fn build_test_genesis() -> Genesis {
     build_genesis(0, 4, Duration::from_millis(200), Hash::default())
@@ -18,12 +18,12 @@ fn build_test_genesis() -> Genesis {
 /// Creates the home `v<index>` with `records` in its block log, and returns its data directory.
 fn create_home(workspace: &Workspace, index: u16, records: &[BlockRecord]) -> Arc<dyn Disk> {
     let home = workspace.get_path(&format!("v{index}"));
-    fs::create_dir_all(&home).unwrap();
+    fs::create_dir_all(home.join(DATA_DIRECTORY_NAME)).unwrap();
     jonquil_node::write_config(&home, &Default::default()).unwrap();
     write_json_file(&home.join(GENESIS_FILE_NAME), &build_test_genesis()).unwrap();
     write_key_file(&home.join(KEY_FILE_NAME), &derive_validator_key(0, ValidatorIndex(index))).unwrap();
-    let disk: Arc<dyn Disk> =
-        Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME)).unwrap());
+    // The directory is not locked: a process that another test spawns would hold the lock until its `exec`.
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(home.join(DATA_DIRECTORY_NAME)));
     let mut log = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
     records.iter().for_each(|record| log.append_record(record).unwrap());
     log.sync_records().unwrap();
@@ -52,8 +52,8 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
         }
         let disk = create_home(&workspace, index, &[BlockRecord::Body(block.clone())]);
         VoteLog::open_log(disk).unwrap().0.append_state(&state).unwrap();
-        let export = workspace.run_command(&format!("recover export-votes --home v{index}"));
-        fs::write(workspace.get_path(&format!("v{index}.votes")), export.stdout).unwrap();
+        let export = parse_output(workspace.run_command(&format!("recover export-votes --home v{index}")));
+        fs::write(workspace.get_path(&format!("v{index}.votes")), export.to_string()).unwrap();
     }
     create_home(&workspace, 0, &[]);
     let command = "recover vote-log --home v0 --from v2.votes v3.votes";
