@@ -80,3 +80,42 @@ transactions, four-core validators refused 21,000 while 100,000 tx/s began, and 
 
 - That frames were the main cost. Slow hosts, the proposer's own work and the disk were.
 - That the slow second near 400,000 transactions was a hash table's growth. No engine event showed it.
+
+## Final runs
+
+Build 5b813c5 with fat LTO. `docs/benchmarks.md` has the medians and the curve of goodput against offered load.
+
+| Target | Each run |
+|---|---|
+| T1 | 325 / 447, 324 / 438, 325 / 438 |
+| T9 at 40,000 tx/s, p99 | 658, 681, 696 |
+| T11 goodput; gap p99; cancel p99 | 55,300, 52,300, 56,300; 212, 288, 303; 1,170, 1,780, 1,540 |
+
+Shorter runs of earlier builds differed: T1a 558 to 1,090, T1b 458 with nothing refused, T2 263, T3 344, T4 331, and the slowest transaction of T6 2,914
+and 1,796. Why T2 rose to 401 is not isolated.
+
+With 133 of 400 validators killed, 45,324 submissions were refused as `RateLimited` and 1,056 as `QueueFull`, six rounds failed, and the longest gap was
+1,365 ms. The cause is not isolated. The run with 200 validators gave no result, because three of the four clients missed the start time.
+
+## Earlier runs
+
+These are from builds up to 193acbc, before the changes above.
+
+### Block interval and gossip tick
+
+A frame costs these machines about 0.3 ms of CPU time, so shorter periods do not lower the latency. One run of 25 s each, with all 100 validators, before clients left lagging nodes:
+
+| Interval | Tick | Confirm p50 / p99 | Cores of the machine |
+|---|---|---|---|
+| 50 | 30 | 376 / 635 | 1.24 |
+| 80 | 20 | 386 / 694 | 1.20 |
+| 80 | 30 | 378 / 611 | 1.12 |
+| 80 | 40 | 378 / 537 | 1.05 |
+| 135 | 30 | 390 / 556 | 0.99 |
+
+One failed round decides the p99 of so short a run: a second one at 80 and 40, on a later build, had one and gave 374 / 858.
+
+### Power loss
+
+All validators lost power at once under load, and were restarted. The longest commit gap was 11 s, and latency was normal 12 s after the loss. `jonquil check` compared each client's history,
+1,023,398 confirmations in all, with the chains of four validators, and found no violation. 73,972 submissions were refused and 2,630 expired.
