@@ -96,6 +96,10 @@ async fn each_bad_transaction_gets_its_own_error() {
     let mut transactions: Vec<_> = cases.iter().map(|(encoded, _)| encoded.clone()).collect();
     transactions.push(encode_transaction(&chain.sign_transfer(1)));
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    // Until its index has height 1, the node cannot exclude a resend, and answers `NodeBehind`.
+    let lookup = json!({"id": chain.sign_expiring_transfer(2, now).get_id(), "minHeight": 1});
+    wait_until(async || connection.call_method("getTransaction", lookup.clone()).await["error"].is_null())
+        .await;
     let response = connection.call_method("sendTransactions", json!({"transactions": transactions})).await;
     for (index, (_, expected)) in cases.iter().enumerate() {
         let error = &response["result"][index]["error"];
