@@ -10,7 +10,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disk::{Disk, DiskFile, get_parent_directory};
-use crate::error::{IoContext, MEDIA_ERROR_CODE, StorageError, StorageResult};
+use crate::error::{IoContext, StorageError, StorageResult, retry_read};
 
 /// Size of the file header and of a frame header.
 pub(crate) const HEADER_BYTES: u64 = 12;
@@ -209,8 +209,8 @@ impl FrameWriter {
 impl FrameReader {
     /// Opens a file and checks its header. The reader sees the frames that exist now.
     pub fn open_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
-        let file = disk.open_file(path).add_context("open", path)?;
-        let size = file.get_size().add_context("open", path)?;
+        let file = retry_read("open", path, || disk.open_file(path))?;
+        let size = retry_read("open", path, || file.get_size())?;
         let reader = Self { file, path: path.to_owned(), size, version: format.version };
         let [magic, version] = reader.read_header(0)?;
         if magic.to_le_bytes() != format.magic {
@@ -321,12 +321,8 @@ impl FrameReader {
             );
         }
         let mut bytes = vec![0; length as usize];
-        match self.file.read_bytes(offset, &mut bytes) {
-            Err(error) if error.raw_os_error() == Some(MEDIA_ERROR_CODE) => {
-                Err(self.build_damage_error(format!("offset {offset} is unreadable: {error}")))
-            }
-            result => result.map(|()| bytes).add_context("read", &self.path),
-        }
+        retry_read("read", &self.path, || self.file.read_bytes(offset, &mut bytes))?;
+        Ok(bytes)
     }
 
     fn build_decode_error(&self, offset: u64, error: io::Error) -> StorageError {

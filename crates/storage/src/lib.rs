@@ -26,10 +26,10 @@ pub use chain_marker::bind_chain;
 pub use change_proofs::ChangeProofStore;
 pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, CheckpointWriter};
 pub use disk::{Disk, DiskFile, FileIdentity, FileSystemDisk};
-pub use error::{StorageError, StorageResult, discard_damage};
+pub use error::{StorageError, StorageResult, discard_damage, skip_file_fault};
 pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
 pub use recovery::rewrite_small_files;
 #[cfg(feature = "simulation")]
-pub use simulated_disk::SimulatedDisk;
+pub use simulated_disk::{ReadFault, SimulatedDisk};
 pub use vote_log::{VOTE_LOG_PATH, VoteLog, VoteLogContent};
 pub use vote_marker::VOTE_MARKER_DIRECTORY;

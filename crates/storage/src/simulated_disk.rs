@@ -10,10 +10,23 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::disk::{Disk, DiskFile, FileIdentity, get_parent_directory};
-use crate::error::MEDIA_ERROR_CODE;
 use crate::frame::trim_padding;
 
 const SECTOR_BYTES: usize = 512;
+/// `EIO`.
+const MEDIA_ERROR_CODE: i32 = 5;
+
+/// Makes the reads of some files fail with `EIO`, and leaves their content intact.
+#[derive(Clone, Debug, Default)]
+pub struct ReadFault {
+    pub path_prefix: String,
+    /// Whether `open_file` fails instead of `read_bytes`.
+    pub affects_open: bool,
+    /// The number of operations that succeed before the first failure.
+    pub success_count: u64,
+    /// The number of operations that then fail.
+    pub failure_count: u64,
+}
 
 #[derive(Default)]
 struct Inode {
@@ -61,6 +74,7 @@ struct DiskState {
     operation_count: u64,
     first_failing_operation: Option<u64>,
     capacity_bytes: Option<u64>,
+    read_fault: Option<ReadFault>,
 }
 
 /// Clones are handles to the same disk; `take_snapshot` makes an independent copy.
@@ -70,6 +84,8 @@ pub struct SimulatedDisk(Arc<Mutex<DiskState>>);
 struct SimulatedFile {
     disk: SimulatedDisk,
     inode: SharedInode,
+    /// The path at which the file was opened.
+    path: String,
     generation: u64,
 }
 
@@ -153,6 +169,19 @@ impl DiskState {
         self.operation_count += 1;
         let has_failed = self.first_failing_operation.is_some_and(|first| self.operation_count > first);
         if has_failed { Err(build_io_error()) } else { Ok(()) }
+    }
+
+    fn count_read(&mut self, path: &str, is_open: bool) -> io::Result<()> {
+        match &mut self.read_fault {
+            Some(fault) if fault.affects_open != is_open || !path.starts_with(&fault.path_prefix) => {}
+            Some(ReadFault { success_count: count @ 1.., .. }) => *count -= 1,
+            Some(ReadFault { failure_count: count @ 1.., .. }) => {
+                *count -= 1;
+                return Err(build_io_error());
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn change_directory(
@@ -264,6 +293,11 @@ impl SimulatedDisk {
             operation_count.map(|count| state.operation_count.saturating_add(count));
     }
 
+    /// `None` ends the fault. Returns the previous one with the counts that remain.
+    pub fn set_read_fault(&self, fault: Option<ReadFault>) -> Option<ReadFault> {
+        std::mem::replace(&mut self.0.lock().read_fault, fault)
+    }
+
     /// Returns the number of writes, fsyncs and directory operations so far.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count
@@ -309,8 +343,9 @@ impl SimulatedDisk {
         Some(path.clone())
     }
 
-    fn build_handle(&self, inode: SharedInode) -> Box<dyn DiskFile> {
-        Box::new(SimulatedFile { disk: self.clone(), inode, generation: self.0.lock().generation })
+    fn build_handle(&self, path: &str, inode: SharedInode) -> Box<dyn DiskFile> {
+        let generation = self.0.lock().generation;
+        Box::new(SimulatedFile { disk: self.clone(), inode, path: path.to_owned(), generation })
     }
 }
 
@@ -322,12 +357,13 @@ impl Disk for SimulatedDisk {
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         let inode = self.0.lock().create_inode(Arc::default());
         self.0.lock().change_directory(None, Some((path, inode.clone())))?;
-        Ok(self.build_handle(inode))
+        Ok(self.build_handle(path, inode))
     }
 
     fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         let inode = self.0.lock().get_inode(path)?;
-        Ok(self.build_handle(inode))
+        self.0.lock().count_read(path, true)?;
+        Ok(self.build_handle(path, inode))
     }
 
     fn get_identity(&self, path: &str) -> io::Result<FileIdentity> {
@@ -388,7 +424,8 @@ impl DiskFile for SimulatedFile {
     }
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.lock_disk()?;
+        let mut state = self.lock_disk()?;
+        state.count_read(&self.path, false)?;
         io::Read::read_exact(&mut self.inode.lock().bytes.get(offset as usize..).unwrap_or_default(), buffer)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
-    BlockReader, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult, discard_damage,
+    BlockReader, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult, skip_file_fault,
 };
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
@@ -118,7 +118,7 @@ impl CheckpointWorker {
         let (mut old_enough, mut too_new) = (self.history_start, header.height + 2 - MAX_HEIGHT_WINDOW);
         while old_enough + 1 < too_new {
             let middle = Height(old_enough.0.midpoint(too_new.0));
-            match discard_damage(self.blocks.read_commit(middle))?.flatten() {
+            match skip_file_fault(self.blocks.read_commit(middle))?.flatten() {
                 Some(commit) if commit.header.time + MAX_VALIDITY_WINDOW <= header.time => {
                     old_enough = middle
                 }
@@ -129,7 +129,11 @@ impl CheckpointWorker {
     }
 
     fn remove_old_blocks(&self, first_kept_height: Height) -> StorageResult<()> {
-        let history_start = self.checkpoints.find_history_start()?.unwrap_or(self.history_start);
+        // An unreadable checkpoint may need any block.
+        let Some(history_start) = skip_file_fault(self.checkpoints.find_history_start())? else {
+            return Ok(());
+        };
+        let history_start = history_start.unwrap_or(self.history_start);
         let first_kept_height = first_kept_height.min(history_start).min(self.history_start);
         self.blocks.remove_blocks_below(first_kept_height)
     }

@@ -8,7 +8,7 @@ use jonquil_engine::{
     FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PagePart, PageSizeProof,
     SyncResponse,
 };
-use jonquil_storage::{BlockReader, CommitExtents, StorageError, StorageResult};
+use jonquil_storage::{BlockReader, CommitExtents, StorageResult};
 use jonquil_types::Height;
 
 /// Pages whose extents are kept until their last part is served. Beyond it the least recently used is dropped.
@@ -86,7 +86,7 @@ impl PageServer {
 
     fn locate_commit(&mut self, height: Height) -> StorageResult<Option<CommitExtents>> {
         match self.blocks.locate_commit(height) {
-            Err(StorageError::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_file_fault() => Ok(None),
             result => Ok(result?.inspect(|commit| self.verified_bytes += commit.get_size())),
         }
     }

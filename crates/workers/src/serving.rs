@@ -21,7 +21,7 @@ pub struct ServingWorker {
     change_proofs: ChangeProofStore,
     pages: PageServer,
     open_checkpoints: BTreeMap<Height, Checkpoint>,
-    /// Stored checkpoints with a damaged chunk, which are no longer offered.
+    /// Stored checkpoints with a damaged or unreadable chunk, which are no longer offered.
     damaged_heights: BTreeSet<Height>,
 }
 
@@ -112,7 +112,7 @@ impl ServingWorker {
 
     fn read_chunk(&mut self, height: Height, index: u32) -> Option<Vec<u8>> {
         let result = self.open_checkpoint(height)?.read_chunk(index as usize);
-        if matches!(result, Err(StorageError::Damaged { .. }))
+        if result.as_ref().is_err_and(StorageError::is_file_fault)
             && self.checkpoints.list_heights().contains(&height)
         {
             self.damaged_heights.insert(height);

@@ -6,7 +6,7 @@ use jonquil_types::Height;
 
 use super::BlockReader;
 use super::segment::is_backfilled;
-use crate::error::{StorageResult, discard_damage};
+use crate::error::{StorageResult, skip_file_fault};
 
 /// An eviction also drops what the kernel has read ahead.
 const EVICTION_INTERVAL_HEIGHTS: u64 = 8;
@@ -34,13 +34,13 @@ impl BlockReader {
         self.catalog.read().available_heights.gaps(&heights).map(|gap| gap.end.0 - gap.start.0).sum()
     }
 
-    /// Finds the segments that lack receipts or a file, or are truncated. It reads the last commit record of
+    /// Finds the segments that lack receipts or a file, or are truncated or unreadable. It reads the last commit record of
     /// each, which takes too long for a start.
     pub fn probe_segments(&self) -> StorageResult<()> {
         let sealed = self.catalog.read().sealed.clone();
         for range in sealed {
             let height = if is_backfilled(range.sequence) { range.first_height } else { range.last_height };
-            let opened = discard_damage(self.open_commit(range, None, height))?;
+            let opened = skip_file_fault(self.open_commit(range, None, height))?;
             if opened.is_none_or(|(_, commit)| commit.result.is_none()) {
                 // Another segment may have a copy.
                 for height in range.first_height.0..=range.last_height.0 {
@@ -52,7 +52,7 @@ impl BlockReader {
     }
 
     /// Verifies the checksums of the commit at `height`, and updates its availability. Returns its size if it
-    /// is intact. An error that shows no damage, such as a lack of file descriptors, changes nothing.
+    /// is intact. An error that does not concern the file, such as a lack of file descriptors, changes nothing.
     pub fn verify_commit(&self, height: Height) -> Option<usize> {
         let extents = self.locate_commit(height).ok()??;
         // A scrub would otherwise fill the page cache with the whole log.

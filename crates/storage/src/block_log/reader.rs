@@ -33,7 +33,7 @@ pub(super) struct Catalog {
 
 /// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
 /// certificate already proves it. Every read returns `None` for a height that is not stored, and an
-/// error, never the data, for one that is damaged.
+/// error, never the data, for one that is damaged or unreadable.
 #[derive(Clone)]
 pub struct BlockReader {
     pub(super) disk: Arc<dyn Disk>,
@@ -174,7 +174,7 @@ impl BlockReader {
         let was_available = self.is_available(height);
         let result = self.try_each_copy(height, read);
         if was_available
-            && matches!(result, Ok(None) | Err(StorageError::Damaged { .. }))
+            && result.as_ref().map_or_else(StorageError::is_file_fault, Option::is_none)
             && self.mark_missing(height)
             && let Err(error) = &result
         {
@@ -200,7 +200,7 @@ impl BlockReader {
                     let (path, reason) = (format_log_path(range.sequence), error.to_string());
                     result = Err(StorageError::Damaged { path, reason });
                 }
-                Err(error @ StorageError::Damaged { .. }) => result = Err(error),
+                Err(error) if error.is_file_fault() => result = Err(error),
                 Err(error) => return Err(error),
             }
         }

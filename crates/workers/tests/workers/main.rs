@@ -7,3 +7,4 @@ mod follower;
 mod follower_simulation;
 mod harness;
 mod operation;
+mod read_errors;
