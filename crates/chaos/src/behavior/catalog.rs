@@ -118,8 +118,25 @@ pub enum Behavior {
     BoundaryFlood,
     /// Requests every transaction of each proposal, and committed blocks, that it already has.
     RequestFlood,
-    /// Runs a seeded combination of the other behaviours that changes every few heights.
+    /// Runs a seeded combination of the preceding behaviours that changes every few heights.
     Mixed,
+    /// Withholds its votes, gossips selectively, and proposes full blocks of forged transactions on unknown parents.
+    LargeOrphanProposal,
+    /// Gossips validly signed batch transactions of new accounts, without regard to its admission credit.
+    GossipFlood,
+    /// Withholds its votes, and sends one validator padded shard messages for a height above its window.
+    PaddedShards,
+    /// Proposes one valid block of 16 MB, and then requests it from each honest validator ten times a second.
+    LargeBlockRequests,
+    /// Publishes batches of expired transactions to every validator, as if each were its relay.
+    RelayFlood,
+}
+
+impl Behavior {
+    /// Returns the behaviours that a seed may draw. Those after `Mixed` exhaust a resource, and run only when named.
+    pub(crate) fn list_drawable() -> &'static [Self] {
+        &Self::value_variants()[..=Self::Mixed as usize]
+    }
 }
 
 impl fmt::Display for Behavior {

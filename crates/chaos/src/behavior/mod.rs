@@ -6,6 +6,7 @@
 
 mod catalog;
 mod certificates;
+mod exhaustion;
 mod floods;
 mod forging;
 mod gossip;
@@ -22,7 +23,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use clap::ValueEnum;
 use jonquil_engine::{Action, Engine, Event, ExecutionJob, Message, PeerTable, SyncResponse, Verifier};
 use jonquil_types::{
     CertifiedBlock, Committee, Height, MonotonicTime, Now, SignedProposal, SigningKey, Topology,
@@ -33,6 +33,8 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::catalog::Behavior;
+use self::exhaustion::ExhaustionState;
+pub(crate) use self::exhaustion::FloodSizes;
 use self::forging::Forger;
 use self::gossip::GossipState;
 pub(crate) use self::process::run_lying_node;
@@ -64,6 +66,7 @@ pub struct LyingEngine {
     active_behaviors: Vec<Behavior>,
     /// Without a switch, the behaviour is always enabled.
     switch: Option<FaultSwitch>,
+    flood_sizes: FloodSizes,
     key: SigningKey,
     own_index: ValidatorIndex,
     committee: Committee,
@@ -90,6 +93,7 @@ pub struct LyingEngine {
     voting: VotingState,
     gossip: GossipState,
     corrupter: ResponseCorrupter,
+    exhaustion: ExhaustionState,
 }
 
 impl Outgoing {
@@ -129,6 +133,7 @@ impl LyingEngine {
             behavior,
             active_behaviors: Vec::new(),
             switch: None,
+            flood_sizes: FloodSizes::SIMULATED,
             key,
             own_index,
             verifier: Verifier::from_history(table.get_history().clone()),
@@ -147,6 +152,7 @@ impl LyingEngine {
             forger: Forger::new(topology.clone(), ValidatorIndex(0), seed),
             voting: VotingState::default(),
             gossip: GossipState::default(),
+            exhaustion: ExhaustionState::default(),
             corrupter: ResponseCorrupter::new(fault_counter.clone(), seed),
             topology,
             fault_counter,
@@ -194,7 +200,7 @@ impl LyingEngine {
         } else if self.behavior == Behavior::Mixed {
             let mut rng =
                 derive_rng("mixed", self.shared_seed, self.get_next_height().0 / MIXED_PERIOD_HEIGHTS);
-            let mut choices = Behavior::value_variants().to_vec();
+            let mut choices = Behavior::list_drawable().to_vec();
             choices.retain(|behavior| *behavior != Behavior::Mixed);
             choices.sample(&mut rng, MIXED_BEHAVIOR_COUNT).copied().collect()
         } else {
@@ -295,6 +301,7 @@ impl LyingEngine {
                 Action::Execute(ExecutionJob::Commit(ref certified)) => {
                     self.corrupter.record_commit(certified);
                     self.send_early_certificate(certified);
+                    self.record_large_block(&certified.block);
                     self.last_commit = Some(certified.clone());
                     self.actions.push(action);
                     self.forger.discard_old_blocks(self.get_next_height());
@@ -314,6 +321,11 @@ impl LyingEngine {
         self.redirect_prevote(&mut outgoing);
         self.run_behaviors(|liar, behavior| match outgoing.message {
             _ if outgoing.to.is_empty() => {}
+            Message::Votes(_) | Message::Propagation(_)
+                if matches!(behavior, Behavior::LargeOrphanProposal | Behavior::PaddedShards) =>
+            {
+                liar.drop_honest_recipients(&mut outgoing)
+            }
             Message::Gossip(_) => liar.rewrite_gossip(behavior, &mut outgoing),
             Message::Propagation(_) => liar.rewrite_propagation(behavior, &mut outgoing),
             Message::Status(_) | Message::CatchUpRequest(_) => liar.rewrite_progress(behavior, &mut outgoing),
@@ -335,6 +347,11 @@ impl LyingEngine {
             Behavior::FutureFlood | Behavior::ForgedFlood => self.flood_future_messages(behavior),
             Behavior::RequestFlood => self.flood_requests(),
             Behavior::BoundaryFlood => self.flood_boundary_messages(),
+            Behavior::LargeOrphanProposal => self.send_large_orphans(),
+            Behavior::GossipFlood => self.flood_gossip(),
+            Behavior::PaddedShards => self.send_padded_shards(),
+            Behavior::LargeBlockRequests => self.request_large_block(),
+            Behavior::RelayFlood => self.flood_relays(),
             _ => {}
         }
     }

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use jonquil_node::{Home, run_wrapped_node};
 use jonquil_types::ValidatorIndex;
 
-use super::{Behavior, LyingEngine};
+use super::{Behavior, FloodSizes, LyingEngine};
 use crate::scenario::fault::FaultSwitch;
 
 /// Runs until SIGTERM or SIGINT. Call it outside a Tokio runtime.
@@ -13,6 +13,7 @@ pub(crate) fn run_lying_node(
     behavior: Behavior,
     accomplices: Vec<u16>,
     seed: u64,
+    flood_sizes: FloodSizes,
     switch: FaultSwitch,
 ) -> Result<()> {
     let (key, validator_count) = (home.key.clone(), home.genesis.validators.get_count());
@@ -21,6 +22,7 @@ pub(crate) fn run_lying_node(
     }
     let accomplices = accomplices.into_iter().map(ValidatorIndex).collect();
     run_wrapped_node(home, |engine| {
-        LyingEngine::new(behavior, engine, key, accomplices, seed).with_switch(switch)
+        LyingEngine { flood_sizes, ..LyingEngine::new(behavior, engine, key, accomplices, seed) }
+            .with_switch(switch)
     })
 }

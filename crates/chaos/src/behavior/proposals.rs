@@ -80,6 +80,7 @@ impl LyingEngine {
                 Forgery { delay: LONGEST_SAFE_DELAY, ..self.build_forgery(draft) }
             }
             Behavior::FalseComplaints => self.build_forgery(draft),
+            Behavior::LargeBlockRequests => self.forge_large_block(draft)?,
             Behavior::MarginalProposal => {
                 draft.transactions.retain(|transaction| transaction.get_id().0[0] % 2 == 0);
                 Forgery { delay: MARGINAL_DELAY, ..self.build_forgery(draft) }

@@ -122,9 +122,13 @@ impl LyingEngine {
 
     /// Returns whether the engine must not see `message`.
     pub(super) fn stall_request(&mut self, from: ValidatorIndex, message: &Message) -> bool {
-        let is_stalled = matches!(message, Message::SyncRequest(_) | Message::CatchUpRequest(_))
-            && (self.is_active(Behavior::StalledSync) || self.is_active(Behavior::EarlyCertificate))
-            && self.is_honest(from);
+        let stalls_all = self.is_active(Behavior::StalledSync) || self.is_active(Behavior::EarlyCertificate);
+        let is_stalled = self.is_honest(from)
+            && match message {
+                Message::SyncRequest(_) => stalls_all || self.is_active(Behavior::LargeBlockRequests),
+                Message::CatchUpRequest(_) => stalls_all,
+                _ => false,
+            };
         if is_stalled {
             self.record_fault();
         }

@@ -8,7 +8,7 @@ use jonquil_node::{initialize_logging, load_home, run_wrapped_node};
 use jonquil_types::ValidatorIndex;
 
 use super::fault::{Fault, FaultConfig, FaultSwitch, FaultyEngine};
-use crate::behavior::{Behavior, run_lying_node};
+use crate::behavior::{Behavior, FloodSizes, run_lying_node};
 
 #[derive(Clone, Debug, Args)]
 pub struct NodeArguments {
@@ -36,11 +36,23 @@ pub struct NodeArguments {
     /// Start with the fault or the behaviour disabled
     #[arg(long, requires = "deviation")]
     wait_for_signal: bool,
+    #[command(flatten)]
+    flood_sizes: FloodSizes,
 }
 
 /// Runs until SIGTERM or SIGINT. Call it outside a Tokio runtime.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
-    let NodeArguments { home, behavior, accomplices, seed, fault, share, peers, wait_for_signal } = arguments;
+    let NodeArguments {
+        home,
+        behavior,
+        accomplices,
+        seed,
+        fault,
+        share,
+        peers,
+        wait_for_signal,
+        flood_sizes,
+    } = arguments;
     initialize_logging(false);
     let home = load_home(&home)?;
     if let Some(behavior) = behavior {
@@ -49,6 +61,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
             behavior,
             accomplices,
             seed,
+            flood_sizes,
             FaultSwitch::register_signals(!wait_for_signal)?,
         );
     }

@@ -214,7 +214,7 @@ fn draw_roles(count: usize, faults: &[Fault], options: &RunOptions, rng: &mut Ch
     } else if let Some(behavior) = options.behavior {
         roles[..fault_tolerance].fill(Role::Liar(behavior));
     } else {
-        let liar = Role::Liar(choose_item(rng, Behavior::value_variants()));
+        let liar = Role::Liar(choose_item(rng, Behavior::list_drawable()));
         let kinds = [(Fault::LyingValidators, liar), (Fault::Twins, Role::Twins)];
         let faulty_roles: Vec<_> = kinds.iter().filter(|(fault, _)| faults.contains(fault)).collect();
         let faulty_count = if rng.random() { fault_tolerance } else { rng.random_range(0..=fault_tolerance) };
