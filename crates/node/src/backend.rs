@@ -111,6 +111,19 @@ impl Backend for NodeBackend {
         self.block_reader.get_lowest_height().unwrap_or(Height(1))
     }
 
+    fn is_pruned(&self, height: Height) -> bool {
+        // The first test takes constant time, whereas the second visits every segment.
+        self.find_output_height(height) == Height(0) && height < self.get_lowest_height()
+    }
+
+    fn find_block_height(&self, height: Height) -> Height {
+        self.block_reader.find_stored_height(height)
+    }
+
+    fn find_output_height(&self, height: Height) -> Height {
+        self.block_reader.find_available_height(height)
+    }
+
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
         let Some(CertifiedBlock { block, certificate }) = self.block_reader.read_block(height)? else {
             return Ok(None);

@@ -47,6 +47,17 @@ pub trait Backend: Send + Sync + 'static {
         self.get_earliest_height()
     }
 
+    /// Whether `height` is below the lowest stored height. Called for every use of a cached block.
+    fn is_pruned(&self, height: Height) -> bool {
+        height < self.get_lowest_height()
+    }
+
+    /// Returns the highest stored height up to `height`, or 0 if there is none.
+    fn find_block_height(&self, height: Height) -> Height;
+
+    /// Like `find_block_height`, without the blocks that are known to be damaged or to lack their receipts.
+    fn find_output_height(&self, height: Height) -> Height;
+
     /// Returns `None` if the block log has no commit at `height`. May block.
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError>;
 

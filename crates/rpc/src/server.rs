@@ -19,7 +19,7 @@ use crate::{Backend, Feed, RpcLimits};
 #[derive(Clone, Debug)]
 pub struct RpcConfig {
     pub listen_address: SocketAddr,
-    /// Holds the transaction index and nothing else: it is deleted if the index is damaged.
+    /// Holds the transaction index. Other files in it are left alone.
     pub index_directory: PathBuf,
     pub chain_id: ChainId,
     pub block_interval: Duration,

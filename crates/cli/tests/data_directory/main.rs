@@ -154,11 +154,12 @@ fn committed_data_directory_opens_whole_and_its_chain_continues() {
     localnet.start_node(0).unwrap();
     wait_for_height(&workspace, expected.min_height);
     for (arguments, answer) in &expected.answers {
+        wait_until("the index is rebuilt", || workspace.run_command(arguments).status.success());
         assert_eq!(&run_query(&workspace, arguments), answer, "{arguments}");
     }
-    // An index that the node cannot read is deleted and rebuilt, with the same answers.
-    let tables = read_index_tables(&fixture.join("data"));
-    assert!(!tables.is_empty() && tables == read_index_tables(&home.join("data")));
+    // An index of version 3 may claim blocks that it lacks, so the answers must come from a new one.
+    assert!(!read_index_tables(&fixture.join("data")).is_empty());
+    assert!(!home.join("data/index/keyspaces").exists() && read_index_tables(&home.join("data")).is_empty());
     let sale =
         workspace.run_json("tx place --account 6 --market 0 --order-id 9 --side buy --price 10 --quantity 9");
     assert_eq!(sale["receipt"]["fills"][0]["quantity"], "3", "the fixture's order has 3 of 5 left");

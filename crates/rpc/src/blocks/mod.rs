@@ -159,8 +159,10 @@ impl BlockStore {
         Ok(CommittedBlock { block: stored.block, certificate: stored.certificate, output, receipt_tree })
     }
 
+    /// Omits a pruned block, so that no answer depends on what was read before the deletion.
     pub fn get_cached_block(&self, height: Height) -> Option<Arc<BlockReceipts>> {
-        self.recent_blocks.get_block(height).or_else(|| self.loaded_blocks.get_block(height))
+        let block = self.recent_blocks.get_block(height).or_else(|| self.loaded_blocks.get_block(height));
+        block.filter(|_| !self.backend.is_pruned(height))
     }
 
     /// Reads the block at `height` into the cache, unless it is there. Blocks the thread.
@@ -175,7 +177,8 @@ impl BlockStore {
 
     /// As [`Self::load_block`], without reading or hashing the transactions.
     pub fn load_events(&self, height: Height) -> Result<Arc<EventProver>, RpcError> {
-        if let Some(events) = self.loaded_events.get_block(height) {
+        if let Some(events) = self.loaded_events.get_block(height).filter(|_| !self.backend.is_pruned(height))
+        {
             return Ok(events);
         }
         let Some(output) = self.backend.read_output(height).map_err(report_disk_error)? else {

@@ -64,7 +64,7 @@ impl TransactionIndex {
     /// if the index does not cover `height`. May block.
     pub fn find_account_height(&self, address: Address, height: Height) -> Option<Height> {
         let (store, memory, key) = (self.store.read(), self.memory.read(), get_account_key(address));
-        if memory.check_complete(height).is_err() || height <= memory.gaps.output_height {
+        if memory.check_complete(height).is_err() || height <= memory.gaps.get_output_height() {
             return None;
         }
         let (heights, next_height) = (height..=memory.indexed_height, memory.indexed_height + 1);
@@ -78,7 +78,7 @@ impl TransactionIndex {
             .map_err(|error| self.report_error(&error))
             .ok()?;
         // Retention may have removed entries during the search.
-        let is_covered = height > self.memory.read().gaps.output_height;
+        let is_covered = height > self.memory.read().gaps.get_output_height();
         is_covered.then(|| in_memory.into_iter().chain(on_disk).fold(next_height, Ord::min))
     }
 }

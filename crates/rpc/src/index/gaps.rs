@@ -1,41 +1,57 @@
-//! The heights that the index has passed without their blocks or receipts, and which a backfill may supply later.
+//! The heights that the index has passed without their blocks or receipts, and which the block log may supply later.
 
 use std::ops::Range;
 
 use jonquil_types::Height;
+use rangemap::RangeSet;
 
-/// One range that covers them all. It shrinks from the top, as a backfill proceeds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Gaps {
-    /// No height up to this one is missing.
-    pub complete_height: Height,
-    /// The highest height whose transactions may be missing, or 0.
-    pub block_height: Height,
-    /// The highest height whose traders may be missing, or 0. It is at least `block_height`.
-    pub output_height: Height,
+    /// The heights whose transactions may be missing.
+    pub blocks: RangeSet<Height>,
+    /// The heights whose traders may be missing, which include `blocks`.
+    pub outputs: RangeSet<Height>,
+}
+
+fn get_last_height(heights: &RangeSet<Height>) -> Height {
+    heights.last().map_or(Height(0), |range| range.end - 1)
+}
+
+/// Returns the highest of `heights` that is stored. `find_height` returns the highest stored height up to its argument.
+pub fn find_stored_height(
+    heights: &RangeSet<Height>,
+    find_height: impl Fn(Height) -> Height,
+) -> Option<Height> {
+    heights
+        .iter()
+        .rev()
+        .find_map(|range| Some(find_height(range.end - 1)).filter(|height| range.contains(height)))
 }
 
 impl Gaps {
+    /// Returns the highest height whose transactions may be missing, or 0.
+    pub fn get_block_height(&self) -> Height {
+        get_last_height(&self.blocks)
+    }
+
+    /// Returns the highest height whose traders may be missing, or 0.
+    pub fn get_output_height(&self) -> Height {
+        get_last_height(&self.outputs)
+    }
+
     pub fn add_missing_blocks(&mut self, heights: Range<Height>) {
         if !heights.is_empty() {
-            self.add_missing_output(heights.start);
-            self.add_missing_output(heights.end - 1);
-            self.block_height = self.block_height.max(heights.end - 1);
+            self.blocks.insert(heights.clone());
+            self.outputs.insert(heights);
         }
     }
 
     pub fn add_missing_output(&mut self, height: Height) {
-        let is_first = self.output_height == Height(0);
-        self.complete_height = if is_first { height - 1 } else { self.complete_height.min(height - 1) };
-        self.output_height = self.output_height.max(height);
+        self.outputs.insert(height..height + 1);
     }
 
-    /// Forgets the gaps above `height`.
-    pub fn remove_above(&mut self, height: Height) {
-        self.output_height = self.output_height.min(height);
-        self.block_height = self.block_height.min(height);
-        if self.output_height <= self.complete_height {
-            *self = Self::default();
-        }
+    pub fn remove_heights(&mut self, heights: Range<Height>) {
+        self.blocks.remove(heights.clone());
+        self.outputs.remove(heights);
     }
 }

@@ -5,7 +5,9 @@
 //! log again. An entry is only a hint: the caller checks it against the block.
 
 mod accounts;
+mod directory;
 mod gaps;
+mod progress;
 mod store;
 #[cfg(test)]
 mod store_tests;
@@ -123,7 +125,8 @@ impl Memory {
         if self.indexed_height < height {
             return Err(build_rebuild_error(self.indexed_height));
         }
-        self.unreadable_heights.first().map_or(Ok(()), |height| {
+        // Below a gap the index claims nothing, and the backfill may never replace a damaged block.
+        self.unreadable_heights.range(self.gaps.get_block_height()..).next().map_or(Ok(()), |height| {
             let message = format!("this node cannot read height {height}, which may have the transaction");
             Err(ErrorKind::InternalError.with_message(message))
         })
@@ -163,6 +166,11 @@ impl TransactionIndex {
         memory.advance_height(Height(0));
     }
 
+    /// Makes the writer read the blocks up to `last_height` from the block log, because none of them will be inserted.
+    pub fn skip_heights(&self, last_height: Height) {
+        self.memory.write().clear_live_heights(last_height + 1);
+    }
+
     /// Returns the height up to which a failed lookup means that the block log lacks the transaction.
     pub fn get_indexed_height(&self) -> Height {
         self.memory.read().indexed_height
@@ -173,19 +181,14 @@ impl TransactionIndex {
         self.memory.read().check_complete(height)
     }
 
-    /// Returns the first block that could not be indexed. While there is one, a failed lookup proves nothing.
-    fn get_unreadable_height(&self) -> Option<Height> {
-        self.memory.read().unreadable_heights.first().copied()
-    }
-
     /// Returns the height from which the index has every transaction and every account.
     pub fn get_first_height(&self) -> Height {
-        self.memory.read().gaps.output_height + 1
+        self.memory.read().gaps.get_output_height() + 1
     }
 
     /// Returns the height from which the index has every transaction.
     pub fn get_first_block_height(&self) -> Height {
-        self.memory.read().gaps.block_height + 1
+        self.memory.read().gaps.get_block_height() + 1
     }
 
     pub fn find_in_memory(&self, id: &TransactionId) -> Option<Location> {

@@ -16,13 +16,14 @@ use lsm_tree::config::{BlockSizePolicy, FilterPolicy, PartitioningPolicy, Pinnin
 use lsm_tree::{AbstractTree, AnyTree, Cache, DescriptorTable, Guard, SeqNo};
 
 use super::accounts::AccountKey;
-use super::gaps::Gaps;
-use super::tree::{StoreResult, catch_panic, open_tree, remove_path};
+use super::directory::remove_indexes;
+use super::progress::Progress;
+use super::tree::{StoreResult, catch_panic, open_tree};
 use super::{Key, Location, Run};
 
 /// Part of the name of the tree's directory. An index of another version is deleted and rebuilt.
-const FORMAT_VERSION: u32 = 3;
-/// The first byte of a key. Followed by 0 for the last indexed height, and by 1 to 3 for the fields of [`Gaps`].
+const FORMAT_VERSION: u32 = 4;
+/// A tag is the first byte of a key. This one is the whole key of the [`Progress`].
 const PROGRESS_TAG: u8 = 1;
 /// Followed by a [`Key`]. The value is `height << INDEX_BITS | index`.
 const TRANSACTION_TAG: u8 = 2;
@@ -95,33 +96,16 @@ impl CompactionFilter for RetentionFilter {
     }
 }
 
-/// Moves the tree `name` out of a `fjall` database, which is the layout that release 0.1.0 wrote.
-fn migrate_keyspace(directory: &Path, name: &str) -> StoreResult<()> {
-    let get_path = |id: u64| directory.join(format!("keyspaces/{id}"));
-    if !get_path(0).exists() || directory.join(name).exists() {
-        return Ok(());
-    }
-    // Keyspace 0 maps `n` and a big-endian ID to the name of a keyspace.
-    for entry in open_tree(&get_path(0), |config| config)?.prefix(b"n", SeqNo::MAX, None) {
-        let (key, value) = entry.into_inner()?;
-        if let Some(id) = key.last_chunk().filter(|_| *value == *name.as_bytes()) {
-            fs::rename(get_path(u64::from_be_bytes(*id)), directory.join(name))?;
-        }
-    }
-    Ok(())
-}
-
 impl Store {
-    /// Opens or creates the index named `name`, and deletes everything else in `directory`.
+    /// Opens or creates the index named `name`, and deletes the other indexes of its chain in `directory`.
     pub fn open_directory(directory: &Path, name: &str) -> StoreResult<Self> {
-        let name = format!("v{FORMAT_VERSION}-{name}");
+        let tree_name = format!("v{FORMAT_VERSION}-{name}");
         fs::create_dir_all(directory)?;
-        catch_panic(|| migrate_keyspace(directory, &name))?;
-        Self::clear_directory(directory, Some(&name))?;
+        remove_indexes(directory, name, Some(&tree_name))?;
         let filter = RetentionFilter::default();
         // Lookups are rare beside inserts, so filters would cost more than they save. Nothing that
         // grows with the history stays in memory.
-        let tree = open_tree(&directory.join(name), |config| {
+        let tree = open_tree(&directory.join(tree_name), |config| {
             config
                 .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
                 .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
@@ -134,36 +118,13 @@ impl Store {
         Ok(Self { tree, filter })
     }
 
-    /// Deletes all entries of `directory` but `kept_name`. The directory stays, because it may be a mount point.
-    pub fn clear_directory(directory: &Path, kept_name: Option<&str>) -> StoreResult<()> {
-        if !directory.is_dir() {
-            return Ok(remove_path(directory)?);
-        }
-        for entry in fs::read_dir(directory)? {
-            let name = entry?.file_name();
-            if name != "lost+found" && kept_name.is_none_or(|kept_name| name != kept_name) {
-                remove_path(&directory.join(name))?;
-            }
-        }
-        Ok(())
-    }
-
     fn read_value(&self, key: &[u8]) -> StoreResult<Option<lsm_tree::UserValue>> {
         catch_panic(|| Ok(self.tree.get(key, SeqNo::MAX)?))
     }
 
-    /// Returns the height up to which every block is stored, and the exceptions.
-    pub fn read_progress(&self) -> StoreResult<(Height, Gaps)> {
-        let read_height = |field: u8| {
-            let value = self.read_value(&[PROGRESS_TAG, field])?;
-            StoreResult::Ok(Height(value.map_or(0, |value| decode_integer(&value))))
-        };
-        let gaps = Gaps {
-            complete_height: read_height(1)?,
-            block_height: read_height(2)?,
-            output_height: read_height(3)?,
-        };
-        Ok((read_height(0)?, gaps))
+    pub fn read_progress(&self) -> StoreResult<Progress> {
+        let Some(value) = self.read_value(&[PROGRESS_TAG])? else { return Ok(Progress::default()) };
+        Ok(Progress::decode_record(&value)?)
     }
 
     pub fn read_location(&self, key: Key) -> StoreResult<Option<Location>> {
@@ -183,18 +144,12 @@ impl Store {
         })
     }
 
-    /// Stores `run` together with the progress. Later compactions drop the entries below `retained_height`,
-    /// which `gaps` must cover.
-    pub fn write_run(
-        &self,
-        run: &Run,
-        last_height: Height,
-        gaps: Gaps,
-        retained_height: Height,
-    ) -> StoreResult<()> {
+    /// Stores `run` together with `progress`. Later compactions drop the entries below its retained height.
+    pub fn write_run(&self, run: &Run, progress: &Progress) -> StoreResult<()> {
+        let retained_height = progress.get_retained_height();
         // A backfill lowers the height. It rises only once the gap that this causes is durable.
         self.filter.0.fetch_min(retained_height.0, Ordering::Relaxed);
-        catch_panic(|| self.ingest_run(run, last_height, gaps))?;
+        catch_panic(|| self.ingest_run(run, progress))?;
         self.filter.0.store(retained_height.0, Ordering::Relaxed);
         Ok(())
     }
@@ -206,12 +161,9 @@ impl Store {
         catch_panic(|| Ok(self.tree.compact(Arc::new(strategy), SeqNo::MAX)?))
     }
 
-    fn ingest_run(&self, run: &Run, last_height: Height, gaps: Gaps) -> StoreResult<()> {
+    fn ingest_run(&self, run: &Run, progress: &Progress) -> StoreResult<()> {
         let mut ingestion = self.tree.ingestion()?;
-        let heights = [last_height, gaps.complete_height, gaps.block_height, gaps.output_height];
-        for (height, field) in heights.into_iter().zip(0..) {
-            ingestion.write([PROGRESS_TAG, field], encode_integer(height.0))?;
-        }
+        ingestion.write([PROGRESS_TAG], progress.encode_record()?)?;
         let mut locations: Vec<_> = run.locations.iter().map(|(key, location)| (*key, *location)).collect();
         locations.sort_unstable_by_key(|(key, _)| *key);
         for (key, Location { height, index }) in locations {

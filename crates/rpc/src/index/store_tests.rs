@@ -1,26 +1,32 @@
 //! Damage to any byte of the store gives an error or the right answer.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use jonquil_types::Height;
+use jonquil_types::{BlockId, Height};
+use rustix::io::Errno;
 
+use super::progress::Progress;
 use super::store::Store;
 use super::tree::{StoreError, StoreResult, catch_panic, is_panic_caught};
 use super::{Gaps, Location, Run};
 
 const NAME: &str = "test";
 
+fn build_progress(height: Height) -> Progress {
+    Progress { last_block: Some((height, BlockId([7; 32]))), gaps: Gaps::default() }
+}
+
 /// Writes one transaction and one account, whose keys equal `height`.
 fn write_height(store: &Store, height: Height) -> StoreResult<()> {
     let locations = [(height.0.into(), Location { height, index: 1 })].into_iter().collect();
     let run = Run { locations, accounts: vec![(height, vec![height.0])] };
-    store.write_run(&run, height, Gaps::default(), Height(1))?;
+    store.write_run(&run, &build_progress(height))?;
     store.compact_tables()
 }
 
 fn assert_content(store: &Store, last_height: Height) -> StoreResult<()> {
-    assert_eq!(store.read_progress()?, (last_height, Gaps::default()));
+    assert_eq!(store.read_progress()?, build_progress(last_height));
     for height in (1..=last_height.0).map(Height) {
         assert_eq!(store.read_account_height(height.0, Height(1)..=last_height)?, Some(height));
         assert_eq!(store.read_location(height.0.into())?, Some(Location { height, index: 1 }));
@@ -97,4 +103,13 @@ fn panic_of_the_library_is_damage() {
     fs::create_dir(tree_directory.join("tables/99")).unwrap();
     assert!(matches!(Store::open_directory(directory.path(), NAME), Err(StoreError::Panic)));
     assert!(catch_panic(|| Ok(is_panic_caught())).unwrap() && !is_panic_caught());
+}
+
+#[test]
+fn exhausted_resource_is_transient_also_when_a_library_has_wrapped_its_error() {
+    for code in [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM] {
+        assert!(StoreError::from(io::Error::from(code)).is_transient(), "{code}");
+        assert!(StoreError::from(io::Error::new(code.kind(), "at a path")).is_transient(), "wrapped {code}");
+    }
+    assert!(!StoreError::from(io::Error::from(Errno::IO)).is_transient());
 }

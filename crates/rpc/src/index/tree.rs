@@ -37,8 +37,10 @@ impl StoreError {
     /// Whether a resource is exhausted, which says nothing about the files and which a rebuild would not cure.
     pub fn is_transient(&self) -> bool {
         let Self::Library(lsm_tree::Error::Io(error)) = self else { return false };
-        let code = Errno::from_io_error(error);
-        matches!(code, Some(Errno::NOSPC | Errno::DQUOT | Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+        [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM].into_iter().any(|code| {
+            // `tempfile` wraps the error of the system call, and keeps only its kind.
+            Errno::from_io_error(error).map_or(error.kind() == code.kind(), |actual| actual == code)
+        })
     }
 }
 

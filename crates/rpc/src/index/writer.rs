@@ -9,8 +9,11 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{ChainId, Height};
+use jonquil_types::{BlockId, ChainId, Height};
 
+use super::directory::{ACCOUNTS_SUFFIX, remove_indexes};
+use super::gaps::find_stored_height;
+use super::progress::Progress;
 use super::store::Store;
 use super::tree::{StoreResult, catch_panic};
 use super::{AccountTable, Memory, RUN_BLOCK_COUNT, RUN_ENTRY_COUNT, Run, TransactionIndex};
@@ -32,10 +35,15 @@ struct Writer {
     index: Arc<TransactionIndex>,
     backend: Arc<dyn Backend>,
     directory: PathBuf,
-    chain_id: ChainId,
+    name: String,
     start_height: Height,
+    /// The indexed height when the last run was frozen.
     stored_height: Height,
+    /// Belongs to the last run that was frozen, however often its write is repeated.
+    progress: Progress,
     next_retry_at: Instant,
+    /// The unreadable blocks below this height have been retried since `next_retry_at`.
+    retry_height: Height,
 }
 
 impl TransactionIndex {
@@ -60,10 +68,12 @@ impl TransactionIndex {
             index: index.clone(),
             backend,
             directory,
-            chain_id,
+            name: format!("{chain_id}{}", if has_accounts { ACCOUNTS_SUFFIX } else { "" }),
             start_height,
             stored_height: Height(0),
+            progress: Progress::default(),
             next_retry_at: Instant::now(),
+            retry_height: Height(0),
         };
         let (stop_signal, receiver) = mpsc::channel();
         let thread = std::thread::Builder::new().name("rpc-index".into()).spawn(move || {
@@ -109,17 +119,17 @@ impl Writer {
         let index = self.index.clone();
         if index.is_damaged.load(Ordering::Relaxed) {
             self.close_store();
-            Store::clear_directory(&self.directory, None)?;
+            remove_indexes(&self.directory, &self.name, None)?;
             index.is_damaged.store(false, Ordering::Relaxed);
         }
         if index.store.read().is_none() {
             self.open_store()?;
         }
-        self.retry_unreadable_block();
+        let has_retried = self.retry_unreadable_block();
         let has_progressed =
             self.index_recent_block() || self.index_stored_block() || self.index_backfilled_block();
         index.store.read().iter().try_for_each(|store| self.write_run(store))?;
-        Ok(has_progressed)
+        Ok(has_progressed || has_retried)
     }
 
     /// Withdraws the claim to every height, because its entries may be in the store.
@@ -138,12 +148,18 @@ impl Writer {
     }
 
     fn open_store(&mut self) -> StoreResult<()> {
-        let name = format!("{}{}", self.chain_id, if self.index.has_accounts { "-accounts" } else { "" });
-        let store = Store::open_directory(&self.directory, &name)?;
-        let (last_height, mut gaps) = store.read_progress()?;
-        // An index that is ahead of a rolled-back log is not trusted past that log.
-        self.stored_height = self.start_height.min(last_height);
-        gaps.remove_above(self.stored_height);
+        let store = Store::open_directory(&self.directory, &self.name)?;
+        self.progress = store.read_progress()?;
+        if let Some((height, id)) = self.progress.last_block
+            && self.read_block_id(height) != Some(id)
+        {
+            tracing::info!(%height, "the block log lacks the last block of the transaction index; rebuilding it");
+            // The entries may stay, because a lookup checks each against its block.
+            self.progress = Progress::default();
+        }
+        self.stored_height = self.start_height.min(self.progress.get_last_height());
+        let mut gaps = self.progress.gaps.clone();
+        gaps.remove_heights(self.stored_height + 1..Height(u64::MAX));
         *self.index.store.write() = Some(store);
         let mut memory = self.index.memory.write();
         memory.gaps = gaps;
@@ -151,37 +167,45 @@ impl Writer {
         Ok(())
     }
 
+    fn read_block_id(&self, height: Height) -> Option<BlockId> {
+        Some(self.backend.read_block(height).ok()??.block.get_id())
+    }
+
     /// Writes the memory entries if there are enough, or if the last write failed.
     fn write_run(&mut self, store: &Store) -> StoreResult<()> {
-        let (run, progress) = {
-            let memory = &mut *self.index.memory.write();
-            if let Some(run) = &memory.frozen {
-                (run.clone(), self.stored_height)
-            } else if memory.active.locations.len() >= RUN_ENTRY_COUNT
-                || memory.indexed_height >= self.stored_height + RUN_BLOCK_COUNT
-            {
-                // Reserved now, so that the map is not rehashed on the confirmation path.
-                let locations = HashMap::with_capacity(memory.active.locations.len().min(RUN_ENTRY_COUNT));
-                let next_run = Run { locations, accounts: Vec::new() };
-                let run = Arc::new(std::mem::replace(&mut memory.active, next_run));
-                (memory.frozen.insert(run).clone(), memory.indexed_height)
-            } else {
-                return Ok(());
-            }
-        };
-        let retained_height = self.backend.get_lowest_height().min(progress + 1);
-        let gaps = {
-            let gaps = &mut self.index.memory.write().gaps;
-            gaps.add_missing_blocks(Height(1)..retained_height);
-            *gaps
-        };
-        // The next start must find the unreadable blocks again.
-        let complete_height = self.index.get_unreadable_height().map_or(progress, |height| height - 1);
-        store.write_run(&run, progress.min(complete_height), gaps, retained_height)?;
-        self.stored_height = progress;
+        let frozen = self.index.memory.read().frozen.clone();
+        let Some(run) = frozen.or_else(|| self.freeze_run()) else { return Ok(()) };
+        store.write_run(&run, &self.progress)?;
         self.index.memory.write().frozen = None;
         drop(run);
         store.compact_tables()
+    }
+
+    /// Freezes the memory entries if there are enough, and sets the progress that they complete.
+    fn freeze_run(&mut self) -> Option<Arc<Run>> {
+        let lowest_height = self.backend.get_lowest_height();
+        let mut guard = self.index.memory.write();
+        let memory = &mut *guard;
+        if memory.active.locations.len() < RUN_ENTRY_COUNT
+            && memory.indexed_height < self.stored_height + RUN_BLOCK_COUNT
+        {
+            return None;
+        }
+        // Reserved now, so that the map is not rehashed on the confirmation path.
+        let locations = HashMap::with_capacity(memory.active.locations.len().min(RUN_ENTRY_COUNT));
+        let run = Arc::new(std::mem::replace(&mut memory.active, Run { locations, accounts: Vec::new() }));
+        memory.frozen = Some(run.clone());
+        self.stored_height = memory.indexed_height;
+        memory.gaps.add_missing_blocks(Height(1)..lowest_height.min(self.stored_height + 1));
+        let gaps = memory.gaps.clone();
+        // The next start must find the unreadable blocks again.
+        let readable_height =
+            memory.unreadable_heights.first().map_or(self.stored_height, |height| *height - 1);
+        drop(guard);
+        let last_height = self.backend.find_block_height(self.stored_height.min(readable_height));
+        self.progress =
+            Progress { last_block: self.read_block_id(last_height).map(|id| (last_height, id)), gaps };
+        Some(run)
     }
 
     /// Extends the live heights downward until they span a validity window. A follower needs only that much to
@@ -221,22 +245,22 @@ impl Writer {
         is_passed
     }
 
-    /// Indexes the highest block of the gaps, if the block log now has it with its receipts.
+    /// Indexes the highest block of the gaps that the block log has. Lower blocks do not wait for a missing one.
     fn index_backfilled_block(&self) -> bool {
-        let height = self.index.memory.read().gaps.output_height;
-        let is_missing = || matches!(self.backend.read_certified_header(height), Ok(None));
-        let is_passed = height > Height(0) && !is_missing() && self.pass_block(height);
-        if is_passed {
-            self.index.memory.write().gaps.remove_above(height - 1);
-        }
-        is_passed
+        let gaps = self.index.memory.read().gaps.clone();
+        let block_height = find_stored_height(&gaps.blocks, |height| self.backend.find_block_height(height));
+        let output_height =
+            find_stored_height(&gaps.outputs, |height| self.backend.find_output_height(height));
+        block_height.max(output_height).is_some_and(|height| self.pass_block(height))
     }
 
     /// Indexes a block or records it as unreadable. Returns whether the block log has it.
     fn pass_block(&self, height: Height) -> bool {
         self.index_block(height).unwrap_or_else(|error| {
             tracing::warn!(%error, %height, "cannot index a block; continuing with the next");
-            self.index.memory.write().unreadable_heights.insert(height);
+            let mut memory = self.index.memory.write();
+            memory.unreadable_heights.insert(height);
+            memory.gaps.remove_heights(height..height + 1);
             true
         })
     }
@@ -258,20 +282,32 @@ impl Writer {
             memory.live_times.get_or_insert((time, time)).0 = time;
             memory.advance_height(Height(0));
         }
+        memory.gaps.remove_heights(height..height + 1);
         if stored.output.is_none() {
             memory.gaps.add_missing_output(height);
         }
         Ok(true)
     }
 
-    /// The error may have been transient, or retention may have deleted the block since.
-    fn retry_unreadable_block(&mut self) {
-        let is_due = |_: &Height| Instant::now() >= self.next_retry_at;
-        let Some(height) = self.index.get_unreadable_height().filter(is_due) else { return };
-        if self.index_block(height).is_ok() {
-            self.index.memory.write().unreadable_heights.remove(&height);
-        } else {
-            self.next_retry_at = Instant::now() + ERROR_RETRY_INTERVAL;
+    /// Retries each unreadable block in turn, because it may have been replaced or deleted. Returns whether it tried one.
+    fn retry_unreadable_block(&mut self) -> bool {
+        if Instant::now() < self.next_retry_at {
+            return false;
         }
+        let next_height =
+            self.index.memory.read().unreadable_heights.range(self.retry_height..).next().copied();
+        let Some(height) = next_height else {
+            (self.retry_height, self.next_retry_at) = (Height(0), Instant::now() + ERROR_RETRY_INTERVAL);
+            return false;
+        };
+        self.retry_height = height + 1;
+        if let Ok(is_stored) = self.index_block(height) {
+            let mut memory = self.index.memory.write();
+            memory.unreadable_heights.remove(&height);
+            if !is_stored {
+                memory.gaps.add_missing_blocks(height..height + 1);
+            }
+        }
+        true
     }
 }

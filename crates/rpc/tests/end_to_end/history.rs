@@ -153,3 +153,24 @@ async fn blocks_are_served_in_each_detail_until_they_are_pruned() {
         assert_eq!(error.get_rpc_error().unwrap().kind, expected);
     }
 }
+
+#[tokio::test]
+async fn a_pruned_block_is_served_from_no_cache() {
+    let chain = Chain::new(1);
+    let payments = [chain.sign_transfer(1), chain.sign_transfer(2)];
+    // The first block enters the cache by a read, and the second by its commit.
+    chain.commit_block(vec![payments[0].clone()]);
+    let node = chain.start_node().await;
+    chain.commit_block(vec![payments[1].clone()]);
+    let client = chain.build_client(&[node.get_endpoint()]).with_min_height(chain.commit_block(Vec::new()));
+    for (payment, height) in payments.iter().zip(1..) {
+        assert_eq!(look_up_height(&client, payment).await, Some(Height(height)));
+    }
+    node.backend.block_log.lock().retain(|height, _| *height > Height(2));
+    for height in [1, 2] {
+        for detail in [BlockDetail::Header, BlockDetail::Full] {
+            let error = client.get_block(Some(Height(height)), detail).await.unwrap_err();
+            assert_eq!(error.get_rpc_error().unwrap().kind, ErrorKind::HistoryPruned);
+        }
+    }
+}

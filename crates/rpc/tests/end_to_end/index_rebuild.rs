@@ -14,14 +14,20 @@ use crate::outdated_nodes::fetch_verdict;
 /// This is more than the blocks of one index run.
 const BLOCK_COUNT: u64 = 2100;
 
-/// Returns the tables of the index in the `directory` of a node, once a run is complete.
-fn list_tables(directory: &Path) -> Vec<PathBuf> {
-    let list_entries =
-        |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+fn iter_entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// Yields the trees of the index in the `directory` of a node that have a complete run.
+pub fn iter_written_trees(directory: &Path) -> impl Iterator<Item = PathBuf> {
     // A run writes version 1 of the tree, and the compaction that follows it replaces that with version 2.
     let has_run = |tree: &PathBuf| ["v1", "v2"].iter().any(|name| tree.join(name).exists());
-    let trees = list_entries(directory.join("index")).filter(has_run);
-    trees.flat_map(|tree| list_entries(tree.join("tables"))).collect()
+    iter_entries(directory.join("index")).filter(has_run)
+}
+
+/// Returns the tables of the index in the `directory` of a node, once a run is complete.
+fn list_tables(directory: &Path) -> Vec<PathBuf> {
+    iter_written_trees(directory).flat_map(|tree| iter_entries(tree.join("tables"))).collect()
 }
 
 async fn wait_for_confirmation(node: &Node, transaction: &Transaction) {

@@ -9,6 +9,7 @@ mod failover;
 mod fee_hold;
 mod history;
 mod huge_blocks;
+mod index_coverage;
 mod index_rebuild;
 mod lost_replies;
 mod lying_nodes;

@@ -1,6 +1,7 @@
 //! A chain with real execution and certificates but no consensus, and nodes that serve it.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -45,7 +46,7 @@ struct Ledger {
     withheld_nonces: HashSet<NonceKey>,
     used_nonces: HashSet<NonceKey>,
     followers: Vec<(Weak<MockBackend>, Feed)>,
-    damaged_height: Option<Height>,
+    damaged_heights: Option<RangeInclusive<Height>>,
     block_time: Option<Timestamp>,
     first_stored_height: Height,
     first_output_height: Height,
@@ -277,7 +278,11 @@ impl Chain {
 
     /// No node can read the block at `height` from its disk.
     pub fn set_damaged_height(&self, height: Option<Height>) {
-        self.ledger.lock().damaged_height = height;
+        self.set_damaged_heights(height.map(|height| height..=height));
+    }
+
+    pub fn set_damaged_heights(&self, heights: Option<RangeInclusive<Height>>) {
+        self.ledger.lock().damaged_heights = heights;
     }
 
     pub fn get_block(&self, height: Height) -> CommittedBlock {
@@ -430,12 +435,29 @@ impl Backend for MockBackend {
     }
 
     fn get_earliest_height(&self) -> Height {
+        let block_log = self.block_log.lock();
+        let has_no_parent = |height: &Height| !block_log.contains_key(&(*height - 1));
+        block_log.keys().copied().rfind(has_no_parent).unwrap_or(Height(1))
+    }
+
+    fn get_lowest_height(&self) -> Height {
         self.block_log.lock().keys().next().copied().unwrap_or(Height(1))
+    }
+
+    fn find_block_height(&self, height: Height) -> Height {
+        self.block_log.lock().range(..=height).next_back().map_or(Height(0), |(height, _)| *height)
+    }
+
+    fn find_output_height(&self, height: Height) -> Height {
+        let block_log = self.block_log.lock();
+        let found = block_log.range(..=height).rfind(|(_, stored)| stored.output.is_some());
+        found.map_or(Height(0), |(height, _)| *height)
     }
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
         self.block_read_count.fetch_add(1, Ordering::Relaxed);
-        if self.chain.ledger.lock().damaged_height == Some(height) {
+        if self.chain.ledger.lock().damaged_heights.as_ref().is_some_and(|heights| heights.contains(&height))
+        {
             return Err(std::io::Error::other("the block is damaged").into());
         }
         Ok(self.block_log.lock().get(&height).cloned())

@@ -98,6 +98,13 @@ impl BlockReader {
         self.catalog.read().iter_ranges().map(|range| range.first_height).min()
     }
 
+    /// Returns the highest stored height up to `height`, with or without receipts, or 0 if there is none.
+    pub fn find_stored_height(&self, height: Height) -> Height {
+        let catalog = self.catalog.read();
+        let ranges = catalog.iter_ranges().filter(|range| range.first_height <= height);
+        ranges.map(|range| range.last_height.min(height)).max().unwrap_or_default()
+    }
+
     /// Returns the last height at the latest `BlockLog::sync_records`, or 0 before the first.
     pub fn get_synced_height(&self) -> Height {
         self.catalog.read().synced_height

@@ -1,0 +1,154 @@
+//! The index claims exactly the blocks that it has, and finds every block that the block log has.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+
+use jonquil_rpc::{CommittedBlock, StoredBlock};
+use jonquil_types::{Height, Transaction};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::index_rebuild::iter_written_trees;
+use crate::mock_chain::*;
+use crate::outdated_nodes::fetch_verdict;
+
+/// This is more than the blocks of one index run.
+const BLOCK_COUNT: u64 = 2100;
+const TIP: Height = Height(u64::MAX);
+
+fn commit_empty_blocks(chain: &Chain, block_count: u64) {
+    (0..block_count).for_each(|_| _ = chain.commit_block(Vec::new()));
+}
+
+/// Returns the directory of the tree of `node`, once that has a run.
+async fn wait_for_run(node: &Node) -> PathBuf {
+    let mut tree = None;
+    wait_until(async || {
+        tree = iter_written_trees(node.directory.path()).next();
+        tree.is_some()
+    })
+    .await;
+    tree.unwrap()
+}
+
+async fn wait_for_confirmation(node: &Node, transaction: &Transaction) {
+    wait_until(async || {
+        let verdict = fetch_verdict(node, "getTransaction", json!({"id": transaction.get_id()})).await;
+        assert_ne!(verdict, "unknown");
+        verdict == "confirmed"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_retried_write_claims_no_block_that_was_backfilled_after_the_first_attempt() {
+    let chain = Chain::new(1);
+    let payment = chain.sign_transfer(1);
+    chain.commit_block(vec![payment.clone()]);
+    commit_empty_blocks(&chain, BLOCK_COUNT);
+    chain.set_first_stored_height(Height(2));
+    let node = chain.start_node().await;
+    let tree = wait_for_run(&node).await;
+    // A stop ends the compaction, so the version that follows belongs to the second run.
+    let node = chain.restart_node(node.stop_server().await, 0, TIP).await;
+    assert_eq!(
+        fetch_verdict(&node, "getTransaction", json!({"id": payment.get_id()})).await,
+        "HistoryPruned"
+    );
+    let pointer = fs::read(tree.join("current")).unwrap();
+    let manifest_path = tree.join(format!("v{}", u64::from_le_bytes(*pointer.first_chunk().unwrap()) + 1));
+    // Each write of that version fails with `ENOSPC`.
+    symlink("/dev/full", &manifest_path).unwrap();
+    let count_tables = || fs::read_dir(tree.join("tables")).unwrap().count();
+    let table_count = count_tables();
+    commit_empty_blocks(&chain, BLOCK_COUNT);
+    wait_until(async || {
+        chain.commit_block(Vec::new());
+        count_tables() > table_count
+    })
+    .await;
+    let CommittedBlock { block, certificate, output, .. } = chain.get_block(Height(1));
+    node.backend.block_log.lock().insert(Height(1), StoredBlock { block, certificate, output: Some(output) });
+    wait_for_confirmation(&node, &payment).await;
+    fs::remove_file(manifest_path).unwrap();
+    wait_until(async || fs::read(tree.join("current")).unwrap() != pointer).await;
+
+    chain.set_first_stored_height(Height(1));
+    let node = chain.restart_node(node.stop_server().await, 0, TIP).await;
+    wait_for_confirmation(&node, &payment).await;
+}
+
+#[tokio::test]
+async fn blocks_below_a_gap_are_indexed() {
+    let chain = Chain::new(1);
+    let payments = [1, 2, 3].map(|amount| chain.sign_transfer(amount));
+    for payment in &payments {
+        chain.commit_block(vec![payment.clone()]);
+        chain.commit_block(Vec::new());
+    }
+    let mut blocks = chain.start_node().await.backend.block_log.lock().clone();
+    blocks.retain(|height, _| ![2, 4].contains(&height.0));
+    blocks.get_mut(&Height(3)).unwrap().output = None;
+    chain.set_first_stored_height(Height(5));
+    let node = chain.start_node().await;
+    *node.backend.block_log.lock() = blocks;
+    for payment in [&payments[0], &payments[2]] {
+        wait_for_confirmation(&node, payment).await;
+    }
+    let absent = json!({"id": chain.sign_transfer(4).get_id()});
+    assert_eq!(fetch_verdict(&node, "getTransaction", absent).await, "HistoryPruned");
+}
+
+#[tokio::test]
+async fn the_index_of_another_history_is_rebuilt() {
+    let (other_chain, chain) = (Chain::new(1), Chain::new(1));
+    commit_empty_blocks(&other_chain, BLOCK_COUNT);
+    let node = other_chain.start_node().await;
+    let tree = wait_for_run(&node).await;
+    let directory = node.stop_server().await;
+    // A network that is created again from the same genesis has the same chain ID.
+    let [other_id, id] = [&other_chain, &chain].map(|chain| chain.genesis.compute_chain_id().to_string());
+    fs::rename(&tree, tree.to_str().unwrap().replace(&other_id, &id)).unwrap();
+
+    let payment = chain.sign_transfer(1);
+    chain.set_block_time(Some(payment.get_window().valid_from));
+    chain.commit_block(vec![payment.clone()]);
+    commit_empty_blocks(&chain, BLOCK_COUNT);
+    wait_for_confirmation(&chain.restart_node(directory, 0, TIP).await, &payment).await;
+}
+
+#[tokio::test]
+async fn a_start_deletes_only_indexes_from_a_linked_directory() {
+    let chain = Chain::new(1);
+    let payment = chain.sign_transfer(1);
+    chain.commit_block(vec![payment.clone()]);
+    let (directory, shared_directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    symlink(shared_directory.path(), directory.path().join("index")).unwrap();
+    let old_tree = shared_directory.path().join(format!("v3-{}", chain.genesis.compute_chain_id()));
+    let other_paths =
+        ["backup", "lock", "version", "v3-other"].map(|name| shared_directory.path().join(name));
+    for path in other_paths.iter().chain([&old_tree]) {
+        fs::write(path, "content").unwrap();
+    }
+    wait_for_confirmation(&chain.restart_node(directory, 0, TIP).await, &payment).await;
+    assert_eq!(other_paths.map(|path| path.exists()), [true; 4]);
+    assert!(!old_tree.exists());
+}
+
+#[tokio::test]
+async fn a_repaired_segment_is_indexed_without_a_pause_after_each_block() {
+    let chain = Chain::new(1);
+    let payment = chain.sign_transfer(1);
+    chain.set_block_time(Some(payment.get_window().valid_from));
+    commit_empty_blocks(&chain, BLOCK_COUNT);
+    let damaged_heights = Height(1)..=chain.commit_block(vec![payment.clone()]);
+    chain.commit_block(Vec::new());
+    chain.set_damaged_heights(Some(damaged_heights));
+    let node = chain.start_node().await;
+    let parameters = json!({"id": payment.get_id()});
+    assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "InternalError");
+    chain.set_damaged_heights(None);
+    // A pause of one poll interval for each block would take 210 s, which exceeds the timeout of this wait.
+    wait_for_confirmation(&node, &payment).await;
+}
