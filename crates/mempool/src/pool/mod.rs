@@ -1,4 +1,5 @@
-//! The pool of pending transactions. No method does work in proportion to the size of the pool.
+//! The pool of pending transactions. No method does work in proportion to the size of the pool, except that a
+//! selection passes over the expired entries that no commit has removed yet.
 //!
 //! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
 //! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.

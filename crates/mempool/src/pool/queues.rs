@@ -126,10 +126,9 @@ impl AccountQueues {
     }
 
     /// Returns the first entry of each account in `lane`.
-    pub fn iter_first_entries(&self, lane: Lane, is_reversed: bool) -> impl Iterator<Item = Slot> {
-        let direction = if is_reversed { PREVIOUS } else { NEXT };
-        let get_neighbor = move |slot: &Slot| self.accounts[*slot].neighbors[direction];
-        iter::successors(self.lane_ends[lane as usize][direction], get_neighbor)
+    pub fn iter_first_entries(&self, lane: Lane) -> impl Iterator<Item = Slot> {
+        let get_neighbor = move |slot: &Slot| self.accounts[*slot].neighbors[NEXT];
+        iter::successors(self.lane_ends[lane as usize][NEXT], get_neighbor)
             .map(|slot| self.accounts[slot].first)
     }
 

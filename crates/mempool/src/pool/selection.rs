@@ -19,7 +19,8 @@ use super::{CheckedBlock, Mempool, compute_base_work};
 const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
 /// A transaction uses one turn of its account per this many bytes.
 const TURN_BYTES: usize = 512;
-/// Limit on the young, expired and not yet valid transactions that one selection passes over.
+/// Limit on the young and not yet valid transactions that one selection passes over. Expired ones do not count: they
+/// pay no fee, and commits remove them only gradually, so they could keep every block empty.
 const MAX_SKIPPED_COUNT: usize = 65_536;
 /// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;
@@ -114,10 +115,7 @@ impl Mempool {
 
     /// Returns the first entry of each account, in the order in which the accounts are served.
     fn iter_scheduled_entries(&self) -> impl Iterator<Item = Slot> {
-        // After a mass expiry the front of each lane is expired until enough commits have removed it.
-        let is_reversed = self.expiry_index.find_expired(self.replay_set.get_committed_time()).is_some();
-        let mut lanes =
-            [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane, is_reversed).fuse());
+        let mut lanes = [Lane::High, Lane::Normal].map(|lane| self.queues.iter_first_entries(lane).fuse());
         let mut turn = 0;
         iter::from_fn(move || {
             turn += 1;
@@ -220,8 +218,9 @@ impl<'a> Selection<'a> {
             return Offer::Skipped;
         }
         let (size, cost) = (entry.transaction.get_size(), entry.cost);
-        if !entry.transaction.get_window().contains_time(self.request.block_time) {
-            self.skipped_count += 1;
+        let window = entry.transaction.get_window();
+        if !window.contains_time(self.request.block_time) {
+            self.skipped_count += usize::from(self.request.block_time < window.valid_from);
             Offer::Skipped
         } else if !self.has_min_age(entry) {
             self.skipped_count += 1;

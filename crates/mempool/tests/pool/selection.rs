@@ -145,3 +145,24 @@ fn a_mass_expiry_is_spread_over_commits_and_delays_nobody() {
     fixture.commit_next_block(9);
     assert_eq!(fixture.mempool.get_transaction_count(), 0);
 }
+
+/// Exceeds the number of transactions that a selection may skip.
+const EXPIRED_COUNT: u64 = 70_000;
+
+#[test]
+fn expired_post_dated_transactions_displace_no_valid_one() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..EXPIRED_COUNT)
+        .for_each(|nonce| fixture.insert_new(&sign_with_window(nonce % 10, nonce, NORMAL, 5000..5001)));
+    fixture.insert_new(&sign_with_window(0, EXPIRED_COUNT, NORMAL, 5002..60_000));
+    fixture.insert_new(&sign_payload(10, 1, NORMAL));
+    assert_eq!(get_nonces(&fixture.select_at(6000, 1000)), [EXPIRED_COUNT, 1]);
+}
+
+#[test]
+fn expired_queue_entries_displace_no_valid_one() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    (0..EXPIRED_COUNT).for_each(|account| fixture.insert_new(&sign_with_window(account, 0, NORMAL, 0..100)));
+    fixture.insert_new(&sign_payload(EXPIRED_COUNT, 1, NORMAL));
+    assert_eq!(get_nonces(&fixture.select_at(200, 1000)), [1]);
+}
