@@ -33,8 +33,12 @@ impl Application for Exchange {
         crate::funding::get_fee(state)
     }
 
-    fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
-        crate::funding::read_funding(state, transactions)
+    fn read_funding(
+        state: &State,
+        transactions: &[VerifiedTransaction],
+        scanned_count: &mut u32,
+    ) -> Vec<Funding> {
+        crate::funding::read_funding(state, transactions, scanned_count)
     }
 
     fn sum_debits(block: &Block, fee: u64) -> BlockDebits {

@@ -2,7 +2,6 @@
 
 use jonquil_types::Address;
 
-use crate::budget::Step;
 use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key, build_order_prefix, decode_value};
@@ -49,22 +48,32 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
-    /// removal. It writes nothing, and the orders that it skips count toward the budget.
-    pub fn find_removed_key(&mut self, owner: Address, operation: &Operation) -> Option<InlineBytes> {
-        self.budget.begin_transaction(owner, 0);
+    /// removal. It writes nothing. Each order of another market that it skips decrements `skip_limit`, and the
+    /// search for a cancel-all fails at 0.
+    pub fn find_removed_key(
+        &mut self,
+        owner: Address,
+        operation: &Operation,
+        skip_limit: &mut u32,
+    ) -> Option<InlineBytes> {
         let items = operation.is_removal().then(|| operation.get_items())?;
-        let is_missing = |ledger: &mut Self, item| {
-            matches!(item, &Operation::Cancel { .. }) && ledger.find_item_key(owner, item).is_none()
+        let is_missing = |item| {
+            matches!(item, &Operation::Cancel { .. }) && self.find_item_key(owner, item, &mut 0).is_none()
         };
         if matches!(operation, Operation::Batch { mode: BatchMode::AllOrNothing, .. })
-            && items.iter().any(|item| is_missing(self, item))
+            && items.iter().any(is_missing)
         {
             return None;
         }
-        items.iter().find_map(|item| self.find_item_key(owner, item))
+        items.iter().find_map(|item| self.find_item_key(owner, item, skip_limit))
     }
 
-    fn find_item_key(&mut self, owner: Address, item: &Operation) -> Option<InlineBytes> {
+    fn find_item_key(
+        &mut self,
+        owner: Address,
+        item: &Operation,
+        skip_limit: &mut u32,
+    ) -> Option<InlineBytes> {
         match *item {
             Operation::Cancel { market, order_id } => {
                 let key = build_order_key(owner, order_id);
@@ -78,7 +87,7 @@ impl Ledger<'_, '_> {
                     if market.is_none_or(|market| market == order.level.market) {
                         return key.try_into().ok();
                     }
-                    self.budget.take_step(Step::Skip).then_some(())?;
+                    *skip_limit = skip_limit.checked_sub(1)?;
                 }
                 None
             }

@@ -5,6 +5,7 @@ use foldhash::{HashMap, HashMapExt};
 use jonquil_state::{Application, BlockDebits, OverlayBuilder, State};
 use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
 
+use crate::budget::MAX_BLOCK_SKIPS;
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
@@ -12,6 +13,10 @@ use crate::schema::build_balance_key;
 use crate::{
     Delegation, Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Query, Receipt, Side,
 };
+
+/// Orders of other markets that the search for one transaction's removal may always skip. That costs less than its
+/// signature check.
+const TRANSACTION_SKIP_ALLOWANCE: u32 = 64;
 
 /// Returns the most that `item`, which is no batch, can take from the free balance of asset 0.
 fn compute_max_debit(item: &Operation) -> u128 {
@@ -96,7 +101,14 @@ pub(crate) fn get_fee(state: &State) -> u64 {
     ParametersQuery.read_state(state).map_or(0, |parameters| parameters.fee)
 }
 
-pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) -> Vec<Funding> {
+/// Nobody pays for these reads, and commits wait for them. So only a payer whose balance is below the fee gets a search
+/// beyond the allowance, and all such searches of one height, which `scanned_count` sums, share the limit of one block.
+pub(crate) fn read_funding(
+    state: &State,
+    transactions: &[VerifiedTransaction],
+    scanned_count: &mut u32,
+) -> Vec<Funding> {
+    let fee = get_fee(state);
     let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
     let mut items = Vec::with_capacity(transactions.len());
     visit_requests(&mut Ledger::new(&mut overlay), transactions, |ledger, request, payer| {
@@ -107,9 +119,14 @@ pub(crate) fn read_funding(state: &State, transactions: &[VerifiedTransaction]) 
             Some(&Operation::Burn { asset: QUOTE_ASSET, amount }) => amount,
             _ => 0,
         };
-        let removed_key = operation.and_then(|operation| ledger.find_removed_key(payer, operation));
-        let (balance, removal) =
-            (ledger.get_balance(payer, QUOTE_ASSET).free, removed_key.map(|key| hash_parts(&[&key])));
+        let balance = ledger.get_balance(payer, QUOTE_ASSET).free;
+        let shared_limit =
+            if balance < fee.into() { MAX_BLOCK_SKIPS.saturating_sub(*scanned_count) } else { 0 };
+        let mut skip_limit = TRANSACTION_SKIP_ALLOWANCE + shared_limit;
+        let removed_key =
+            operation.and_then(|operation| ledger.find_removed_key(payer, operation, &mut skip_limit));
+        *scanned_count += shared_limit.saturating_sub(skip_limit);
+        let removal = removed_key.map(|key| hash_parts(&[&key]));
         items.push(Funding { payer, balance, transfer_amount, removal });
     });
     items

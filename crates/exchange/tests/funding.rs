@@ -22,7 +22,7 @@ fn funding_names_the_payer_and_an_existing_removal() {
         let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
         let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
         let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
-        Exchange::read_funding(&chain.state, &[verified])[0]
+        Exchange::read_funding(&chain.state, &[verified], &mut 0)[0]
     };
     let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
     for (grant_id, operation, expected) in [
@@ -40,6 +40,40 @@ fn funding_names_the_payer_and_an_existing_removal() {
     let cancel_all = Operation::CancelAll { market: None, from_order_id: 0 };
     assert_eq!(read_funding(Some(1), cancel_all).removal, read_funding(Some(1), build_cancel(7)).removal);
     assert_eq!(Exchange::get_fee(&chain.state), FEE);
+}
+
+#[test]
+fn searches_for_removals_share_one_limit_per_height_and_spare_funded_payers() {
+    const ORDER_COUNT: u64 = 20_000;
+    let (owner, key) = (get_address(1), derive_account_key(0, 0).get_public_key());
+    let mut chain = Chain::new(FEE, [(1, 0, 1_000_000)]);
+    chain.commit_operations([(1, Operation::GrantKey { key })]);
+    for first_id in (0..ORDER_COUNT).step_by(5000) {
+        chain.commit_operations((first_id..first_id + 5000).map(|id| (1, build_order(id, Side::Buy, 1, 1))));
+    }
+    let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
+    let last_order =
+        Operation::Place { market: 1, order_id: ORDER_COUNT, side, price: 1, quantity: 1, time_in_force };
+    chain.commit_operations([(1, last_order)]);
+    let has_removal = |chain: &Chain, from_order_id, scanned_count: &mut u32| {
+        let delegation = Some(Delegation { account: owner, grant_id: 1 });
+        let operation = Operation::CancelAll { market: Some(1), from_order_id };
+        let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
+        let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
+        let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
+        Exchange::read_funding(&chain.state, &[verified], scanned_count)[0].removal.is_some()
+    };
+    assert!(!has_removal(&chain, 0, &mut 0), "the orders of a funded payer were scanned");
+
+    let balance = chain.run_query(AccountQuery { address: owner }).get_balance(0).free as u64;
+    chain.commit_operations([(
+        1,
+        Operation::Transfer { to: get_address(2), asset: 0, amount: balance - FEE },
+    )]);
+    let mut scanned_count = 0;
+    let found_count = (0..20).filter(|_| has_removal(&chain, 0, &mut scanned_count)).count();
+    assert_eq!(found_count as u64, u64::from(MAX_BLOCK_SKIPS) / ORDER_COUNT);
+    assert!(has_removal(&chain, ORDER_COUNT - 10, &mut scanned_count));
 }
 
 fn draw_request(rng: &mut ChaCha8Rng) -> (u64, Payload) {

@@ -38,7 +38,14 @@ pub trait Application {
     }
 
     /// Returns the funding of each transaction by itself.
-    fn read_funding(_state: &State, _transactions: &[VerifiedTransaction]) -> Vec<Funding> {
+    ///
+    /// `scanned_count` sums the entries that the calls at one height have scanned, which the application limits. The
+    /// caller resets it to 0 at each height.
+    fn read_funding(
+        _state: &State,
+        _transactions: &[VerifiedTransaction],
+        _scanned_count: &mut u32,
+    ) -> Vec<Funding> {
         Vec::new()
     }
 

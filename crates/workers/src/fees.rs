@@ -15,12 +15,21 @@ pub struct FeeWorker<A> {
     committed: SharedState,
     /// The debits of the ancestors of the last job that had any, by block and fee.
     debits: HashMap<(BlockId, u64), BlockDebits>,
+    /// The `scanned_count` of `Application::read_funding` for the state at `scanned_height`.
+    scanned_count: u32,
+    scanned_height: Height,
     application: PhantomData<fn() -> A>,
 }
 
 impl<A: Application> FeeWorker<A> {
     pub(crate) fn new(committed: SharedState) -> Self {
-        Self { committed, debits: HashMap::new(), application: PhantomData }
+        Self {
+            committed,
+            debits: HashMap::new(),
+            scanned_count: 0,
+            scanned_height: Height(0),
+            application: PhantomData,
+        }
     }
 
     pub fn handle_job(&mut self, job: FeeJob) -> Event {
@@ -34,9 +43,12 @@ impl<A: Application> FeeWorker<A> {
         }
         let committed = self.committed.clone();
         let state = &committed.read_committed().state;
-        let read_funding = |transactions: &[_]| FundingList {
+        if std::mem::replace(&mut self.scanned_height, state.get_height()) != state.get_height() {
+            self.scanned_count = 0;
+        }
+        let mut read_funding = |transactions: &[_]| FundingList {
             height: state.get_height(),
-            items: A::read_funding(state, transactions),
+            items: A::read_funding(state, transactions, &mut self.scanned_count),
         };
         Event::FeesChecked(match job {
             FeeJob::Submission(transactions) => {
