@@ -1,5 +1,5 @@
-//! Ties a data directory to one chain. Without it, a start with the wrong genesis file would discard
-//! every stored block as unusable.
+//! Ties a data directory to one chain. Without it, a start with the wrong genesis file would add the
+//! blocks of another chain to the log.
 
 use jonquil_types::ChainId;
 

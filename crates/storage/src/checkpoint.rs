@@ -51,6 +51,8 @@ pub struct Checkpoint {
 pub struct CheckpointStore {
     disk: Arc<dyn Disk>,
     heights: Arc<RwLock<BTreeSet<Height>>>,
+    /// The stored checkpoints that `skip_checkpoint` has removed from `heights`.
+    skipped_heights: Arc<RwLock<BTreeSet<Height>>>,
 }
 
 impl CheckpointMetadata {
@@ -139,10 +141,17 @@ impl CheckpointStore {
     pub fn open_store(disk: Arc<dyn Disk>) -> StorageResult<Self> {
         let parse_height = |name: &String| name.strip_suffix(EXTENSION)?.parse().ok().map(Height);
         let heights = relink_files(&*disk, DIRECTORY, EXTENSION)?.iter().filter_map(parse_height).collect();
-        Ok(Self { disk, heights: Arc::new(RwLock::new(heights)) })
+        Ok(Self { disk, heights: Arc::new(RwLock::new(heights)), skipped_heights: Arc::default() })
     }
 
-    /// Returns the heights of the complete checkpoints, newest first.
+    /// Hides a checkpoint that this start cannot use, so that it displaces no usable one. A later start may be able
+    /// to use it, so its file stays until a checkpoint of at least its height is complete.
+    pub fn skip_checkpoint(&self, height: Height) {
+        self.heights.write().remove(&height);
+        self.skipped_heights.write().insert(height);
+    }
+
+    /// Returns the heights of the complete checkpoints that are not skipped, newest first.
     pub fn list_heights(&self) -> Vec<Height> {
         self.heights.read().iter().rev().copied().collect()
     }
@@ -166,18 +175,20 @@ impl CheckpointStore {
         CheckpointWriter::create_file(self.disk.clone(), &format_path(height))
     }
 
-    /// Makes the checkpoint durable, then removes all but the two newest.
+    /// Makes the checkpoint durable, then removes the skipped ones below it and all but the two newest others.
     pub fn finish_checkpoint(
         &self,
         writer: CheckpointWriter,
         metadata: &CheckpointMetadata,
     ) -> StorageResult<()> {
         writer.finish_file(metadata)?;
-        self.heights.write().insert(metadata.get_height());
-        self.list_heights()
-            .into_iter()
-            .skip(KEPT_CHECKPOINT_COUNT)
-            .try_for_each(|height| self.remove_checkpoint(height))
+        let height = metadata.get_height();
+        self.heights.write().insert(height);
+        let mut obsolete_heights =
+            Vec::from_iter(self.skipped_heights.write().extract_if(..=height, |_| true));
+        obsolete_heights.retain(|skipped_height| *skipped_height != height);
+        obsolete_heights.extend(self.list_heights().into_iter().skip(KEPT_CHECKPOINT_COUNT));
+        obsolete_heights.into_iter().try_for_each(|height| self.remove_checkpoint(height))
     }
 
     pub fn remove_checkpoint(&self, height: Height) -> StorageResult<()> {

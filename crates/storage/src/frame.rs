@@ -20,6 +20,8 @@ const PADDING_BYTE: u8 = 0xa5;
 /// A reservation is this many times the size of the file's frames, up to `MAX_PADDING_BYTES`.
 const PADDING_RATIO: u64 = 3;
 const MAX_PADDING_BYTES: u64 = 256 << 10;
+/// A file or a payload that need not be in memory is read in parts of this size.
+const CHUNK_BYTES: u64 = 256 << 10;
 
 type HeaderBytes = [u8; HEADER_BYTES as usize];
 
@@ -73,19 +75,27 @@ pub(crate) fn trim_padding(bytes: &[u8]) -> &[u8] {
 
 impl FrameWriter {
     pub fn create_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
-        let mut file = disk.create_file(path).add_context("create", path)?;
-        let header = encode_header(0, [u32::from_le_bytes(format.magic), format.version]);
-        file.append_bytes(&header).add_context("write", path)?;
-        let path = path.to_owned();
+        let mut writer = Self::create_empty(disk, path)?;
+        writer.append_bytes(&encode_header(0, [u32::from_le_bytes(format.magic), format.version]))?;
+        Ok(writer)
+    }
+
+    fn create_empty(disk: &dyn Disk, path: &str) -> StorageResult<Self> {
         Ok(Self {
-            file,
-            path,
-            size: HEADER_BYTES,
+            file: disk.create_file(path).add_context("create", path)?,
+            path: path.to_owned(),
+            size: 0,
             synced_size: 0,
             padding_bytes: 0,
             has_failed: false,
             buffer: Vec::new(),
         })
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8]) -> StorageResult<()> {
+        self.run_operation("write", |writer| writer.file.append_bytes(bytes))?;
+        self.size += bytes.len() as u64;
+        Ok(())
     }
 
     /// Creates a file that appears at `path` only through `publish_file`.
@@ -209,18 +219,36 @@ impl FrameWriter {
 impl FrameReader {
     /// Opens a file and checks its header. The reader sees the frames that exist now.
     pub fn open_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
+        let reader = Self::open_unchecked(disk, path, format)?;
+        Ok(Self { version: reader.read_version(format)?, ..reader })
+    }
+
+    /// Like `open_file`, but ignores a damaged file header, because each frame has its own checksums. All versions
+    /// of `format` must have the same frames.
+    pub fn open_frames(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
+        let reader = Self::open_unchecked(disk, path, format)?;
+        match reader.read_version(format) {
+            Err(StorageError::Damaged { .. }) => Ok(reader),
+            result => Ok(Self { version: result?, ..reader }),
+        }
+    }
+
+    fn open_unchecked(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<Self> {
         let file = retry_read("open", path, || disk.open_file(path))?;
         let size = retry_read("open", path, || file.get_size())?;
-        let reader = Self { file, path: path.to_owned(), size, version: format.version };
-        let [magic, version] = reader.read_header(0)?;
+        Ok(Self { file, path: path.to_owned(), size, version: format.version })
+    }
+
+    fn read_version(&self, format: FileFormat) -> StorageResult<u32> {
+        let [magic, version] = self.read_header(0)?;
         if magic.to_le_bytes() != format.magic {
-            return Err(reader.build_damage_error("the magic number is of another file type".to_owned()));
+            return Err(self.build_damage_error("the magic number is of another file type".to_owned()));
         }
         if !(1..=format.version).contains(&version) {
-            let supported_version = format.version;
-            return Err(StorageError::UnsupportedVersion { path: reader.path, version, supported_version });
+            let (path, supported_version) = (self.path.clone(), format.version);
+            return Err(StorageError::UnsupportedVersion { path, version, supported_version });
         }
-        Ok(Self { version, ..reader })
+        Ok(version)
     }
 
     /// Reads a file that `FrameWriter::replace_file` wrote.
@@ -252,7 +280,6 @@ impl FrameReader {
 
     /// Checks the frame at `offset` without holding its payload in memory, and returns the payload's size.
     pub fn verify_payload(&self, offset: u64) -> StorageResult<u64> {
-        const CHUNK_BYTES: u64 = 256 << 10;
         let [length, checksum] = self.read_header(offset)?;
         let (length, mut hasher) = (u64::from(length), crc32fast::Hasher::new());
         for start in (0..length).step_by(CHUNK_BYTES as usize) {
@@ -305,6 +332,30 @@ impl FrameReader {
             Some(Some([length, _])) => offset + HEADER_BYTES + u64::from(length) < padding_offset,
             _ => headers.any(|header| header.is_some()),
         })
+    }
+
+    /// Returns the offset of the frame that follows the invalid one at `offset`, or at least the file size.
+    pub fn find_next_frame(&self, offset: u64) -> StorageResult<u64> {
+        for start in (offset..self.size).step_by(CHUNK_BYTES as usize) {
+            let bytes = self.read_range(start, (CHUNK_BYTES + HEADER_BYTES - 1).min(self.size - start))?;
+            let mut headers = (start..).zip(bytes.array_windows());
+            match headers.find_map(|(at, header)| Some((at, decode_header(at, header)?))) {
+                // A payload holds the bytes of users, so it is searched only if its header is invalid.
+                Some((at, [length, _])) if at == offset => return Ok(at + HEADER_BYTES + u64::from(length)),
+                Some((at, _)) => return Ok(at),
+                None => {}
+            }
+        }
+        Ok(self.size)
+    }
+
+    /// Atomically and durably replaces `path` with every byte of this file, valid or not.
+    pub fn copy_file(&self, disk: &dyn Disk, path: &str) -> StorageResult<()> {
+        let mut writer = FrameWriter::create_empty(disk, &format!("{path}{TEMPORARY_SUFFIX}"))?;
+        for start in (0..self.size).step_by(CHUNK_BYTES as usize) {
+            writer.append_bytes(&self.read_range(start, CHUNK_BYTES.min(self.size - start))?)?;
+        }
+        writer.publish_file(disk)
     }
 
     fn read_header(&self, offset: u64) -> StorageResult<[u32; 2]> {

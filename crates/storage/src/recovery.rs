@@ -4,8 +4,8 @@
 //! writing them. A start cannot know whether that happened, so it writes again whatever it relies on.
 
 use crate::disk::Disk;
-use crate::error::{IoContext, StorageError, StorageResult, discard_damage};
-use crate::frame::{FileFormat, FrameReader, FrameWriter, prepare_directory};
+use crate::error::{IoContext, StorageResult, discard_damage};
+use crate::frame::{FileFormat, FrameReader, HEADER_BYTES, prepare_directory};
 use crate::{chain_marker, change_proofs, evidence};
 
 /// Unlike a temporary file, one with this suffix is complete.
@@ -13,24 +13,21 @@ const RELINK_SUFFIX: &str = ".relink";
 
 /// Makes the chain marker, the change proofs and the evidence durable, with their names.
 pub fn rewrite_small_files(disk: &dyn Disk) -> StorageResult<()> {
-    rewrite_file(disk, chain_marker::PATH, chain_marker::FORMAT)?;
-    rewrite_file(disk, change_proofs::PATH, change_proofs::FORMAT)?;
-    rewrite_file(disk, evidence::PATH, evidence::FORMAT)
+    rewrite_small_file(disk, chain_marker::PATH, chain_marker::FORMAT)?;
+    rewrite_small_file(disk, change_proofs::PATH, change_proofs::FORMAT)?;
+    rewrite_small_file(disk, evidence::PATH, evidence::FORMAT)
 }
 
-/// Atomically and durably replaces `path` with its frames up to the first invalid one, at the same offsets.
-/// Does nothing if the file is missing or its header is damaged.
-pub(crate) fn rewrite_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<()> {
-    let Some(reader) = discard_damage(FrameReader::open_file(disk, path, format))? else { return Ok(()) };
-    let format = FileFormat { version: reader.get_version(), ..format };
-    let mut writer = FrameWriter::create_temporary(disk, path, format)?;
-    loop {
-        match reader.read_payload(writer.get_size()) {
-            Ok(payload) => writer.append_payload(&payload)?,
-            Err(StorageError::Damaged { .. }) => return writer.publish_file(disk),
-            Err(error) => return Err(error),
-        };
+/// A damaged file counts as empty, so the next write replaces it. A copy keeps its intact parts.
+fn rewrite_small_file(disk: &dyn Disk, path: &str, format: FileFormat) -> StorageResult<()> {
+    let Some(reader) = discard_damage(FrameReader::open_frames(disk, path, format))? else { return Ok(()) };
+    let payload = FrameReader::open_file(disk, path, format).and_then(|file| file.read_payload(HEADER_BYTES));
+    if discard_damage(payload)?.is_none() {
+        // With the checksum in the name, each start repeats one copy and replaces no other.
+        let checksum = crc32fast::hash(&reader.read_range(0, reader.get_size())?);
+        reader.copy_file(disk, &format!("{path}.{checksum:08x}.damaged"))?;
     }
+    reader.copy_file(disk, path)
 }
 
 /// Returns the names in `directory` that end in `extension`, and makes them durable by renaming each file

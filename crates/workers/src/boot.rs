@@ -1,8 +1,8 @@
 //! Start-up: recovers the newest provable state from the disk and builds the workers on it.
 //!
 //! Peers can resend blocks and state, so damage in either only lowers the height at which the node
-//! starts. A failed write, an unknown format version, the data of another chain and a replayed result
-//! that differs from its certificate are errors.
+//! starts. What it cannot use stays on the disk, because it may be the only copy. A failed write, an unknown
+//! format version, the data of another chain and a replayed result that differs from its certificate are errors.
 
 use std::collections::VecDeque;
 use std::panic::resume_unwind;
@@ -15,7 +15,7 @@ use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_state::{Application, State};
 use jonquil_storage::{
     BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult,
-    VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files,
+    VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
@@ -106,7 +106,7 @@ impl ChainCursor {
 
     /// Takes only the nonces that are in use at the time of `last`, and returns whether that sufficed.
     fn read_next_nonces(&mut self, blocks: &BlockReader, last: &Header) -> StorageResult<bool> {
-        let stored = discard_damage(blocks.read_nonces(self.next_height, last.time))?.flatten();
+        let stored = skip_file_fault(blocks.read_nonces(self.next_height, last.time))?.flatten();
         let Some((block, _)) = stored.filter(|(block, certificate)| {
             self.is_next_header(&block.header)
                 && certificate.commits_header(&block.header)
@@ -121,7 +121,7 @@ impl ChainCursor {
 
     /// Returns `None` if the next block is missing, damaged or not a child of the previous one.
     fn read_next_block(&mut self, blocks: &BlockReader) -> StorageResult<Option<CertifiedBlock>> {
-        let stored = discard_damage(blocks.read_block(self.next_height))?.flatten();
+        let stored = skip_file_fault(blocks.read_block(self.next_height))?.flatten();
         let Some(certified) = stored.filter(|certified| {
             self.is_next_header(certified.block.get_header())
                 && certified.certificate.commits_header(certified.block.get_header())
@@ -176,7 +176,10 @@ pub fn boot_workers<A: Application>(
     let (height, history) = (cursor.next_height - 1, change_proofs.get_history());
     let replay_ms = end_stage();
     tracing::info!(%height, %checkpoint_height, open_ms, checkpoint_ms, replay_ms, "recovered the chain from the disk");
-    discard_unusable_data(&checkpoints, checkpoint_height, &mut block_log, height)?;
+    if let Some(last_height) = block_reader.get_last_height().filter(|last_height| *last_height > height) {
+        tracing::warn!(%height, %last_height, "the blocks after a gap or damage are kept, but cannot be replayed");
+    }
+    block_log.set_last_height(height);
 
     if matches!(vote_log_content, VoteLogContent::Copied(_)) {
         tracing::warn!(
@@ -265,10 +268,11 @@ fn load_newest_checkpoint<A: Application>(
         let result = checkpoints
             .open_checkpoint(height)
             .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks, history));
-        match discard_damage(result)?.flatten() {
+        match skip_file_fault(result)?.flatten() {
             Some(loaded) => return Ok(Some(loaded)),
             None => {
-                tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history")
+                tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history");
+                checkpoints.skip_checkpoint(height);
             }
         }
     }
@@ -299,24 +303,6 @@ fn load_checkpoint<A: Application>(
         return Ok(None);
     }
     Ok(Some((CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) }, cursor)))
-}
-
-/// Removes the skipped checkpoints, which would displace usable ones, and the blocks after a gap.
-fn discard_unusable_data(
-    checkpoints: &CheckpointStore,
-    checkpoint_height: Height,
-    block_log: &mut BlockLog,
-    height: Height,
-) -> StorageResult<()> {
-    for skipped_height in checkpoints.list_heights().into_iter().filter(|other| *other > checkpoint_height) {
-        checkpoints.remove_checkpoint(skipped_height)?;
-    }
-    if let Some(last_height) =
-        block_log.get_reader().get_last_height().filter(|last_height| *last_height > height)
-    {
-        tracing::warn!(%height, %last_height, "discarding the blocks after a gap or damage in the block log");
-    }
-    block_log.discard_commits_above(height)
 }
 
 fn read_undecided_blocks(

@@ -88,7 +88,7 @@ impl BlockReader {
                 _ if start >= end => {}
                 Extent::Memory(value) => bytes.extend_from_slice(&value[start..end]),
                 Extent::File { path, offset, .. } => {
-                    let log = FrameReader::open_file(&*self.disk, path, LOG_FORMAT)?;
+                    let log = FrameReader::open_frames(&*self.disk, path, LOG_FORMAT)?;
                     bytes.extend(log.read_range(offset + start as u64, (end - start) as u64)?);
                 }
             }

@@ -8,6 +8,7 @@ mod availability;
 mod backfill;
 mod extents;
 mod reader;
+mod scan;
 mod segment;
 
 use std::collections::BTreeSet;
@@ -27,9 +28,8 @@ use self::segment::{
     append_commit_records, format_log_path, is_backfilled, open_log, parse_log_name, read_record,
 };
 use crate::disk::Disk;
-use crate::error::{IoContext, StorageResult, discard_damage};
+use crate::error::{StorageError, StorageResult, discard_damage};
 use crate::frame::{FrameWriter, prepare_directory};
-use crate::recovery::rewrite_file;
 
 /// This is also about the most that a start scans.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 128 << 20;
@@ -76,15 +76,11 @@ impl BlockLog {
             sealed.extend(segment.seal_files(&*disk)?);
         }
         sealed.sort_by_key(|range| (!is_backfilled(range.sequence), range.sequence));
-        let catalog = Arc::new(RwLock::new(Catalog::new(sealed, active)));
-        Ok(Self {
-            reader: BlockReader { disk, catalog },
-            writer,
-            segment_bytes,
-            has_outputs: None,
-            next_backfill_sequence,
-            cached_bytes: 0,
-        })
+        let reader = BlockReader { disk, catalog: Arc::new(RwLock::new(Catalog::new(sealed, active))) };
+        for height in unsealed.iter().flat_map(UnsealedSegment::iter_lost_heights) {
+            reader.verify_commit(height);
+        }
+        Ok(Self { reader, writer, segment_bytes, has_outputs: None, next_backfill_sequence, cached_bytes: 0 })
     }
 
     /// Call it at most once, because two writers would use the same file names.
@@ -136,21 +132,10 @@ impl BlockLog {
         active.find_body(block_id).map(read_body).transpose()
     }
 
-    /// Durably discards the commits above `height`. Undecided bodies stay.
-    pub fn discard_commits_above(&mut self, height: Height) -> StorageResult<()> {
-        if self.reader.catalog.read().active.get_range().is_some() {
-            self.rotate_segment()?;
-        }
-        let disk = &*self.reader.disk;
-        let mut catalog = self.reader.catalog.write();
-        catalog.available_heights.remove(height + 1..Height(u64::MAX));
-        for range in catalog.sealed.extract_if(.., |range| range.first_height > height) {
-            range.remove_files(disk)?;
-        }
-        for range in catalog.sealed.iter_mut().filter(|range| range.last_height > height) {
-            *range = range.shorten_range(disk, height)?;
-        }
-        disk.sync_directory(DIRECTORY).add_context("sync", DIRECTORY)
+    /// Makes `height` the last height. The commits above it stay stored and readable, because they may be the only
+    /// copies.
+    pub fn set_last_height(&mut self, height: Height) {
+        self.reader.catalog.write().last_height = height;
     }
 
     fn append_body(&mut self, block: &Block) -> StorageResult<u64> {
@@ -178,13 +163,16 @@ impl BlockLog {
         let body_offset = self.append_body(&certified.block)?;
         let offset = append_commit_records(&mut self.writer, certified, output, body_offset)?;
         self.reader.catalog.write().add_commit(height, offset, output.is_some());
-        // A start scans a segment without an index only up to its first damaged record.
+        // Later commits avoid a file that has failed.
         let is_damaged = self.reader.catalog.read().is_active_damaged;
         // Right after a commit there is normally no undecided body to copy.
-        if is_damaged || self.writer.get_size() >= self.segment_bytes {
-            self.rotate_segment()
-        } else {
-            Ok(())
+        if !is_damaged && self.writer.get_size() < self.segment_bytes {
+            return Ok(());
+        }
+        match self.rotate_segment() {
+            // That body must stay in the active segment, so the next commit repeats the rotation.
+            Err(StorageError::Unreadable { .. }) => Ok(()),
+            result => result,
         }
     }
 
@@ -215,11 +203,8 @@ pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<u
 
 /// Makes a segment that has no index durable, and scans it.
 fn recover_segment(disk: &dyn Disk, sequence: u64) -> StorageResult<UnsealedSegment> {
-    rewrite_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
-    let Some(log) = discard_damage(open_log(disk, sequence))? else {
-        return Ok(UnsealedSegment::new(sequence));
-    };
-    UnsealedSegment::scan_log(sequence, &log)
+    open_log(disk, sequence)?.copy_file(disk, &format_log_path(sequence))?;
+    scan::scan_log(sequence, &open_log(disk, sequence)?)
 }
 
 /// Durably creates a segment with copies of the undecided bodies of `predecessors`, which can then be

@@ -24,6 +24,8 @@ pub(super) struct Catalog {
     /// The backfilled segments, then the live ones in ascending order of sequence. Ranges overlap where heights were written again.
     pub sealed: Vec<SegmentRange>,
     pub active: UnsealedSegment,
+    /// The end of this node's chain, or 0. A start may leave stored commits above it.
+    pub last_height: Height,
     pub synced_height: Height,
     /// The stored heights, except those that are known to be damaged or without receipts.
     pub available_heights: RangeSet<Height>,
@@ -44,11 +46,16 @@ impl Catalog {
     pub fn new(sealed: Vec<SegmentRange>, active: UnsealedSegment) -> Self {
         let ranges = sealed.iter().copied().chain(active.get_range());
         let available_heights = ranges.filter_map(SegmentRange::to_heights).collect();
-        Self { sealed, active, available_heights, ..Self::default() }
+        let catalog = Self { sealed, active, available_heights, ..Self::default() };
+        Self {
+            last_height: catalog.find_last_range().map_or(Height(0), |range| range.last_height),
+            ..catalog
+        }
     }
 
     pub fn add_commit(&mut self, height: Height, offset: u64, has_output: bool) {
         self.active.add_commit(height, offset);
+        self.last_height = height;
         if has_output {
             self.available_heights.insert(height..height + 1);
         }
@@ -68,7 +75,7 @@ impl Catalog {
         self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
     }
 
-    /// Returns the newest live segment. A backfilled one ends above it only if a start has discarded its successors.
+    /// Returns the newest live segment. A backfilled one ends above it only after a start at a lower height.
     fn find_last_range(&self) -> Option<SegmentRange> {
         let backfilled = self.sealed.iter().take_while(|range| is_backfilled(range.sequence)).copied();
         backfilled.chain(self.iter_ranges().next()).max_by_key(|range| range.last_height)
@@ -76,21 +83,21 @@ impl Catalog {
 }
 
 impl BlockReader {
-    /// Returns the height of the commit that was written last.
+    /// Returns the height of the commit that was written last, or that of a later `BlockLog::set_last_height`.
     pub fn get_last_height(&self) -> Option<Height> {
-        self.catalog.read().find_last_range().map(|range| range.last_height)
+        Some(self.catalog.read().last_height).filter(|height| *height > Height(0))
     }
 
     /// Returns the lowest height from which every block up to the last height is stored.
     pub fn get_earliest_height(&self) -> Option<Height> {
         let catalog = self.catalog.read();
-        let (first_height, mut ranges) =
-            (catalog.find_last_range()?.first_height, Vec::from_iter(catalog.iter_ranges()));
+        let (last_height, mut ranges) = (catalog.last_height, Vec::from_iter(catalog.iter_ranges()));
         drop(catalog);
         ranges.sort_by_key(|range| Reverse(range.last_height));
-        Some(ranges.iter().fold(first_height, |earliest, range| {
+        let earliest_height = ranges.iter().fold(last_height + 1, |earliest, range| {
             if range.contains_height(earliest - 1) { range.first_height } else { earliest }
-        }))
+        });
+        Some(earliest_height).filter(|height| *height <= last_height)
     }
 
     /// Returns the lowest stored height, which may precede a gap.

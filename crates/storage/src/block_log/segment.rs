@@ -5,7 +5,6 @@
 //! with the offset of the commit record. The heights are in the name so that a start only lists files.
 
 use std::collections::VecDeque;
-use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +13,7 @@ use jonquil_types::{
 };
 
 use crate::disk::Disk;
-use crate::error::{IoContext, StorageResult};
+use crate::error::StorageResult;
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_file};
 
 pub(super) const DIRECTORY: &str = "blocks";
@@ -24,6 +23,8 @@ pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version:
 pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
 const INDEX_ENTRY_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
+/// The index entry of a height whose records a scan has not found intact. No record has this offset.
+const LOST_COMMIT_OFFSET: u64 = 0;
 
 /// The first byte of a record, followed by a `Block`, `Receipts` or `StoredCommit`.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,7 +89,7 @@ pub(super) fn parse_log_name(name: &str) -> Option<u64> {
 }
 
 pub(super) fn open_log(disk: &dyn Disk, sequence: u64) -> StorageResult<FrameReader> {
-    FrameReader::open_file(disk, &format_log_path(sequence), LOG_FORMAT)
+    FrameReader::open_frames(disk, &format_log_path(sequence), LOG_FORMAT)
 }
 
 pub(super) fn read_record<T: BorshDeserialize>(log: &FrameReader, offset: u64) -> StorageResult<T> {
@@ -147,13 +148,6 @@ impl SegmentRange {
         index.read_value(entry_offset.saturating_add(HEADER_BYTES))
     }
 
-    /// Hides the heights above `last_height`.
-    pub fn shorten_range(self, disk: &dyn Disk, last_height: Height) -> StorageResult<Self> {
-        let (shortened, path) = (Self { last_height, ..self }, self.format_index_path());
-        disk.rename_file(&path, &shortened.format_index_path()).add_context("rename", &path)?;
-        Ok(shortened)
-    }
-
     pub fn remove_files(&self, disk: &dyn Disk) -> StorageResult<()> {
         remove_file(disk, &format_log_path(self.sequence))?;
         remove_file(disk, &self.format_index_path())
@@ -165,31 +159,6 @@ impl UnsealedSegment {
         Self { sequence, ..Self::default() }
     }
 
-    /// Reads the records up to the first that is torn or damaged.
-    pub fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<Self> {
-        let mut segment = Self::new(sequence);
-        log.scan_frames(|offset, mut payload| {
-            let kind = RecordKind::deserialize(&mut payload)?;
-            if kind == RecordKind::Receipts {
-                return Ok(());
-            }
-            // Both other records start with the header.
-            let header = Header::deserialize(&mut payload)?;
-            match kind {
-                RecordKind::Body if is_backfilled(sequence) => {}
-                RecordKind::Body => segment.add_body(UndecidedBody {
-                    height: header.height,
-                    block_id: header.compute_id(),
-                    offset,
-                }),
-                _ if segment.accepts_height(header.height) => segment.add_commit(header.height, offset),
-                _ => return Err(io::ErrorKind::InvalidData.into()),
-            }
-            Ok(())
-        })?;
-        Ok(segment)
-    }
-
     /// Returns `None` before the first commit.
     pub fn get_range(&self) -> Option<SegmentRange> {
         let last_height = self.first_height + self.commit_offsets.len().checked_sub(1)? as u64;
@@ -197,10 +166,24 @@ impl UnsealedSegment {
     }
 
     pub fn accepts_height(&self, height: Height) -> bool {
-        self.get_range().is_none_or(|range| match is_backfilled(self.sequence) {
-            true => range.first_height == height + 1,
-            false => range.last_height + 1 == height,
-        })
+        self.count_skipped_heights(height) == Some(0)
+    }
+
+    /// Counts the heights between the previous commit and `height`. Returns `None` if `height` is out of order.
+    pub fn count_skipped_heights(&self, height: Height) -> Option<u64> {
+        let Some(range) = self.get_range() else { return Some(0) };
+        let distance = match is_backfilled(self.sequence) {
+            true => range.first_height.0.checked_sub(height.0),
+            false => height.0.checked_sub(range.last_height.0),
+        };
+        distance?.checked_sub(1)
+    }
+
+    pub fn iter_lost_heights(&self) -> impl Iterator<Item = Height> {
+        let entries = self.commit_offsets.iter().enumerate();
+        entries
+            .filter(|(_, offset)| **offset == LOST_COMMIT_OFFSET)
+            .map(|(index, _)| self.first_height + index as u64)
     }
 
     pub fn find_body(&self, block_id: BlockId) -> Option<UndecidedBody> {
@@ -216,13 +199,20 @@ impl UnsealedSegment {
     }
 
     pub fn add_commit(&mut self, height: Height, offset: u64) {
+        self.add_commit_offset(height, offset);
+        self.undecided_bodies.retain(|body| body.height > height);
+    }
+
+    /// The heights between the previous commit and `height` are recorded as lost.
+    pub fn add_commit_offset(&mut self, height: Height, offset: u64) {
+        let lost_count = self.count_skipped_heights(height).unwrap_or(0) as usize;
+        let offsets = std::iter::repeat_n(LOST_COMMIT_OFFSET, lost_count).chain([offset]);
         if self.commit_offsets.is_empty() || height < self.first_height {
             self.first_height = height;
-            self.commit_offsets.push_front(offset);
+            offsets.for_each(|offset| self.commit_offsets.push_front(offset));
         } else {
-            self.commit_offsets.push_back(offset);
+            self.commit_offsets.extend(offsets);
         }
-        self.undecided_bodies.retain(|body| body.height > height);
     }
 
     /// Writes the index of the fsynced log, or removes a log without commits and returns `None`.

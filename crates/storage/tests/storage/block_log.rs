@@ -1,13 +1,16 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use jonquil_storage::{BlockLog, BlockReader, FileSystemDisk, SimulatedDisk, StorageResult, discard_damage};
+use jonquil_storage::{
+    BlockLog, BlockReader, FileSystemDisk, ReadFault, SimulatedDisk, StorageResult, discard_damage,
+};
 use jonquil_types::{BlockRecord, Height};
 
 use crate::fixtures::*;
 
 /// Holds three test blocks.
 pub const SEGMENT_BYTES: u64 = 2500;
+const HEADER_BYTES: usize = 12;
 
 pub fn open_log(disk: &SimulatedDisk) -> BlockLog {
     BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).unwrap()
@@ -84,13 +87,12 @@ fn crash_during_recovery_loses_nothing() {
     log.append_record(&BlockRecord::Body(block.clone())).unwrap();
     write_commits(&mut log, 5..=5);
     let recover_log = |disk: &SimulatedDisk| {
-        BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES)?.discard_commits_above(Height(2))
+        BlockLog::open_log(disk.to_shared(), SEGMENT_BYTES).map(|mut log| log.set_last_height(Height(2)))
     };
-    visit_crash_points(&disk, recover_log, |disk, result: StorageResult<()>| {
+    visit_crash_points(&disk, recover_log, |disk, _: StorageResult<()>| {
         let log = open_log(disk);
-        assert_commits(log.get_reader(), 1..=2);
+        assert_commits(log.get_reader(), 1..=5);
         assert_eq!(log.read_undecided_block(block.get_id()).unwrap().as_ref(), Some(&block));
-        assert!(result.is_err() || log.get_reader().read_block(Height(3)).unwrap().is_none());
     });
 }
 
@@ -112,7 +114,15 @@ fn tail_torn_at_any_byte_keeps_the_complete_commits() {
 fn bit_flip_is_detected_and_never_returned() {
     let expected: Vec<_> =
         (1..=4).map(|height| (build_certified_block(height), build_output(height))).collect();
-    visit_bit_flips(&build_disk(1..=4), |disk, offset| {
+    let intact_disk = build_disk(1..=4);
+    let log_paths = Vec::from_iter(
+        intact_disk.list_file_sizes().into_iter().map(|entry| entry.0).filter(|path| path.ends_with(".log")),
+    );
+    let read_log_headers = |disk: &SimulatedDisk| {
+        Vec::from_iter(log_paths.iter().map(|path| read_file(disk, path)[..HEADER_BYTES].to_vec()))
+    };
+    visit_bit_flips(&intact_disk, |disk, offset| {
+        let is_in_log_header = read_log_headers(disk) != read_log_headers(&intact_disk);
         let reader = open_log(disk).get_reader().clone();
         let mut unavailable_count = 0;
         for (height, (expected_block, expected_output)) in (1..).map(Height).zip(&expected) {
@@ -122,7 +132,7 @@ fn bit_flip_is_detected_and_never_returned() {
             assert!(block.is_none_or(|block| block == *expected_block), "offset {offset}");
             assert!(output.is_none_or(|output| output == *expected_output), "offset {offset}");
         }
-        assert!(unavailable_count > 0, "offset {offset}");
+        assert_eq!(unavailable_count == 0, is_in_log_header, "offset {offset}");
     });
 }
 
@@ -136,6 +146,55 @@ fn damage_found_in_the_active_segment_costs_no_later_commit() {
     assert_eq!(log.get_reader().find_missing_height(Height(3)), Height(1));
     write_commits(&mut log, 4..=5);
     assert_commits(open_log(&disk).get_reader(), 2..=5);
+}
+
+#[test]
+fn damage_in_a_segment_without_an_index_costs_one_commit_and_no_byte() {
+    let (live_disk, backfilled_disk) = (SimulatedDisk::new(), SimulatedDisk::new());
+    write_commits(&mut BlockLog::open_log(live_disk.to_shared(), u64::MAX).unwrap(), 1..=4);
+    let mut writer =
+        BlockLog::open_log(backfilled_disk.to_shared(), u64::MAX).unwrap().create_backfill_writer();
+    for height in (1..=4).rev() {
+        writer.append_commit(&build_certified_block(height), &build_output(height)).unwrap();
+    }
+    for (disk, path) in [(live_disk, "blocks/0000000000.log"), (backfilled_disk, "blocks/9000000000.log")] {
+        for offset in 0..read_file(&disk, path).len() {
+            let disk = copy_with_edit(&disk, path, |bytes| bytes[offset] ^= 1 << (offset % 8));
+            let damaged_bytes = read_file(&disk, path);
+            let reader = open_log(&disk).get_reader().clone();
+            let heights = Vec::from_iter((1..=4).filter(|height| reader.is_available(Height(*height))));
+            assert_eq!(heights.len(), if offset < HEADER_BYTES { 4 } else { 3 }, "{path} at {offset}");
+            let reader = open_log(&disk).get_reader().clone();
+            heights.into_iter().for_each(|height| assert_commits(&reader, height..=height));
+            assert_eq!(read_file(&disk, path), damaged_bytes);
+        }
+    }
+}
+
+#[test]
+fn body_of_a_torn_commit_stays_undecided_below_an_intact_commit() {
+    let (disk, block) = (SimulatedDisk::new(), build_block(1, 0));
+    let mut log = open_log(&disk);
+    log.append_record(&BlockRecord::Body(block.clone())).unwrap();
+    let body_end = disk.get_used_bytes() as usize;
+    write_commits(&mut log, 1..=2);
+    disk.edit_file("blocks/0000000000.log", |bytes| bytes[body_end..][..20].fill(0)).unwrap();
+    let log = open_log(&disk);
+    assert_eq!(log.read_undecided_block(block.get_id()).unwrap(), Some(block));
+    assert_commits(log.get_reader(), 2..=2);
+}
+
+#[test]
+fn unreadable_undecided_body_postpones_the_rotation() {
+    let (disk, block) = (SimulatedDisk::new(), build_block(9, 0));
+    let mut log = open_log(&disk);
+    log.append_record(&BlockRecord::Body(block.clone())).unwrap();
+    disk.set_read_fault(Some(ReadFault { failure_count: u64::MAX, ..ReadFault::default() }));
+    write_commits(&mut log, 1..=5);
+    disk.set_read_fault(None);
+    let log = open_log(&disk);
+    assert_eq!(log.read_undecided_block(block.get_id()).unwrap(), Some(block));
+    assert_commits(log.get_reader(), 1..=5);
 }
 
 #[test]

@@ -74,6 +74,12 @@ pub fn visit_crash_points<T>(
     }
 }
 
+pub fn read_file(disk: &SimulatedDisk, path: &str) -> Vec<u8> {
+    let mut content = Vec::new();
+    disk.edit_file(path, |bytes| content.clone_from(bytes)).unwrap();
+    content
+}
+
 pub fn copy_with_edit(disk: &SimulatedDisk, path: &str, edit: impl FnOnce(&mut Vec<u8>)) -> SimulatedDisk {
     let copy = disk.take_snapshot();
     copy.edit_file(path, edit).unwrap();

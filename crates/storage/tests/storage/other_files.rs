@@ -31,6 +31,38 @@ fn evidence_is_durable_and_bounded_per_validator() {
 }
 
 #[test]
+fn small_file_is_never_replaced_without_a_copy() {
+    let disk = SimulatedDisk::new();
+    EvidenceStore::open_store(disk.to_shared()).unwrap().insert_evidence(build_evidence(0, 1)).unwrap();
+    let add_evidence = |disk: &SimulatedDisk| {
+        rewrite_small_files(disk)?;
+        EvidenceStore::open_store(disk.to_shared())?.insert_evidence(build_evidence(1, 1))
+    };
+    visit_bit_flips(&disk, |disk, offset| {
+        let damaged_bytes = read_file(disk, "evidence.dat");
+        add_evidence(disk).unwrap();
+        let files = disk.list_file_sizes();
+        assert!(files.iter().any(|(path, _)| read_file(disk, path) == damaged_bytes), "offset {offset}");
+    });
+    for success_count in 0..20 {
+        let disk = disk.take_snapshot();
+        let path_prefix = "evidence.dat".to_owned();
+        disk.set_read_fault(Some(ReadFault {
+            path_prefix,
+            success_count,
+            failure_count: 3,
+            affects_open: false,
+        }));
+        let expected_count = 1 + usize::from(add_evidence(&disk).is_ok());
+        disk.set_read_fault(None);
+        assert_eq!(
+            EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence().len(),
+            expected_count
+        );
+    }
+}
+
+#[test]
 fn unknown_version_of_any_file_is_an_error_that_names_the_file() {
     let use_all_files = |disk: &SimulatedDisk| {
         bind_chain(disk, ChainId::default())?;

@@ -4,7 +4,7 @@ use jonquil_engine::{
     BackfillJob, FULL_PAGE_BLOCKS, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict, SyncRequest,
     SyncResponse,
 };
-use jonquil_storage::SimulatedDisk;
+use jonquil_storage::{ReadFault, SimulatedDisk};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
 
@@ -213,6 +213,27 @@ fn damaged_or_missing_file_is_found_and_repaired() {
             assert_eq!((start_pass(&mut node).unwrap(), scrub_log(&mut node)), (0, 0));
             assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
         }
+    }
+}
+
+#[test]
+fn unreadable_segment_is_fetched_again_and_kept() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let intact_disk = chain.build_disk(LAST_HEIGHT);
+    let mut peer = chain.boot_node(&intact_disk.take_snapshot());
+    for (extension, affects_open) in [(".log", true), (".log", false), (".index", true), (".index", false)] {
+        let disk = intact_disk.take_snapshot();
+        let path_prefix = find_segment_file(&disk, 2, extension);
+        let fault = ReadFault { path_prefix, affects_open, success_count: 0, failure_count: u64::MAX };
+        disk.set_read_fault(Some(fault.clone()));
+        let mut node = chain.boot_node(&disk);
+        assert!(scrub_log(&mut node) > 0, "{fault:?}");
+        backfill_from(&mut node, &mut peer).unwrap();
+
+        let mut node = chain.boot_node(&disk);
+        assert_eq!((start_pass(&mut node).unwrap(), scrub_log(&mut node)), (0, 0));
+        assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
+        assert_eq!(find_segment_file(&disk, 2, extension), fault.path_prefix);
     }
 }
 

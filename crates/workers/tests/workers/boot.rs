@@ -73,7 +73,10 @@ fn crash_during_a_restore_gives_the_old_or_the_restored_state() {
         let mut node = chain.boot_node(disk);
         let height = node.get_checked_height();
         assert!(height == 20 || (height == 6 && result.is_err()), "height {height}");
-        assert_eq!(node.request_block(14).is_ok(), height == 20);
+        assert_eq!(node.workers.block_reader.get_last_height(), Some(Height(height)));
+        let stored_block = node.workers.block_reader.read_block(Height(14)).ok().flatten();
+        assert!(stored_block.as_ref().map_or(height == 6, |block| *block == chain.get_block(14)));
+        assert_eq!(node.request_block(14).ok(), stored_block);
         assert_progress(&chain, disk, 22);
     });
 }
@@ -114,6 +117,51 @@ fn damaged_checkpoints_fall_back_to_the_older_one_and_then_to_genesis() {
             if retained_blocks.is_none() { 22 } else { 0 }
         );
         assert_progress(&chain, &disk, 22);
+    }
+}
+
+#[test]
+fn start_at_a_lower_height_keeps_and_serves_the_later_blocks() {
+    let chain = Chain::new(45, 3);
+    let mut peer = chain.boot_node(&chain.build_disk(45));
+    let disk = chain.build_disk(32);
+    // Without the first segment and the checkpoints, no block can be replayed.
+    jonquil_storage::remove_segments_below(&disk, Height(8)).unwrap();
+    for height in [25, 30] {
+        damage_file(&disk, &format_checkpoint_path(height));
+    }
+    let assert_served_blocks = |node: &mut Node| {
+        for height in 8..=32 {
+            assert_eq!(node.request_block(height), Ok(chain.get_block(height)));
+            assert!(node.workers.block_reader.read_output(Height(height)).unwrap().is_some());
+        }
+    };
+    let mut node = chain.boot_node(&disk);
+    assert_eq!((node.get_checked_height(), node.workers.block_reader.get_last_height()), (0, None));
+    assert_served_blocks(&mut node);
+    node.restore_from(&mut peer).unwrap();
+    disk.lose_power(0);
+    let mut node = chain.boot_node(&disk);
+    assert_eq!(node.get_checked_height(), 45);
+    assert_served_blocks(&mut node);
+}
+
+#[test]
+fn skipped_checkpoints_displace_no_other_and_stay_until_a_newer_one() {
+    let chain = Chain::new(35, 3);
+    let disk = chain.build_disk(30);
+    let list_checkpoints = || {
+        let paths = Vec::from_iter(disk.list_file_sizes().into_iter().map(|entry| entry.0));
+        Vec::from_iter((1..=35).filter(|height| paths.contains(&format_checkpoint_path(*height))))
+    };
+    for (path, _) in disk.list_file_sizes().iter().filter(|(path, _)| path.starts_with("blocks/")) {
+        disk.to_shared().remove_file(path).unwrap();
+    }
+    let mut node = chain.boot_node(&disk);
+    for (height, expected) in [(15, &[10, 15, 25, 30][..]), (25, &[20, 25, 30]), (35, &[30, 35])] {
+        node.advance_to(height).unwrap();
+        assert_eq!(node.request_manifest().unwrap().checkpoint.header.height, Height(height));
+        assert_eq!(list_checkpoints(), expected);
     }
 }
 
