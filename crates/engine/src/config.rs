@@ -1,5 +1,6 @@
 //! Local tuning of the engine. Validators need not agree on any of it.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use jonquil_consensus::Step;
 use jonquil_gossip::GossipConfig;
 use jonquil_mempool::MempoolConfig;
 use jonquil_propagation::PropagationConfig;
-use jonquil_types::{Height, Round, scale_block_count};
+use jonquil_types::{Height, PublicKey, Round, scale_block_count};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,6 +68,9 @@ pub struct SyncConfig {
     /// Limits the rate of the backfill, which saves bandwidth on a metered or narrow link. Off by default,
     /// because a validator is not ready until its backfill ends. See `journal/backfill.md`.
     pub backfill_bytes_per_second: Option<NonZeroU64>,
+    /// The keys of present or removed validators whose blocks are gone for good. The backfill waits for every other
+    /// one that may hold a missing block.
+    pub backfill_excluded_peers: BTreeSet<PublicKey>,
 }
 
 impl Default for ConsensusConfig {

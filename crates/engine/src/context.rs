@@ -1,10 +1,11 @@
 //! What all parts of the engine share: the time, the peers, the highest certificate and the pending actions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Certificate, ChangeProof, Committee, Epoch, Genesis, Height, Now, Topology, ValidatorHistory,
+    Certificate, ChangeProof, Committee, Epoch, Genesis, Height, Now, PublicKey, Topology, ValidatorHistory,
     ValidatorIndex, compute_height_window,
 };
 
@@ -45,12 +46,14 @@ pub(crate) struct Context {
 }
 
 fn build_peers(table: &PeerTable, height_window: u64) -> Peers {
-    Peers::new(
+    let mut peers = Peers::new(
         table.get_peer_count(),
         table.get_committee().validators.get_count(),
         table.get_own_index(),
         height_window,
-    )
+    );
+    peers.set_sync_peer_count(table.get_sync_peer_count());
+    peers
 }
 
 impl Context {
@@ -205,6 +208,7 @@ impl Context {
         let own_key = self.peer_table.get_own_peer().public_key;
         let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
         table.quarantined_peers = self.peer_table.quarantined_peers.clone();
+        table.awaited_holders = self.peer_table.awaited_holders.clone();
         self.block_interval = table.get_committee().get_block_interval(self.genesis_interval);
         self.height_window = compute_height_window(self.block_interval);
         if self.role == Role::Validator {
@@ -254,6 +258,14 @@ impl Context {
         {
             let table = Arc::make_mut(&mut self.peer_table);
             (table.quarantined_peers, table.keeps_removed_peers) = (quarantined_peers, keeps_removed_peers);
+            self.peers.set_sync_peer_count(table.get_sync_peer_count());
+            self.actions.push(Action::SetPeers(self.peer_table.clone()));
+        }
+    }
+
+    pub(crate) fn set_awaited_holders(&mut self, holders: BTreeSet<PublicKey>) {
+        if holders != self.peer_table.awaited_holders {
+            Arc::make_mut(&mut self.peer_table).awaited_holders = holders;
             self.actions.push(Action::SetPeers(self.peer_table.clone()));
         }
     }

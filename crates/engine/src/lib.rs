@@ -31,8 +31,8 @@ mod verifier;
 mod vote_relay;
 
 pub use backfill::{
-    ABSENT_HOLDER_TIMEOUT, Backfill, BackfillAction, BackfillContext, FULL_PAGE_BLOCKS, FULL_PAGE_BYTES,
-    MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES,
+    Backfill, BackfillAction, BackfillContext, FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES,
+    PAGE_PART_BYTES,
 };
 pub use config::*;
 pub use engine::{Engine, compute_max_active_lag, compute_stall_timeout};

@@ -4,14 +4,14 @@
 //! network uses a *mesh index*: the position of the key in the order of first admission to any set. Both
 //! follow from the chain, and they are equal in epoch 0. The driver converts between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jonquil_types::{Committee, Height, PublicKey, ValidatorHistory, ValidatorIndex};
 
 use crate::{Event, Misbehavior};
 
-/// Certified heights of an epoch after which removed validators are dropped. The first one shows that a
+/// Certified heights of an epoch after which removed validators leave the sync. The first one shows that a
 /// quorum has the last block of the previous epoch; the others give the removed nodes time to learn of it.
 const RETIREMENT_HEIGHT_COUNT: u64 = 40;
 /// The mesh index of a key that no known set has. Every validator dials it.
@@ -29,13 +29,19 @@ pub struct MeshPeer {
 #[derive(Clone, Debug)]
 pub struct PeerTable {
     history: Arc<ValidatorHistory>,
-    /// The latest set, then the validators that its change removed, then this node if it is neither.
+    /// The latest set, then the validators that its change removed, then those of earlier sets, then this node if it
+    /// is none of them.
     peers: Vec<MeshPeer>,
+    /// The number of validators in the latest set and in the previous one.
+    recent_peer_count: usize,
     /// The map is keyed by mesh index.
     indexes: BTreeMap<ValidatorIndex, ValidatorIndex>,
     own_index: ValidatorIndex,
-    /// Whether the removed validators are still connected. They may hold the only copies of a block.
+    /// Whether the validators that the latest change removed still take part in the sync. They may hold the only
+    /// copies of the last block.
     pub(crate) keeps_removed_peers: bool,
+    /// The peers that may hold a block that this node lacks. They are allowed even if they have left the set.
+    pub(crate) awaited_holders: BTreeSet<PublicKey>,
     /// The map is keyed by mesh index.
     pub(crate) quarantined_peers: BTreeMap<ValidatorIndex, Misbehavior>,
 }
@@ -71,8 +77,10 @@ impl PeerTable {
         });
         let members = history.get_latest().validators.as_slice().iter().map(|it| &it.public_key);
         let removed = history.get_proofs().last().into_iter().flat_map(|proof| &proof.change.removed);
-        let keys = members.chain(removed).chain([&own_key]);
-        let peers: Vec<_> = keys.filter_map(|key| admitted.remove(key)).collect();
+        let mut peers: Vec<_> = members.chain(removed).filter_map(|key| admitted.remove(key)).collect();
+        let recent_peer_count = peers.len();
+        peers.extend(admitted.into_values());
+        peers[recent_peer_count..].sort_by_key(|peer| peer.mesh_index);
         let own_index = peers.iter().position(|peer| peer.public_key == own_key);
         Self {
             indexes: peers.iter().map(|peer| peer.mesh_index).zip((0..).map(ValidatorIndex)).collect(),
@@ -80,7 +88,9 @@ impl PeerTable {
             keeps_removed_peers: history.get_epoch().0 > 0
                 && needs_removed_peers(history.get_latest(), certified_height),
             quarantined_peers: BTreeMap::new(),
+            awaited_holders: BTreeSet::new(),
             peers,
+            recent_peer_count,
             history,
         }
     }
@@ -109,13 +119,31 @@ impl PeerTable {
         index.to_usize() < self.get_committee().validators.get_count()
     }
 
+    /// The peers from this index on only supply pages to the backfill.
+    pub(crate) fn get_sync_peer_count(&self) -> usize {
+        if self.keeps_removed_peers {
+            self.recent_peer_count
+        } else {
+            self.get_committee().validators.get_count()
+        }
+    }
+
     /// Returns the other nodes with which this one may have a session.
     pub fn iter_allowed_peers(&self) -> impl Iterator<Item = &MeshPeer> {
-        let peers = (0..).map(ValidatorIndex).zip(&self.peers);
-        let is_allowed =
-            |index| index != self.own_index && (self.keeps_removed_peers || self.is_validator(index));
-        let allowed = peers.filter(move |(index, _)| is_allowed(*index)).map(|(_, peer)| peer);
-        allowed.filter(|peer| !self.quarantined_peers.contains_key(&peer.mesh_index))
+        let is_allowed = |(index, peer): &(usize, &MeshPeer)| {
+            *index != self.own_index.to_usize()
+                && (*index < self.get_sync_peer_count() || self.awaited_holders.contains(&peer.public_key))
+                && !self.quarantined_peers.contains_key(&peer.mesh_index)
+        };
+        self.peers.iter().enumerate().filter(is_allowed).map(|(_, peer)| peer)
+    }
+
+    pub fn get_awaited_holders(&self) -> &BTreeSet<PublicKey> {
+        &self.awaited_holders
+    }
+
+    pub(crate) fn get_public_key(&self, index: ValidatorIndex) -> Option<PublicKey> {
+        Some(self.peers.get(index.to_usize())?.public_key)
     }
 
     /// The map is keyed by mesh index.
@@ -142,7 +170,7 @@ impl PeerTable {
         to
     }
 
-    /// Converts the mesh index in an event of the network. Returns `None` for a peer of an earlier epoch.
+    /// Converts the mesh index in an event of the network. Returns `None` for a peer that no known set has.
     pub fn convert_event(&self, mut event: Event) -> Option<Event> {
         if let Event::PeerConnected(peer)
         | Event::PeerDisconnected(peer)

@@ -87,6 +87,8 @@ fn keep_newest_message<T>(
 pub(crate) struct Peers {
     own_index: ValidatorIndex,
     validator_count: usize,
+    /// No peer from this index on is reachable, so it is asked for no block and no manifest.
+    sync_peer_count: usize,
     height_window: u64,
     peers: Vec<Peer>,
     /// By validator index: connected, recently heard and not catching up. True for this validator.
@@ -112,7 +114,17 @@ impl Peers {
             (vec![Peer::default(); peer_count], usize::from(cursor < validator_count));
         let mut order: Vec<_> = (0..peer_count as u16).map(ValidatorIndex).collect();
         order.sort_by_key(|index| index.0.reverse_bits());
-        Self { own_index, validator_count, height_window, peers, reachable, reachable_count, order, cursor }
+        Self {
+            own_index,
+            validator_count,
+            sync_peer_count: peer_count,
+            height_window,
+            peers,
+            reachable,
+            reachable_count,
+            order,
+            cursor,
+        }
     }
 
     pub(crate) fn get_own_index(&self) -> ValidatorIndex {
@@ -159,7 +171,16 @@ impl Peers {
         self.reachable_count
     }
 
+    /// `count` is at least the number of validators.
+    pub(crate) fn set_sync_peer_count(&mut self, count: usize) {
+        self.sync_peer_count = count;
+        for index in count..self.peers.len() {
+            self.reachable[index] = index == self.own_index.to_usize();
+        }
+    }
+
     fn set_reachable(&mut self, index: usize, is_reachable: bool) {
+        let is_reachable = is_reachable && index < self.sync_peer_count;
         let was_reachable = std::mem::replace(&mut self.reachable[index], is_reachable);
         if index < self.validator_count {
             self.reachable_count =

@@ -36,6 +36,8 @@ const EMPTY_PEER: Peer = Peer::Partial(0);
 struct Harness {
     backfill: Backfill,
     peers: [Peer; 3],
+    possible_holders: Vec<ValidatorIndex>,
+    epoch: Epoch,
     page_bytes: usize,
     size_proof: Option<Box<PageSizeProof>>,
     missing_heights: BTreeSet<Height>,
@@ -61,6 +63,8 @@ impl Harness {
         Self {
             backfill: Backfill::new(&SyncConfig::default()),
             peers,
+            possible_holders: (0..3).map(ValidatorIndex).collect(),
+            epoch: Epoch(0),
             page_bytes,
             size_proof: build_size_proof(1, RulesVersion::V1, limits::MAX_BLOCK_BYTES as u32),
             missing_heights: (1..=missing_height).map(Height).collect(),
@@ -127,9 +131,8 @@ impl Harness {
         BackfillContext {
             now: self.now,
             is_caught_up: self.is_caught_up,
-            epoch: Epoch(0),
-            member_count: 4,
-            fault_tolerance: 1,
+            epoch: self.epoch,
+            possible_holders: self.possible_holders.clone(),
             own_index: Some(ValidatorIndex(3)),
             connected_peers: (0..3).map(ValidatorIndex).filter(is_connected).collect(),
         }
@@ -292,16 +295,18 @@ fn heights_that_every_peer_denies_are_skipped_and_retried_rarely() {
 }
 
 #[test]
-fn possible_holder_keeps_the_backfill_pending_until_the_timeout() {
+fn possible_holder_keeps_the_backfill_pending_until_it_is_excluded() {
     for absent in [Peer::Disconnected, Peer::Silent, Peer::Forging, Peer::FalseOffer] {
         let mut harness = Harness::new([EMPTY_PEER, absent, EMPTY_PEER], 1000, 100_000);
-        for _ in 0..ABSENT_HOLDER_TIMEOUT.as_secs() / 10 - 1 {
+        for _ in 0..360 {
             harness.run_for(10);
             assert_eq!(harness.get_progress(), (100_000, true), "{absent:?}");
         }
+        harness.possible_holders.remove(1);
         harness.run_for(120);
         assert_eq!(harness.get_progress(), (100_000, false), "{absent:?}");
 
+        harness.peers[0] = absent;
         harness.missing_heights.insert(Height(200_000));
         harness.run_for(60);
         assert_eq!(harness.get_progress(), (100_001, true), "{absent:?}");
@@ -309,9 +314,34 @@ fn possible_holder_keeps_the_backfill_pending_until_the_timeout() {
 }
 
 #[test]
+fn connection_revokes_the_denial_of_that_peer_only() {
+    let mut harness = Harness::new([EMPTY_PEER; 3], 1000, 5);
+    harness.run_for(70);
+    harness.peers[2] = Peer::Disconnected;
+    for (peer, expected) in [(Peer::Silent, (5, true)), (EMPTY_PEER, (5, false)), (Peer::Honest, (0, false))]
+    {
+        harness.peers[0] = peer;
+        harness.backfill.record_connection(ValidatorIndex(0), harness.now);
+        assert_eq!(harness.get_progress(), (5, true));
+        harness.run_for(15);
+        assert_eq!(harness.get_progress(), expected, "{peer:?}");
+    }
+}
+
+#[test]
+fn new_epoch_revokes_every_denial() {
+    let mut harness = Harness::new([EMPTY_PEER; 3], 1000, 5);
+    harness.run_for(70);
+    assert_eq!(harness.get_progress(), (5, false));
+    (harness.epoch, harness.peers[0]) = (Epoch(1), Peer::Disconnected);
+    harness.run_for(70);
+    assert_eq!(harness.get_progress(), (5, true));
+}
+
+#[test]
 fn backfill_stays_pending_without_denials_from_a_quorum() {
     let mut harness = Harness::new([EMPTY_PEER, Peer::Silent, Peer::Disconnected], 1000, 5);
-    harness.run_for(2 * ABSENT_HOLDER_TIMEOUT.as_secs());
+    harness.run_for(1200);
     assert_eq!(harness.get_progress(), (5, true));
 }
 

@@ -78,10 +78,14 @@ impl Mesh {
         for peer in old_peers.keys().filter(|peer| !new_peers.contains_key(peer)) {
             tracing::info!(%peer, "the quarantine has ended");
         }
+        for key in table.get_awaited_holders().difference(self.table.get_awaited_holders()) {
+            tracing::warn!(
+                "the backfill waits for {key}, which may hold missing blocks; if its data is gone for good, add it to \
+                 engine.sync.backfill_excluded_peers"
+            );
+        }
         if table.get_committee().epoch != self.table.get_committee().epoch {
             log_membership(&table);
-        } else if old_peers == new_peers {
-            tracing::info!("the removed validators are no longer needed as peers");
         }
         self.table = table;
     }

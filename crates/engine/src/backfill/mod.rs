@@ -5,16 +5,18 @@
 //! link, the worker's thread and the disk sets the rate. A page is opaque here: the worker finds the missing
 //! heights, and decodes, verifies and stores the pages.
 
+mod driver;
+mod search;
 mod sources;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use jonquil_types::metrics::BackfillMetrics;
-use jonquil_types::{
-    Backoff, Counters, Epoch, Height, MonotonicTime, RulesVersion, TokenBucket, ValidatorIndex,
-};
+use jonquil_types::{Counters, Epoch, Height, MonotonicTime, RulesVersion, TokenBucket, ValidatorIndex};
 
+use self::search::Search;
 use self::sources::Sources;
 use crate::{
     Action, BackfillJob, BackfillReport, Message, PagePart, PageSizeProof, PageVerdict, SyncConfig,
@@ -40,11 +42,6 @@ const PACING_BURST: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval of `BackfillJob::Scrub` between passes.
 const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
-/// The wait after a pass that gained nothing.
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
-/// How long a member that neither supplies nor denies a missing height keeps the backfill pending. A holder
-/// that is rebooting cannot be told from a member that is gone or Byzantine.
-pub const ABSENT_HOLDER_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The caller's state at one `Backfill::poll_action`.
 pub struct BackfillContext {
@@ -53,10 +50,8 @@ pub struct BackfillContext {
     pub is_caught_up: bool,
     /// The epoch that defines the peer indexes.
     pub epoch: Epoch,
-    /// The indexes below this are the members: the validators, or the upstreams of a follower.
-    pub member_count: usize,
-    /// Members that may be absent for ever.
-    pub fault_tolerance: usize,
+    /// The peers, connected or not, that must deny having a missing height before the backfill ends without it.
+    pub possible_holders: Vec<ValidatorIndex>,
     pub own_index: Option<ValidatorIndex>,
     pub connected_peers: Vec<ValidatorIndex>,
 }
@@ -77,11 +72,14 @@ pub struct Backfill {
     has_requested_scan: bool,
     /// `None` until that scan ends.
     report: Option<BackfillReport>,
-    /// The epoch in which `job`, `sources` and `page` have their indexes.
+    /// The epoch in which `job`, `sources`, `page`, `search` and `awaited_holders` have their indexes.
     epoch: Epoch,
     sources: Sources,
     page: Option<Page>,
     search: Search,
+    /// The possible holders to which a connection is needed. Unlike `search`, it outlasts a stored page, whose sender
+    /// may be one of them. `None` in a new epoch until it is known.
+    awaited_holders: Option<BTreeSet<ValidatorIndex>>,
     pacing: TokenBucket,
     next_scrub_at: MonotonicTime,
     invalid_page_count: u64,
@@ -107,20 +105,6 @@ struct Page {
     /// The size that the first part announced.
     byte_count: Option<usize>,
     parts: Vec<Vec<u8>>,
-}
-
-/// The passes since the missing heights last changed.
-#[derive(Default)]
-struct Search {
-    /// The most members that may hold one of the heights that the current pass has skipped. `None` between
-    /// passes, and during a pass that began before the change.
-    possible_holder_count: Option<usize>,
-    /// When the first pass ended.
-    waiting_since: Option<MonotonicTime>,
-    /// Whether no peer is expected to supply any missing height.
-    is_exhausted: bool,
-    pass_count: u32,
-    next_pass_at: MonotonicTime,
 }
 
 impl From<BackfillAction> for Action {
@@ -149,16 +133,6 @@ impl Page {
     }
 }
 
-impl Search {
-    fn finish_pass(&mut self, fault_tolerance: usize, now: MonotonicTime) {
-        let Some(holder_count) = self.possible_holder_count.take() else { return };
-        let has_timed_out = now - *self.waiting_since.get_or_insert(now) >= ABSENT_HOLDER_TIMEOUT;
-        self.is_exhausted |= holder_count == 0 || has_timed_out && holder_count <= fault_tolerance;
-        self.next_pass_at = now + RETRY_BACKOFF.compute_delay(self.pass_count);
-        self.pass_count += 1;
-    }
-}
-
 impl Backfill {
     pub fn new(config: &SyncConfig) -> Self {
         Self { bytes_per_second: config.backfill_bytes_per_second, ..Self::default() }
@@ -169,10 +143,23 @@ impl Backfill {
         self.has_requested_scan = false;
     }
 
+    /// Call it when a possible holder connects. The backfill is then pending until that peer has been asked again.
+    pub fn record_connection(&mut self, peer: ValidatorIndex, now: MonotonicTime) {
+        self.search.record_connection(peer, now);
+    }
+
+    /// Forgets all that refers to the peer indexes of another epoch, and with it every denial.
+    pub(crate) fn enter_epoch(&mut self, epoch: Epoch) {
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            (self.page, self.sources, self.search, self.awaited_holders) = Default::default();
+            self.job.iter_mut().for_each(|job| job.source = None);
+        }
+    }
+
     pub fn add_counters(&self, counters: &mut Counters, executed_height: Height) {
         // Until the scan has ended, any height may be missing.
         let report = self.report.filter(|_| self.has_requested_scan);
-        let is_pending = report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted);
+        let is_pending = report.is_none_or(|report| report.missing_count > 0 && !self.search.is_exhausted());
         BackfillMetrics {
             backfill_height: report.map_or(executed_height + 1, |report| report.missing_height).0,
             backfill_invalid_pages: self.invalid_page_count,
@@ -184,10 +171,7 @@ impl Backfill {
 
     /// Call it until it returns `None`: on each tick, and after each `handle_response` and `finish_job`.
     pub fn poll_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
-        if std::mem::replace(&mut self.epoch, context.epoch) != context.epoch {
-            (self.page, self.sources) = (None, Sources::default());
-            self.job.iter_mut().for_each(|job| job.source = None);
-        }
+        self.enter_epoch(context.epoch);
         if let Some(Page { source, requested_at: Some(requested_at), .. }) = self.page {
             if context.now - requested_at < REQUEST_TIMEOUT && context.connected_peers.contains(&source) {
                 return None;
@@ -214,10 +198,14 @@ impl Backfill {
         if report.target_height > Height(0) {
             return self.continue_pass(report.target_height, context);
         }
-        self.search.finish_pass(context.fault_tolerance, context.now);
-        let job = if report.missing_count > 0 && self.search.next_pass_at <= context.now {
+        if let Some(holders) = self.search.finish_pass(context.now) {
+            self.awaited_holders = Some(holders.clone());
+        }
+        if report.missing_count == 0 {
+            self.awaited_holders = Some(BTreeSet::new());
+        }
+        let job = if report.missing_count > 0 && self.search.try_start_pass(context.now) {
             self.sources.clear_claims();
-            self.search.possible_holder_count = Some(0);
             BackfillJob::Seek(Height(u64::MAX))
         } else if self.next_scrub_at <= context.now {
             self.next_scrub_at = context.now + SCRUB_INTERVAL;
@@ -258,9 +246,8 @@ impl Backfill {
     }
 
     fn skip_height(&mut self, height: Height, context: &BackfillContext) -> BackfillAction {
-        if let Some(holder_count) = &mut self.search.possible_holder_count {
-            *holder_count = self.sources.count_possible_holders(height, context).max(*holder_count);
-        }
+        let holders = context.possible_holders.iter().copied();
+        self.search.record_skip(holders.filter(|peer| !self.sources.has_denied(*peer, height)));
         BackfillAction::RunJob(BackfillJob::Seek(self.sources.find_next_height(height)))
     }
 
@@ -312,7 +299,9 @@ impl Backfill {
         let has_changed = self.report.replace(report).is_none_or(|previous| {
             let has_stored_commit =
                 report.verdict.is_some() && report.target_height != previous.target_height;
-            has_stored_commit || report.missing_count > previous.missing_count
+            has_stored_commit
+                || report.missing_count > previous.missing_count
+                || report.missing_height > previous.missing_height
         });
         if has_changed {
             self.search = Search::default();

@@ -131,13 +131,7 @@ impl Sources {
         self.0.values().filter_map(|source| source.get_offer_below(height)).max().unwrap_or_default()
     }
 
-    /// Counts the members that have not denied having `height`.
-    pub(super) fn count_possible_holders(&self, height: Height, context: &BackfillContext) -> usize {
-        let members = (0..context.member_count as u16).map(ValidatorIndex);
-        members
-            .filter(|peer| {
-                Some(*peer) != context.own_index && self.get_source(*peer).get_offer_below(height).is_none()
-            })
-            .count()
+    pub(super) fn has_denied(&self, peer: ValidatorIndex, height: Height) -> bool {
+        self.get_source(peer).get_offer_below(height).is_some()
     }
 }

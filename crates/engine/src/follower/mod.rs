@@ -128,7 +128,10 @@ impl Follower {
                 self.next_tick_at = now.monotonic + TICK_INTERVAL;
                 sync.expire_requests(context);
             }
-            Event::PeerConnected(upstream) => context.peers.set_connected(upstream, true, now.monotonic),
+            Event::PeerConnected(upstream) => {
+                context.peers.set_connected(upstream, true, now.monotonic);
+                sync.get_backfill_mut().handle_connection(upstream, context);
+            }
             Event::PeerDisconnected(upstream) => {
                 context.peers.set_connected(upstream, false, now.monotonic);
                 self.upstreams.set_phase(upstream, NodePhase::Recovering);

@@ -17,7 +17,7 @@ pub use self::download::MAX_PENDING_SYNC_REQUESTS;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use self::handshake::Handshake;
 use self::snapshot::SnapshotSync;
-use crate::backfill::{Backfill, BackfillContext};
+use crate::backfill::Backfill;
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
 use crate::{Action, PeerTable, SyncRequest, SyncResponse};
@@ -84,6 +84,7 @@ impl Sync {
         let convert_index = |index| context.get_peer_table().convert_index(old_table, index);
         self.snapshot.convert_peers(convert_index, context.get_own_index());
         self.blocks.forget_peers();
+        self.backfill.enter_epoch(context.get_committee().epoch);
         let old_epoch = old_table.get_committee().epoch;
         self.discard_after_epoch(old_epoch, context);
         if !self.handshake.covers_next_epoch(old_epoch, context) || is_rolled_back || !context.is_validator()
@@ -132,18 +133,7 @@ impl Sync {
     ) {
         let is_caught_up =
             phase.is_caught_up() && !pipeline.is_state_stale() && !self.snapshot.is_restore_unsynced();
-        let backfill_context = BackfillContext {
-            now: context.now.monotonic,
-            is_caught_up,
-            epoch: context.get_committee().epoch,
-            member_count: context.peers.get_member_count(),
-            fault_tolerance: context.get_fault_tolerance(),
-            own_index: Some(context.peers.get_own_index()),
-            connected_peers: context.peers.list_all_connected(),
-        };
-        while let Some(action) = self.backfill.poll_action(&backfill_context) {
-            context.push_action(action.into());
-        }
+        self.backfill.push_actions(is_caught_up, context);
     }
 
     /// Whether the peers have been sent `Message::CatchingUp`.
@@ -160,7 +150,8 @@ impl Sync {
         self.catch_up.record_advance(context.now.monotonic);
     }
 
-    pub(crate) fn handle_connection(&self, peer: ValidatorIndex, context: &mut Context) {
+    pub(crate) fn handle_connection(&mut self, peer: ValidatorIndex, context: &mut Context) {
+        self.backfill.handle_connection(peer, context);
         self.handshake.send_challenge(vec![peer], context);
     }
 

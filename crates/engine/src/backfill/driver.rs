@@ -1,0 +1,42 @@
+//! Runs a [`Backfill`] on the context of a validator or a follower.
+
+use jonquil_types::ValidatorIndex;
+
+use super::{Backfill, BackfillContext};
+use crate::context::{Context, Role};
+
+/// A validator waits for every key that any set has had, and a follower for its upstreams.
+fn is_possible_holder(peer: ValidatorIndex, context: &Context) -> bool {
+    let is_excluded = || {
+        let key = context.get_peer_table().get_public_key(peer);
+        key.is_some_and(|key| context.config.sync.backfill_excluded_peers.contains(&key))
+    };
+    peer != context.peers.get_own_index() && !(context.role == Role::Validator && is_excluded())
+}
+
+impl Backfill {
+    pub(crate) fn push_actions(&mut self, is_caught_up: bool, context: &mut Context) {
+        let peers = (0..context.peers.get_all_reachable().len() as u16).map(ValidatorIndex);
+        let backfill_context = BackfillContext {
+            now: context.now.monotonic,
+            is_caught_up,
+            epoch: context.get_committee().epoch,
+            possible_holders: peers.filter(|peer| is_possible_holder(*peer, context)).collect(),
+            own_index: Some(context.peers.get_own_index()),
+            connected_peers: context.peers.list_all_connected(),
+        };
+        while let Some(action) = self.poll_action(&backfill_context) {
+            context.push_action(action.into());
+        }
+        if let Some(holders) = self.awaited_holders.as_ref().filter(|_| context.role == Role::Validator) {
+            let keys = holders.iter().filter_map(|peer| context.get_peer_table().get_public_key(*peer));
+            context.set_awaited_holders(keys.collect());
+        }
+    }
+
+    pub(crate) fn handle_connection(&mut self, peer: ValidatorIndex, context: &Context) {
+        if is_possible_holder(peer, context) {
+            self.record_connection(peer, context.now.monotonic);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A validator that an earlier change removed may hold the only copy of a block.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::*;
+use jonquil_mempool::Mempool;
+use jonquil_types::testing::*;
+use jonquil_types::*;
+
+const MEMBERS: [ValidatorIndex; 4] =
+    [ValidatorIndex(1), ValidatorIndex(2), ValidatorIndex(3), ValidatorIndex(4)];
+const REMOVED: ValidatorIndex = ValidatorIndex(5);
+
+/// Validator 0 after two changes, of which the first removed a validator. It lacks height 1, as do all members.
+struct Harness {
+    engine: Engine,
+    verifier: Verifier,
+    events: Vec<Event>,
+    now: Now,
+    /// The messages that the engine has sent to `REMOVED`.
+    removed_inbox: Vec<Message>,
+}
+
+fn get_removed_key() -> PublicKey {
+    derive_validator_key(0, ValidatorIndex(3)).get_public_key()
+}
+
+impl Harness {
+    fn new(backfill_excluded_peers: BTreeSet<PublicKey>) -> Self {
+        let genesis = build_genesis(0, 4, Duration::from_millis(200), Hash::default());
+        let (mut history, mut recent_blocks) = (ValidatorHistory::from_genesis(&genesis), Vec::new());
+        for (height, removed, added_index) in [(10, vec![get_removed_key()], 4), (20, Vec::new(), 5)] {
+            let added = vec![build_added_validator(0, added_index, format!("host-{added_index}:1"))];
+            let change = ValidatorChange::new(history.get_latest(), removed, added);
+            recent_blocks = vec![certify_empty_block(0, history.get_latest(), Height(height), Some(change))];
+            history.add_block(&recent_blocks[0]).unwrap();
+        }
+        let history = Arc::new(history);
+        let boot = BootState {
+            history: history.clone(),
+            signing_state: Some(Default::default()),
+            recent_blocks,
+            undecided_blocks: Vec::new(),
+            mempool: Mempool::new(Default::default(), |_| Priority::Normal, 0),
+        };
+        let sync = SyncConfig { backfill_excluded_peers, ..SyncConfig::default() };
+        let (config, key) =
+            (EngineConfig { sync, ..Default::default() }, derive_validator_key(0, ValidatorIndex(0)));
+        Self {
+            engine: Engine::new(config, &genesis, key, boot, 0, Now::default()),
+            verifier: Verifier::from_history(history),
+            events: MEMBERS.map(Event::PeerConnected).into(),
+            now: Now::default(),
+            removed_inbox: Vec::new(),
+        }
+    }
+
+    fn queue_message(&mut self, from: ValidatorIndex, message: Message) {
+        self.events.extend(self.verifier.verify_messages(vec![(from, message)]));
+    }
+
+    fn answer_message(&mut self, peer: ValidatorIndex, message: &Message) {
+        if peer == REMOVED {
+            self.removed_inbox.push(message.clone());
+        }
+        let answer = match *message {
+            Message::Challenge(challenge) => {
+                let (votes, proposals) = Default::default();
+                Message::ChallengeAnswer(Box::new(ChallengeAnswer {
+                    challenge,
+                    certificate: None,
+                    votes,
+                    proposals,
+                }))
+            }
+            Message::SyncRequest(SyncRequest::Page { height, .. }) => {
+                Message::SyncResponse(SyncResponse::PageUnavailable { height, next_height: Height(0) })
+            }
+            _ => return,
+        };
+        self.queue_message(peer, answer);
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        for _ in 0..seconds * 20 {
+            self.now.monotonic = self.now.monotonic + Duration::from_millis(50);
+            self.events.push(Event::Timeout);
+            for event in std::mem::take(&mut self.events) {
+                self.engine.handle_event(event, self.now);
+            }
+            for action in self.engine.drain_actions() {
+                match action {
+                    Action::Send { to, message } => {
+                        to.into_iter().for_each(|peer| self.answer_message(peer, &message))
+                    }
+                    Action::Backfill(job) => self.events.push(Event::BackfillJobFinished(BackfillReport {
+                        target_height: Height(matches!(job, BackfillJob::Seek(Height(1..))).into()),
+                        missing_height: Height(1),
+                        missing_count: 1,
+                        verdict: None,
+                    })),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Returns whether the backfill is pending, and whether the removed validator may connect.
+    fn get_progress(&self) -> (bool, bool) {
+        let mut peers = self.engine.get_peer_table().iter_allowed_peers();
+        (
+            self.engine.get_status().counters["backfill_pending"] == 1,
+            peers.any(|peer| peer.public_key == get_removed_key()),
+        )
+    }
+}
+
+#[test]
+fn removed_validator_is_awaited_until_it_denies_the_missing_height() {
+    let mut harness = Harness::new(BTreeSet::new());
+    assert_eq!(harness.get_progress(), (true, false));
+    harness.run_for(900);
+    assert_eq!(harness.get_progress(), (true, true));
+    harness.events.push(Event::PeerConnected(REMOVED));
+    harness.run_for(3);
+    assert_eq!(harness.get_progress(), (false, false));
+
+    harness.engine.handle_event(Event::PeerConnected(MEMBERS[0]), harness.now);
+    assert_eq!(harness.get_progress(), (true, false));
+}
+
+#[test]
+fn excluded_validator_is_neither_awaited_nor_allowed() {
+    let mut harness = Harness::new([get_removed_key()].into());
+    harness.run_for(3);
+    assert_eq!(harness.get_progress(), (false, false));
+}
+
+#[test]
+fn removed_validator_takes_no_part_in_the_sync() {
+    let mut harness = Harness::new(BTreeSet::new());
+    harness.run_for(3);
+    let committee = harness.engine.get_peer_table().get_committee().clone();
+    let certificate = certify_empty_block(0, &committee, Height(100_000), None).certificate;
+    harness.events.push(Event::PeerConnected(REMOVED));
+    harness.queue_message(REMOVED, Message::Certificate(certificate.clone()));
+    harness.run_for(1);
+    assert!(harness.engine.get_phase().is_caught_up());
+
+    harness.queue_message(MEMBERS[0], Message::Certificate(certificate));
+    for _ in 0..5 {
+        let progress = Progress { epoch: committee.epoch, height: Height(100_001), ..Progress::default() };
+        harness.queue_message(REMOVED, Message::Status(progress));
+        harness.run_for(1);
+    }
+    assert!(!harness.engine.get_phase().is_caught_up());
+    let is_sync_request = |message: &&Message| matches!(message, Message::SyncRequest(request) if !matches!(request, SyncRequest::Page { .. }));
+    assert!(harness.removed_inbox.iter().find(is_sync_request).is_none(), "{:?}", harness.removed_inbox);
+}
