@@ -36,4 +36,4 @@ operators run it, and the node does not.
 ## Evidence
 
 A test of four processes loses two homes, sees the stall, runs the commands and checks every balance. A unit test covers the choice of
-the lock. The simulator and the model do not cover the procedure, and it has not been run after a change of the validator set.
+the lock. The simulator and the model do not cover the procedure. Offline tests cover set and parameter changes.

@@ -21,8 +21,8 @@ Only the node can tell the two apart.
 | **An empty marker file: its inode number and birth time in the log, the log's sequence number in its name** | Chosen |
 
 Only the second row was measured; the others were rejected by reasoning. A restore at the file level either leaves the marker, whose name
-is then ahead of the log, or replaces it, which changes its identity. The name is changed after the fsync of the frame and is not itself
-fsynced, so no crash can put it ahead of an intact log. It also turns a truncated log or a damaged last frame, which used to read as a torn
+is then ahead of the log, or replaces it, which changes its identity. The name is changed after the fsync of the frame,
+so no crash can put it ahead of an intact log. It also turns a truncated log or a damaged last frame, which used to read as a torn
 tail, into a detected rollback.
 
 ## Cost
@@ -40,6 +40,6 @@ down, could never join.
 
 ## Adoption
 
-A copy is not marked in the log, so an operator who forgot to adopt a moved home can still do so after a start. A rollback that the marker's
+The log keeps the bounds from before a copy, so an operator who forgot to adopt a moved home can still do so after a start. A rollback that the marker's
 name or a peer proves is marked at once, and adoption then refuses. The signer used to skip that write when the start had already assumed a
 rollback.

@@ -1,18 +1,14 @@
 //! File operations that several commands share. Each error names its path.
 
-use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 pub use jonquil_client::changes::read_json_file;
 use jonquil_node::GENESIS_FILE_NAME;
+pub use jonquil_node::create_directory;
 use jonquil_types::Genesis;
 
 pub const STATE_FILE_NAME: &str = "genesis.state";
-
-pub fn create_directory(path: &Path) -> Result<()> {
-    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
-}
 
 /// Fails if `directory` has a genesis file that differs from `genesis`.
 pub fn check_existing_genesis(directory: &Path, genesis: &Genesis) -> Result<()> {

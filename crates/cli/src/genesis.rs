@@ -12,8 +12,8 @@ use jonquil_exchange::{
     Allocation, Parameters, QUOTE_ASSET, StateLimits, build_limited_genesis_state, compute_asset_totals,
 };
 use jonquil_node::{
-    CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, write_genesis,
-    write_json_file, write_text_file,
+    CONFIG_FILE_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, load_config, read_key_file, replace_file,
+    replace_json_file, write_genesis,
 };
 use jonquil_types::testing::parse_network_seed;
 use jonquil_types::{Address, ChainId, Genesis, Validator, ValidatorRecord, strip_byte_order_mark};
@@ -156,7 +156,7 @@ fn assemble_genesis(arguments: AssembleArguments) -> Result<()> {
     create_directory(&directory.join(RECORD_DIRECTORY_NAME))?;
     write_genesis_state(&directory.join(STATE_FILE_NAME), &state)?;
     for (index, record) in records.iter().enumerate() {
-        write_json_file(&get_record_path(directory, index), record)?;
+        replace_json_file(&get_record_path(directory, index), record)?;
     }
     write_genesis(directory, &genesis)?;
     print_summary(&genesis, &records, allocation_count, &compute_asset_totals(&state)?, arguments.json)
@@ -200,7 +200,7 @@ fn write_peer_addresses(
         let empty = if network.is_table() { table() } else { value(toml_edit::InlineTable::new()) };
         network["peers"].or_insert(empty)[record.public_key.to_string()] = value(&record.peer_address);
     }
-    write_text_file(&path, &config.to_string())
+    replace_file(&path, &config.to_string())
 }
 
 /// The directory of a test network has no records.

@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use jonquil_node::{
     CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, DEFAULT_MONITORING_PORT, DEFAULT_RPC_PORT, KEY_FILE_NAME,
-    NodeConfig, create_identity, read_private_key_file, write_json_file, write_key_file, write_text_file,
+    NodeConfig, RECORD_FILE_NAME, create_identity, read_private_key_file, replace_file, replace_json_file,
+    write_key_file,
 };
 use jonquil_types::{SigningKey, ValidatorRecord};
 use serde_json::json;
@@ -20,7 +21,6 @@ use crate::output::print_output;
 pub const INIT_EXAMPLE: &str = "Examples:\n  \
     jonquil init --home /var/lib/jonquil --name alpha --region europe --peer-address alpha.example.com:26600\n  \
     jonquil init --home /var/lib/jonquil --follower --upstreams alpha.example.com:26602";
-pub const RECORD_FILE_NAME: &str = "validator.json";
 
 /// What a validator publishes beside its key.
 #[derive(Debug, Args)]
@@ -118,7 +118,7 @@ fn create_configured_home(arguments: &InitArguments, peer_listen: Option<SocketA
         ensure!(!path.exists(), "{} exists; choose another --home", path.display());
     }
     create_directory(home)?;
-    write_text_file(&home.join(CONFIG_FILE_NAME), &config)
+    replace_file(&home.join(CONFIG_FILE_NAME), &config)
 }
 
 fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) -> Result<()> {
@@ -134,7 +134,7 @@ fn create_validator_home(arguments: &InitArguments, record: &RecordArguments) ->
         Some(_) => write_key_file(&key_path, &key)?,
         None => create_identity(home, &key)?,
     }
-    write_json_file(&record_path, &record)?;
+    replace_json_file(&record_path, &record)?;
     let text = format!(
         "public key {}\nSend {} to the other operators. Back up {}, and keep it secret.",
         record.public_key,

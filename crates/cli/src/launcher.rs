@@ -123,7 +123,10 @@ fn create_chain(
     genesis.chain_name += &format!("-{}", Timestamp::read_system_clock().0);
     let allocations = options.load.build_allocations()?.with_fee(options.fee.unwrap_or(0));
     write_network(directory, &mut genesis, layout, &allocations, seed, &Vec::from_iter(0..count))?;
-    fs::write(directory.join(ACCOUNT_COUNT_FILE_NAME), format!("{}\n", allocations.header.account_count))?;
+    jonquil_node::replace_file(
+        &directory.join(ACCOUNT_COUNT_FILE_NAME),
+        &format!("{}\n", allocations.header.account_count),
+    )?;
     Ok((genesis, allocations.header.account_count))
 }
 

@@ -123,7 +123,7 @@ pub fn write_node_home(
     // An interrupted run may have left the link, and a copy onto it would truncate the file of every home.
     let _ = fs::remove_file(&link_path);
     fs::hard_link(&state_path, &link_path)
-        .or_else(|_| fs::copy(&state_path, &link_path).map(drop))
+        .or_else(|_| fs::copy(&state_path, &link_path).and_then(|_| fs::File::open(&link_path)?.sync_all()))
         .with_context(|| format!("cannot write {}", link_path.display()))?;
     write_genesis(&home, genesis)?;
     Ok(true)

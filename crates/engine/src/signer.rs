@@ -62,10 +62,17 @@ fn is_new_vote(state: &SigningState, vote: &Vote) -> bool {
     vote.height > state.vote_bound.max(state.committed_height) && state.iter_votes(vote.height).all(is_after)
 }
 
-fn is_new_proposal(state: &SigningState, height: Height, round: Round, parent_id: BlockId) -> bool {
+fn is_new_proposal(
+    state: &SigningState,
+    epoch: Epoch,
+    height: Height,
+    round: Round,
+    parent_id: BlockId,
+) -> bool {
     let mut proposals =
         state.proposals.iter().map(|signed| signed.proposal).filter(|old| old.height == height);
     height > state.proposal_bound.max(state.committed_height)
+        && !state.proposal_round_bound.is_some_and(|bound| bound.covers_position(epoch, height, round))
         && proposals.clone().filter(|old| old.round == round).count() < MAX_PROPOSALS_PER_ROUND
         && !proposals.any(|old| old.round > round || old.round == round && old.parent_id == parent_id)
 }
@@ -75,8 +82,13 @@ impl Signer {
         key: SigningKey,
         own_index: ValidatorIndex,
         history: &ValidatorHistory,
-        state: SigningState,
+        mut state: SigningState,
     ) -> Self {
+        // The log of another key states nothing about this one, so this key's log is lost.
+        if state.public_key.is_some_and(|owner| owner != key.get_public_key()) {
+            state = SigningState { is_rolled_back: true, ..SigningState::default() };
+        }
+        state.public_key = Some(key.get_public_key());
         let Committee { epoch, epoch_id, .. } = **history.get_latest();
         let mut signer = Self {
             key,
@@ -105,9 +117,10 @@ impl Signer {
         let latest = history.get_latest();
         (self.own_index, self.epoch, self.epoch_id) = (own_index, latest.epoch, latest.epoch_id);
         self.ended_epoch_height = history.get_proofs().last().map(|proof| proof.header.height);
+        self.state.remove_ended_locks(history);
         let ending_proof = history.get_proofs_from(self.state.bound_epoch).first();
         if ending_proof.is_some_and(|proof| self.state.vote_bound > proof.header.height) {
-            self.record_rollback();
+            self.log_rollback();
         }
     }
 
@@ -158,7 +171,7 @@ impl Signer {
     }
 
     pub(crate) fn can_propose(&self, height: Height, round: Round, parent_id: BlockId) -> bool {
-        !self.is_stopped && is_new_proposal(&self.state, height, round, parent_id)
+        !self.is_stopped && is_new_proposal(&self.state, self.epoch, height, round, parent_id)
     }
 
     /// Whether `signed` is a vote of this key that the vote log does not account for.
@@ -182,7 +195,13 @@ impl Signer {
     pub(crate) fn is_unrecorded_proposal(&self, signed: &SignedProposal) -> bool {
         let Proposal { height, round, parent_id, .. } = signed.proposal;
         signed.signer == self.own_index
-            && is_new_proposal(self.boot_state.as_ref().unwrap_or(&self.state), height, round, parent_id)
+            && is_new_proposal(
+                self.boot_state.as_ref().unwrap_or(&self.state),
+                self.epoch,
+                height,
+                round,
+                parent_id,
+            )
     }
 
     /// Does nothing unless `can_vote` holds. A precommit for a block comes with its lock, and with the sequence
@@ -228,6 +247,12 @@ impl Signer {
 
     /// Makes the knowledge of a rollback durable, since the peer that revealed it may not do so again.
     pub(crate) fn record_rollback(&mut self) {
+        // The log is proven to be old, so an adoption must not lift the bounds.
+        self.is_rollback_logged &= self.state.bounds_before_copy.take().is_none();
+        self.log_rollback();
+    }
+
+    fn log_rollback(&mut self) {
         self.state.is_rolled_back = true;
         if !std::mem::replace(&mut self.is_rollback_logged, true) {
             self.queue_write(None);

@@ -137,6 +137,21 @@ fn start_forgets_the_votes_of_an_ended_epoch_and_keeps_those_of_a_later_one() {
     }
 }
 
+/// An earlier `recover vote-log` could adopt a lock of epoch 0 into a log of epoch 1.
+#[test]
+fn start_drops_a_lock_of_an_ended_epoch_from_a_log_of_the_next() {
+    let fixture = Fixture::new();
+    fixture.verify_messages([fixture.build_proof_message()]);
+    let locks = [(&fixture.old, 1), (&fixture.new, 2)].map(|(committee, offset)| {
+        build_locked_state(committee, LAST_HEIGHT, LAST_HEIGHT + offset).locks.remove(0)
+    });
+    let state = SigningState { committed_height: LAST_HEIGHT, locks: locks.to_vec(), ..Default::default() };
+    let mut engine = fixture.boot_engine(fixture.verifier.get_history(), Some(state), Vec::new());
+    // An unrecorded own vote makes the engine write its state.
+    fixture.deliver_message(&mut engine, 1, build_vote_message(&fixture.new, LAST_HEIGHT + 30));
+    assert_eq!(find_stored_state(&engine.drain_actions()).unwrap().locks, locks[1..]);
+}
+
 /// The block log is lost, and the lock in the first window is signed by a larger set than the node knows.
 #[test]
 fn start_uses_no_lock_of_an_unknown_epoch() {

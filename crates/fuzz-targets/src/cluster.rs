@@ -72,12 +72,12 @@ impl Cluster {
 
     /// Starts every validator with a new key's vote log.
     pub fn start_new_chain(genesis: &Genesis, config: &NodeConfig) -> Option<Self> {
-        let create_disk = |_| {
+        let create_disk = |validator: &jonquil_types::Validator| {
             let disk = SimulatedDisk::new();
-            VoteLog::create_for_new_key(&disk).unwrap();
+            VoteLog::create_for_new_key(&disk, validator.public_key).unwrap();
             disk
         };
-        Self::start_nodes(genesis, config, genesis.validators.iter_indexes().map(create_disk).collect())
+        Self::start_nodes(genesis, config, genesis.validators.as_slice().iter().map(create_disk).collect())
     }
 
     pub fn iter_indexes(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {

@@ -139,14 +139,41 @@ fn vote_log_encoding_is_stable() {
          e2d3f8901f732e871f50b39173a99cafca07109b23519f4bff3f1a878d329d0f
          c956d53934d96f5f00dc0850a41c900f96d93457ec79cf8e7a7fc5aac540010e";
     let encoded_bounds = "00 0400000000000000 0500000000000000 00000000";
-    // Room for another frame of 219 bytes, and three times the 231 bytes before it.
-    let padding = "a5".repeat(219 + 3 * 231);
+    // Room for another frame of 232 bytes, and three times the 244 bytes before it.
+    let padding = "a5".repeat(232 + 3 * 244);
     let expected = format!(
-        "4a51564c 02000000 5ae1993c cf000000 b92b56fc f22197e4 01 0100000000000000 00 0100000000000000
-         00000000 0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} {padding}"
+        "4a51564c 03000000 3f862584 dc000000 c16aea32 bd76dcfd 01 0100000000000000 00 01 0000000000000000 00
+         0100000000000000 00000000 0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} 00 00 00
+         {padding}"
     );
     disk.edit_file(VOTE_LOG_PATH, |bytes| assert_bytes(bytes, &expected)).unwrap();
     let read_content = |disk: &SimulatedDisk| VoteLog::open_log(disk.to_shared()).unwrap().1;
+    assert_eq!(read_content(&disk), VoteLogContent::Intact(state.clone()));
+
+    let full_state = SigningState {
+        public_key: Some(PublicKey([0xdd; 32])),
+        bounds_before_copy: Some(RollbackBounds { vote_bound, proposal_bound, bound_epoch: Epoch(6) }),
+        proposal_round_bound: Some(ProposalRoundBound {
+            last_height: Height(7),
+            epoch: Epoch(8),
+            last_round: Round(9),
+        }),
+        ..state.clone()
+    };
+    let expected = format!(
+        "0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} 01 {}
+         01 0400000000000000 0500000000000000 06000000 01 0700000000000000 08000000 09000000",
+        "dd".repeat(32)
+    );
+    assert_bytes(&encode_value(&full_state), &expected);
+
+    let version_2_log = format!(
+        "4a51564c 02000000 5ae1993c cf000000 b92b56fc f22197e4 01 0100000000000000 00 0100000000000000
+         00000000 0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} {padding}"
+    );
+    let decode_text = |text: &str| hex::decode(String::from_iter(text.split_whitespace())).unwrap();
+    disk.edit_file(VOTE_LOG_PATH, |bytes| *bytes = decode_text(&version_2_log)).unwrap();
+    disk.to_shared().rename_file("votes.marker/2", "votes.marker/1").unwrap();
     assert_eq!(read_content(&disk), VoteLogContent::Intact(state.clone()));
 
     // A log of version 1 is adopted, and from then on its copies are detected.
@@ -154,7 +181,7 @@ fn vote_log_encoding_is_stable() {
         "4a51564c 01000000 b44e2c2e af000000 7b7f6d8b 0f2a5e71 {encoded_votes} 00000000 00 00 {encoded_bounds}"
     );
     let state = SigningState { committed_height: Height(6), ..state };
-    let bytes = hex::decode(String::from_iter(version_1_log.split_whitespace())).unwrap();
+    let bytes = decode_text(&version_1_log);
     let disk = SimulatedDisk::new();
     disk.to_shared().create_file(VOTE_LOG_PATH).unwrap().append_bytes(&bytes).unwrap();
     assert_eq!(read_content(&disk), VoteLogContent::Intact(state.clone()));

@@ -13,6 +13,7 @@ use jonquil_rpc::RpcLimits;
 use jonquil_types::{PublicKey, TransactionVerifier, check_peer_address, strip_byte_order_mark};
 use jonquil_workers::StorageConfig;
 use serde::{Deserialize, Serialize};
+use toml::de::{DeTable, DeValue};
 
 pub const DEFAULT_PEER_PORT: u16 = 26600;
 pub const DEFAULT_RPC_PORT: u16 = 26601;
@@ -121,6 +122,13 @@ pub(crate) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
+fn find_table<'a, 'text>(parent: &'a mut DeTable<'text>, key: &str) -> Option<&'a mut DeTable<'text>> {
+    match parent.get_mut(key)?.get_mut() {
+        DeValue::Table(table) => Some(table),
+        _ => None,
+    }
+}
+
 impl ThreadSection {
     /// By default leaves one core to the threads for which a vote waits.
     pub fn get_verification_count(&self, core_count: usize) -> usize {
@@ -136,8 +144,22 @@ impl NodeConfig {
             .map_or_else(|| if self.follower.is_some() { count_cores() } else { 1 }, NonZeroUsize::get)
     }
 
+    fn deserialize_text(text: &str) -> Result<Self, toml::de::Error> {
+        let mut document = DeTable::parse(text)?;
+        // `testnet` and `localnet` of version 0.1.0 wrote this key into every home. It has no effect any more.
+        if let Some(mempool) =
+            find_table(document.get_mut(), "engine").and_then(|it| find_table(it, "mempool"))
+        {
+            mempool.remove("max_extra_age");
+        }
+        Self::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
+            error.set_input(Some(text));
+            error
+        })
+    }
+
     pub fn from_toml(text: &str) -> anyhow::Result<Self> {
-        let config: Self = toml::from_str(strip_byte_order_mark(text))?;
+        let config = Self::deserialize_text(strip_byte_order_mark(text))?;
         config
             .network
             .transport

@@ -1,17 +1,21 @@
 //! The home directory of a node: `config.toml`, `genesis.json`, `validator.key` and `data/`.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use jonquil_storage::{FileSystemDisk, VoteLog};
-use jonquil_types::{Genesis, SigningKey};
+use jonquil_engine::BootState;
+use jonquil_storage::{Disk, FileSystemDisk, VoteLog};
+use jonquil_types::{Genesis, PublicKey, SigningKey, SigningState, ValidatorHistory, ValidatorRecord};
 
 use crate::{NodeConfig, read_key_file, write_key_file};
 
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const KEY_FILE_NAME: &str = "validator.key";
+pub const RECORD_FILE_NAME: &str = "validator.json";
 pub const DATA_DIRECTORY_NAME: &str = "data";
 
 /// A loaded home directory.
@@ -36,6 +40,20 @@ impl<Key> Home<Key> {
     }
 }
 
+impl Home {
+    /// Names the key of the vote log in `boot_state`. The engine treats the log of another key as lost.
+    pub(crate) fn identify_vote_log_key(&self, boot_state: &mut BootState) {
+        let Some(state) = &mut boot_state.signing_state else { return };
+        state.public_key = find_vote_log_key(&self.directory, state, &boot_state.history);
+        if let Some(owner) = state.public_key.filter(|owner| *owner != self.key.get_public_key()) {
+            tracing::warn!(
+                "the vote log belongs to the key {owner}, not to {KEY_FILE_NAME}, so this node starts as after a \
+                 lost disk"
+            );
+        }
+    }
+}
+
 /// [`create_identity`] and [`write_config`].
 pub fn create_home(directory: &Path, config: &NodeConfig, new_key: &SigningKey) -> Result<()> {
     create_identity(directory, new_key)?;
@@ -47,28 +65,49 @@ pub fn create_home(directory: &Path, config: &NodeConfig, new_key: &SigningKey) 
 /// `new_key` must never have signed on the chain: an empty vote log states exactly that. To import a
 /// key that has signed, copy its file instead; the node then starts as after a lost disk.
 pub fn create_identity(directory: &Path, new_key: &SigningKey) -> Result<()> {
-    let data_directory = directory.join(DATA_DIRECTORY_NAME);
-    fs::create_dir_all(&data_directory)
-        .with_context(|| format!("cannot create the directory {}", data_directory.display()))?;
+    create_directory(directory)?;
     write_key_file(&directory.join(KEY_FILE_NAME), new_key)?;
-    Ok(VoteLog::create_for_new_key(&FileSystemDisk::new(data_directory))?)
+    let disk = FileSystemDisk::new(directory.join(DATA_DIRECTORY_NAME));
+    Ok(VoteLog::create_for_new_key(&disk, new_key.get_public_key())?)
+}
+
+/// Returns the key that the vote log of the home `directory` belongs to, if that can be known. A log of version 1 or
+/// 2 names none, so its signatures show it or, if it is unused, the record that `init` wrote together with it.
+pub fn find_vote_log_key(
+    directory: &Path,
+    state: &SigningState,
+    history: &ValidatorHistory,
+) -> Option<PublicKey> {
+    state.public_key.or_else(|| {
+        if *state == SigningState::default() {
+            ValidatorRecord::read_file(&directory.join(RECORD_FILE_NAME)).ok().map(|record| record.public_key)
+        } else {
+            state.find_signer(history)
+        }
+    })
+}
+
+/// Durably creates `directory` unless it exists.
+pub fn create_directory(directory: &Path) -> Result<()> {
+    FileSystemDisk::new(directory)
+        .create_directory("")
+        .with_context(|| format!("cannot create the directory {}", directory.display()))
 }
 
 /// Writes `config.toml` in a new or existing directory. `config.follower` must be set.
 pub fn create_follower_home(directory: &Path, config: &NodeConfig) -> Result<()> {
-    fs::create_dir_all(directory)
-        .with_context(|| format!("cannot create the directory {}", directory.display()))?;
+    create_directory(directory)?;
     write_config(directory, config)
 }
 
 /// Writes or replaces `config.toml` in `directory`.
 pub fn write_config(directory: &Path, config: &NodeConfig) -> Result<()> {
-    write_text_file(&directory.join(CONFIG_FILE_NAME), &toml::to_string_pretty(config)?)
+    replace_file(&directory.join(CONFIG_FILE_NAME), &toml::to_string_pretty(config)?)
 }
 
 /// Writes or replaces `genesis.json` in `directory`.
 pub fn write_genesis(directory: &Path, genesis: &Genesis) -> Result<()> {
-    write_json_file(&directory.join(GENESIS_FILE_NAME), genesis)
+    replace_json_file(&directory.join(GENESIS_FILE_NAME), genesis)
 }
 
 /// [`create_home`] and [`write_genesis`]. The caller writes the file that `genesis_state_file` names.
@@ -102,6 +141,36 @@ pub fn load_keyless_home(directory: &Path) -> Result<KeylessHome> {
         genesis: Genesis::read_file(&directory.join(GENESIS_FILE_NAME))?,
         key: (),
     })
+}
+
+pub fn replace_json_file(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    replace_file(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Atomically and durably writes a file that a start reads. An existing file keeps its mode and its owner, and a
+/// symbolic link its target.
+pub fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let write_file = || -> io::Result<()> {
+        let old_metadata = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
+        let path = if old_metadata.is_some() { fs::canonicalize(path)? } else { std::path::absolute(path)? };
+        let temporary_path = path.with_added_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        if let Some(metadata) = old_metadata {
+            file.set_permissions(metadata.permissions())?;
+            // Only root may give a file away, and only root's file could lock the node's user out.
+            fchown(&file, Some(metadata.uid()), Some(metadata.gid())).or_else(|error| {
+                match error.kind() {
+                    io::ErrorKind::PermissionDenied => Ok(()),
+                    _ => Err(error),
+                }
+            })?;
+        }
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path)?;
+        File::open(path.with_file_name("."))?.sync_all()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn write_json_file(path: &Path, value: &impl serde::Serialize) -> Result<()> {

@@ -23,7 +23,8 @@ impl Node {
     /// Recovers the chain from the disk, then joins the network and serves RPC. The engine thread
     /// drives `wrap_engine(engine)`.
     pub fn start_validator<P: Protocol>(home: &Home, wrap_engine: impl FnOnce(Engine) -> P) -> Result<Self> {
-        let (base, boot_state, workers) = NodeBase::open_home(home, ThreadPriority::Background)?;
+        let (base, mut boot_state, workers) = NodeBase::open_home(home, ThreadPriority::Background)?;
+        home.identify_vote_log_key(&mut boot_state);
         let table = Arc::new(boot_state.build_peer_table(home.key.get_public_key()));
         let (chain_id, verifier) = (table.get_committee().chain_id, base.verifier.clone());
         let inbox = Arc::new(Inbox::default());

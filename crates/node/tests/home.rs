@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use jonquil_node::{KEY_FILE_NAME, NodeConfig, create_home, load_config, read_key_file};
+use jonquil_node::{
+    CONFIG_FILE_NAME, KEY_FILE_NAME, NodeConfig, create_home, load_config, read_key_file, write_config,
+};
 use jonquil_types::SigningKey;
 use tempfile::TempDir;
 
@@ -34,6 +36,28 @@ fn config_accepts_a_byte_order_mark_and_crlf() {
     let config = NodeConfig::from_toml("\u{feff}[threads]\r\n\r\nrpc = 3\r\n").unwrap();
     assert_eq!(config.get_rpc_thread_count(), 3);
     assert!(config.rpc.listen_address.ip().is_loopback());
+}
+
+#[test]
+fn config_accepts_the_obsolete_key_that_testnet_wrote() {
+    let config = NodeConfig::from_toml("[engine.mempool]\nmax_extra_age = '100ms'\nmax_bytes = 7").unwrap();
+    assert_eq!(config.engine.mempool.max_bytes, 7);
+}
+
+/// A write in place leaves an empty file after a crash. The hard link shows whether the old content was touched.
+#[test]
+fn home_file_is_replaced_atomically_with_its_mode_and_its_symbolic_link() {
+    let directory = TempDir::new().unwrap();
+    let [target, old_link, path] =
+        ["target", "old", CONFIG_FILE_NAME].map(|name| directory.path().join(name));
+    fs::write(&target, "old").and(fs::hard_link(&target, &old_link)).unwrap();
+    fs::set_permissions(&target, fs::Permissions::from_mode(0o640)).unwrap();
+    std::os::unix::fs::symlink(&target, &path).unwrap();
+    write_config(directory.path(), &NodeConfig::default()).unwrap();
+    assert_eq!(fs::read_to_string(old_link).unwrap(), "old");
+    assert!(path.is_symlink() && load_config(directory.path()).is_ok());
+    assert_eq!(fs::metadata(&target).unwrap().permissions().mode() & 0o777, 0o640);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 3);
 }
 
 #[test]

@@ -1,19 +1,22 @@
 //! The vote log: one frame per fsync, each with one [`SigningState`], so only the last frame can tear.
 //! Frames overwrite padding. See `journal/storage-vote-log.md`.
 
+mod migration;
+
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Certificate, Decision, Epoch, Height, Lock, SignedProposal, SignedVote, SigningState};
+use jonquil_types::{Height, Lock, PublicKey, SigningState};
 
+use self::migration::{FrameV1, FrameV2};
 use crate::disk::{Disk, FileIdentity};
 use crate::error::{IoContext, StorageError, StorageResult};
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES};
 use crate::vote_marker::VoteMarker;
 
 pub const VOTE_LOG_PATH: &str = "votes.log";
-const FORMAT: FileFormat = FileFormat { magic: *b"JQVL", version: 2 };
+const FORMAT: FileFormat = FileFormat { magic: *b"JQVL", version: 3 };
 /// Small enough that freeing the replaced file takes no noticeable time.
 const ROTATION_BYTES: u64 = 768 << 10;
 
@@ -35,6 +38,8 @@ pub enum VoteLogContent {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct MarkerReference {
     identity: Option<FileIdentity>,
+    /// A backup of hard links has the same marker in another directory. `None` in a log of version 2.
+    directory_identity: Option<FileIdentity>,
     sequence: u64,
 }
 
@@ -59,50 +64,6 @@ impl Frame {
     }
 }
 
-/// A frame of version 1, whose writer voted at a height only after durably committing its parent.
-#[derive(BorshDeserialize)]
-struct SigningStateV1 {
-    votes: Vec<SignedVote>,
-    proposals: Vec<SignedProposal>,
-    lock: Option<Certificate>,
-    locked_decision: Option<Decision>,
-    is_rolled_back: bool,
-    vote_bound: Height,
-    proposal_bound: Height,
-    bound_epoch: Epoch,
-}
-
-impl From<SigningStateV1> for SigningState {
-    fn from(old: SigningStateV1) -> Self {
-        let SigningStateV1 {
-            votes,
-            proposals,
-            lock,
-            locked_decision,
-            is_rolled_back,
-            vote_bound,
-            proposal_bound,
-            bound_epoch,
-        } = old;
-        let committed_height = votes.last().map_or(Height(0), |signed| signed.vote.height - 1);
-        let lock = lock.zip(locked_decision).map(|(certificate, decision)| Lock {
-            certificate,
-            decision,
-            undecided_parent_id: None,
-        });
-        Self {
-            committed_height,
-            votes,
-            proposals,
-            locks: Vec::from_iter(lock),
-            is_rolled_back,
-            vote_bound,
-            proposal_bound,
-            bound_epoch,
-        }
-    }
-}
-
 pub struct VoteLog {
     disk: Arc<dyn Disk>,
     /// `None` until the first append, and after a failed one.
@@ -113,6 +74,9 @@ pub struct VoteLog {
     sequence: u64,
     /// The locks of the last state that `writer` wrote.
     locks: Vec<Lock>,
+    /// The key of the last frame.
+    public_key: Option<PublicKey>,
+    is_damaged: bool,
 }
 
 impl VoteLogContent {
@@ -120,7 +84,10 @@ impl VoteLogContent {
     pub fn into_signing_state(self) -> Option<SigningState> {
         match self {
             Self::Missing | Self::Damaged => None,
-            Self::Copied(state) => Some(SigningState { is_rolled_back: true, ..state }),
+            Self::Copied(mut state) => {
+                state.record_copy();
+                Some(state)
+            }
             Self::Intact(state) => Some(state),
         }
     }
@@ -128,11 +95,13 @@ impl VoteLogContent {
 
 impl VoteLog {
     /// Creates the log of a key that has never signed. Fails if a log exists.
-    pub fn create_for_new_key(disk: &dyn Disk) -> StorageResult<()> {
+    pub fn create_for_new_key(disk: &dyn Disk, public_key: PublicKey) -> StorageResult<()> {
+        let state = SigningState { public_key: Some(public_key), ..SigningState::default() };
         disk.create_directory("").add_context("create the directory of", VOTE_LOG_PATH)?;
         match disk.open_file(VOTE_LOG_PATH) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                FrameWriter::replace_file(disk, VOTE_LOG_PATH, FORMAT, &Frame::default()).map(drop)
+                FrameWriter::replace_file(disk, VOTE_LOG_PATH, FORMAT, &Frame { state, ..Frame::default() })
+                    .map(drop)
             }
             result => {
                 result.and(Err(io::ErrorKind::AlreadyExists.into())).add_context("create", VOTE_LOG_PATH)
@@ -143,12 +112,21 @@ impl VoteLog {
     /// Reads the log. An intact state is durable on return. A missing, damaged or copied log stays so until
     /// the first append, so a crash before the rollback bounds are known cannot hide the loss.
     pub fn open_log(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
-        let mut log = Self { disk, writer: None, marker: None, sequence: 0, locks: Vec::new() };
+        let mut log = Self {
+            disk,
+            writer: None,
+            marker: None,
+            sequence: 0,
+            locks: Vec::new(),
+            public_key: None,
+            is_damaged: false,
+        };
         let content = match read_last_frame(&*log.disk) {
             Ok((reference, state)) => log.check_marker(reference, state)?,
             Err(error) if error.is_missing_file() => VoteLogContent::Missing,
             Err(error @ StorageError::Damaged { .. }) => {
                 tracing::warn!("{error}");
+                log.is_damaged = true;
                 VoteLogContent::Damaged
             }
             Err(error) => return Err(error),
@@ -166,20 +144,26 @@ impl VoteLog {
         reference: MarkerReference,
         mut state: SigningState,
     ) -> StorageResult<VoteLogContent> {
-        let MarkerReference { identity, sequence } = reference;
+        let MarkerReference { identity, directory_identity, sequence } = reference;
         let markers = VoteMarker::list_markers(&*self.disk)?;
-        self.marker =
-            identity.and_then(|own| markers.iter().copied().find(|it| it.identity.is_same_file(own)));
-        let newest_marker = self.marker.or(markers.into_iter().max_by_key(|marker| marker.sequence));
-        self.sequence = newest_marker.map_or(sequence, |marker| marker.sequence.max(sequence));
-        if self.sequence > sequence {
+        let is_own = |marker: &&VoteMarker| {
+            identity.is_some_and(|own| marker.identity.is_same_file(own))
+                && directory_identity.is_none_or(|own| marker.directory_identity.is_same_file(own))
+        };
+        (self.marker, self.public_key) = (markers.iter().find(is_own).copied(), state.public_key);
+        self.sequence = markers.iter().map(|marker| marker.sequence).fold(sequence, u64::max);
+        let (is_behind, is_copied) = (self.sequence > sequence, identity.is_some() && self.marker.is_none());
+        if is_behind {
             tracing::warn!(
                 "{VOTE_LOG_PATH} is rolled back: it ends at frame {sequence} of {}",
                 self.sequence
             );
             state.is_rolled_back = true;
         }
-        let is_copied = identity.is_some() && self.marker.is_none();
+        // An adoption vouches only for the last copy. An earlier one may have been a backup.
+        if is_behind || is_copied {
+            state.bounds_before_copy = None;
+        }
         Ok(if is_copied && !state.is_rolled_back {
             VoteLogContent::Copied(state)
         } else {
@@ -187,12 +171,42 @@ impl VoteLog {
         })
     }
 
+    /// Copies a log that the next frame does not continue, so that its locks are not destroyed.
+    fn save_replaced_log(&self) -> StorageResult<()> {
+        let save_file = || {
+            let file = self.disk.open_file(VOTE_LOG_PATH)?;
+            let mut bytes = vec![0; file.get_size()? as usize];
+            file.read_bytes(0, &mut bytes)?;
+            let path = format!("replaced-votes-{:08x}.log", crc32fast::hash(&bytes));
+            let mut copy = self.disk.create_file(&path)?;
+            copy.append_bytes(&bytes)?;
+            copy.sync_data()?;
+            self.disk.sync_directory("")
+        };
+        save_file().add_context("save a copy of", VOTE_LOG_PATH)
+    }
+
     /// Returns once `state` is durable.
     pub fn append_state(&mut self, state: &SigningState) -> StorageResult<()> {
+        let has_other_key = self.public_key.zip(state.public_key).is_some_and(|(old, new)| old != new);
+        if self.is_damaged || has_other_key {
+            self.save_replaced_log()?;
+            (self.is_damaged, self.writer) = (false, None);
+        }
+        self.public_key = state.public_key;
+        let is_first_append = self.writer.is_none();
+        if is_first_append {
+            let markers = VoteMarker::list_markers(&*self.disk)?;
+            self.sequence = markers.iter().map(|marker| marker.sequence).fold(self.sequence, u64::max);
+        }
         let marker = self.marker.map_or_else(|| VoteMarker::create_marker(&*self.disk), Ok)?;
         let marker = self.marker.insert(marker);
         self.sequence = self.sequence.saturating_add(1);
-        let reference = MarkerReference { identity: Some(marker.identity), sequence: self.sequence };
+        let reference = MarkerReference {
+            identity: Some(marker.identity),
+            directory_identity: Some(marker.directory_identity),
+            sequence: self.sequence,
+        };
         let writer = match self.writer.take() {
             Some(mut writer) if writer.get_size() < ROTATION_BYTES => {
                 writer.overwrite_padding(&Frame::new(reference, state.clone(), &self.locks))?;
@@ -209,7 +223,9 @@ impl VoteLog {
         };
         self.writer = Some(writer);
         self.locks.clone_from(&state.locks);
-        marker.set_sequence(&*self.disk, self.sequence)
+        marker.set_sequence(&*self.disk, self.sequence)?;
+        // Until now the other markers were the only record of a rollback.
+        if is_first_append { marker.remove_other_markers(&*self.disk) } else { Ok(()) }
     }
 }
 
@@ -225,67 +241,15 @@ fn read_last_frame(disk: &dyn Disk) -> StorageResult<(MarkerReference, SigningSt
             .build_damage_error(format!("the frame at offset {end_offset} is invalid and not the last")));
     }
     // The first frame is created atomically and cannot tear, so a log without a valid frame fails here.
-    if reader.get_version() == 1 {
-        let state: SigningStateV1 = reader.read_value(offsets.pop().unwrap_or(HEADER_BYTES))?;
-        return Ok((MarkerReference::default(), state.into()));
-    }
-    let mut frame: Frame = reader.read_value(HEADER_BYTES)?;
+    let read_frame = |offset| match reader.get_version() {
+        1 => reader.read_value::<FrameV1>(offset).map(Frame::from),
+        2 => reader.read_value::<FrameV2>(offset).map(Frame::from),
+        _ => reader.read_value(offset),
+    };
+    let mut frame = read_frame(HEADER_BYTES)?;
     for offset in offsets.into_iter().skip(1) {
-        let previous = std::mem::replace(&mut frame, reader.read_value(offset)?);
+        let previous = std::mem::replace(&mut frame, read_frame(offset)?);
         frame.restore_locks(previous.state.locks);
     }
     Ok((frame.reference, frame.state))
-}
-
-#[cfg(test)]
-mod tests {
-    use jonquil_types::testing::{build_genesis, certify_empty_block, certify_vote};
-    use jonquil_types::{Ballot, Vote};
-
-    use super::*;
-    use crate::SimulatedDisk;
-
-    #[test]
-    fn log_of_version_1_keeps_its_votes_lock_and_bounds() {
-        let committee = build_genesis(0, 4, Default::default(), Default::default()).to_committee();
-        let commit = certify_empty_block(0, &committee, Height(7), None).certificate;
-        let decision = commit.get_decision().unwrap();
-        let certificate = certify_vote(
-            0,
-            &committee,
-            Vote { ballot: Ballot::Prevote(Some(decision.block_id)), ..commit.vote },
-        );
-        let votes = Vec::from([&certificate, &commit].map(|quorum| quorum.iter_votes().next().unwrap()));
-        let (proposals, vote_bound, proposal_bound, bound_epoch) =
-            (Vec::new(), Height(4), Height(5), Epoch(1));
-        let frame = (
-            &votes,
-            &proposals,
-            Some(&certificate),
-            Some(decision),
-            false,
-            vote_bound,
-            proposal_bound,
-            bound_epoch,
-        );
-        let disk = SimulatedDisk::new();
-        FrameWriter::replace_file(&disk, VOTE_LOG_PATH, FileFormat { version: 1, ..FORMAT }, &frame).unwrap();
-
-        let locks = vec![Lock { certificate, decision, undecided_parent_id: None }];
-        let expected = VoteLogContent::Intact(SigningState {
-            committed_height: Height(6),
-            votes,
-            proposals,
-            locks,
-            is_rolled_back: false,
-            vote_bound,
-            proposal_bound,
-            bound_epoch,
-        });
-        // The second start reads the rewritten log.
-        for seed in 0..2 {
-            assert_eq!(VoteLog::open_log(disk.to_shared()).unwrap().1, expected);
-            disk.lose_power(seed);
-        }
-    }
 }

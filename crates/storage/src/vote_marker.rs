@@ -1,8 +1,8 @@
 //! An empty file that reveals a copied or restored vote log. `journal/vote-log-copies.md` has the options.
 //!
 //! The log records the marker's identity, which no copy of the marker has. The marker's name is the sequence
-//! number of the log's last fsynced frame, which overwriting the log does not change. The name is not fsynced:
-//! after a power loss it may be behind the log, but it is never ahead.
+//! number of the log's last fsynced frame, which overwriting the log does not change. The name is fsynced before
+//! that frame is acknowledged, so after a crash it may be behind the log, but it is never ahead.
 
 use crate::disk::{Disk, FileIdentity};
 use crate::error::{IoContext, StorageResult};
@@ -13,6 +13,7 @@ pub const VOTE_MARKER_DIRECTORY: &str = "votes.marker";
 #[derive(Clone, Copy)]
 pub(crate) struct VoteMarker {
     pub identity: FileIdentity,
+    pub directory_identity: FileIdentity,
     pub sequence: u64,
 }
 
@@ -20,34 +21,45 @@ fn format_path(sequence: u64) -> String {
     format!("{VOTE_MARKER_DIRECTORY}/{sequence}")
 }
 
+fn sync_markers(disk: &dyn Disk) -> StorageResult<()> {
+    disk.sync_directory(VOTE_MARKER_DIRECTORY).add_context("sync", VOTE_MARKER_DIRECTORY)
+}
+
 impl VoteMarker {
+    fn read_marker(disk: &dyn Disk, sequence: u64) -> StorageResult<Self> {
+        let get_identity = |path: &str| disk.get_identity(path).add_context("inspect", path);
+        let identity = get_identity(&format_path(sequence))?;
+        Ok(Self { identity, directory_identity: get_identity(VOTE_MARKER_DIRECTORY)?, sequence })
+    }
+
     /// A restore into an existing directory leaves several markers.
     pub fn list_markers(disk: &dyn Disk) -> StorageResult<Vec<Self>> {
-        let read_marker = |sequence| {
-            let path = format_path(sequence);
-            Ok(Self { identity: disk.get_identity(&path).add_context("inspect", &path)?, sequence })
-        };
         let names = prepare_directory(disk, VOTE_MARKER_DIRECTORY)?;
-        names.iter().filter_map(|name| name.parse().ok()).map(read_marker).collect()
+        let sequences = names.iter().filter_map(|name| name.parse().ok());
+        sequences.map(|sequence| Self::read_marker(disk, sequence)).collect()
     }
 
-    /// Durably replaces all markers with a new one of sequence 0.
+    /// Durably creates a marker of sequence 0, which is ahead of no log. Markers of other sequences remain.
     pub fn create_marker(disk: &dyn Disk) -> StorageResult<Self> {
-        Self::list_markers(disk)?.iter().try_for_each(|old| remove_file(disk, &format_path(old.sequence)))?;
         let path = format_path(0);
-        let create_file = || {
-            disk.create_file(&path)?.sync_data()?;
-            disk.sync_directory(VOTE_MARKER_DIRECTORY)?;
-            disk.get_identity(&path)
-        };
-        Ok(Self { identity: create_file().add_context("create", &path)?, sequence: 0 })
+        remove_file(disk, &path)?;
+        disk.create_file(&path).and_then(|file| file.sync_data()).add_context("create", &path)?;
+        sync_markers(disk)?;
+        Self::read_marker(disk, 0)
     }
 
-    /// The frame of `sequence` must be durable.
+    /// Durably renames the marker. The frame of `sequence` must be durable.
     pub fn set_sequence(&mut self, disk: &dyn Disk, sequence: u64) -> StorageResult<()> {
         let path = format_path(self.sequence);
         disk.rename_file(&path, &format_path(sequence)).add_context("rename", &path)?;
         self.sequence = sequence;
-        Ok(())
+        sync_markers(disk)
+    }
+
+    /// This marker must be durably ahead of the others.
+    pub fn remove_other_markers(&self, disk: &dyn Disk) -> StorageResult<()> {
+        let mut others =
+            Self::list_markers(disk)?.into_iter().filter(|other| other.sequence != self.sequence);
+        others.try_for_each(|other| remove_file(disk, &format_path(other.sequence)))
     }
 }

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BlockId, Certificate, Decision, Epoch, Height, SignedProposal, SignedVote};
+use crate::{
+    BlockId, Certificate, Committee, Decision, Epoch, Height, PublicKey, Round, SignedProposal, SignedVote,
+    ValidatorHistory,
+};
 
 /// What a validator keeps of its newest precommit for a block at one height.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +16,23 @@ pub struct Lock {
     pub decision: Decision,
     /// The block's parent, unless that was committed. The lock ends if another block commits in its place.
     pub undecided_parent_id: Option<BlockId>,
+}
+
+/// The fields of the same names in [`SigningState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RollbackBounds {
+    pub vote_bound: Height,
+    pub proposal_bound: Height,
+    pub bound_epoch: Epoch,
+}
+
+/// The positions at which a key may have proposed before its vote log was rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProposalRoundBound {
+    pub last_height: Height,
+    pub epoch: Epoch,
+    /// Applies up to `epoch`. Rounds restart in each epoch, and a later one had reached only round 0.
+    pub last_round: Round,
 }
 
 /// All that a validator must remember to never contradict itself. Each frame of the vote log replaces
@@ -35,6 +55,17 @@ pub struct SigningState {
     pub proposal_bound: Height,
     /// The epoch whose validators answered the handshake that set the bounds.
     pub bound_epoch: Epoch,
+    /// The key that signed this state. `None` in a log of version 1 or 2, until the first signature is added.
+    pub public_key: Option<PublicKey>,
+    /// Set while a copy of the log is the only cause of `is_rolled_back` and of higher bounds than these.
+    pub bounds_before_copy: Option<RollbackBounds>,
+    pub proposal_round_bound: Option<ProposalRoundBound>,
+}
+
+impl ProposalRoundBound {
+    pub fn covers_position(&self, epoch: Epoch, height: Height, round: Round) -> bool {
+        height <= self.last_height && round <= if epoch > self.epoch { Round(0) } else { self.last_round }
+    }
 }
 
 impl Lock {
@@ -62,6 +93,42 @@ impl SigningState {
     pub fn set_lock(&mut self, lock: Lock) {
         self.locks.retain(|old| old.get_height() != lock.get_height());
         self.locks.insert(self.locks.partition_point(|old| old.get_height() < lock.get_height()), lock);
+    }
+
+    /// Removes the locks that an epoch formed above its last height, on a branch that lost against the change.
+    pub fn remove_ended_locks(&mut self, history: &ValidatorHistory) {
+        self.locks.retain(|lock| {
+            let mut committees = history.iter_ended_committees(lock.get_height());
+            !committees.any(|committee| lock.certificate.verify_quorum(committee).is_ok())
+        });
+    }
+
+    /// Returns the key that signed the newest vote or proposal, if `history` has its epoch.
+    pub fn find_signer(&self, history: &ValidatorHistory) -> Option<PublicKey> {
+        let build_check = |committee: &Committee| match self.votes.last() {
+            Some(signed) => signed.build_signature_check(committee),
+            None => self.proposals.last()?.build_signature_check(committee),
+        };
+        let mut checks = history.get_committees().iter().rev().filter_map(|committee| build_check(committee));
+        checks.find(|check| check.is_valid()).map(|check| check.public_key)
+    }
+
+    /// Treats the state of a copied log as rolled back, until `adopt_copy` reverts that.
+    pub fn record_copy(&mut self) {
+        let Self { vote_bound, proposal_bound, bound_epoch, .. } = *self;
+        self.bounds_before_copy = Some(RollbackBounds { vote_bound, proposal_bound, bound_epoch });
+        self.is_rolled_back = true;
+    }
+
+    /// Reverts what only the last copy has caused. That copy must hold every signature of the key.
+    pub fn adopt_copy(&mut self) {
+        if let Some(RollbackBounds { vote_bound, proposal_bound, bound_epoch }) =
+            self.bounds_before_copy.take()
+        {
+            (self.vote_bound, self.proposal_bound, self.bound_epoch) =
+                (vote_bound, proposal_bound, bound_epoch);
+            self.is_rolled_back = false;
+        }
     }
 
     /// Forgets the heights up to that of the committed `block_id`, and the locks that descend from another block.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::limits::MAX_PROOFS_PER_PAGE;
+use crate::limits::{MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, CertifiedHeader, ChangeError, ChangeProof, Committee,
     Epoch, Genesis, Hash, Header, Height,
@@ -53,6 +53,13 @@ impl ValidatorHistory {
         let count =
             self.committees.partition_point(|committee| committee.first_height <= height.max(Height(1)));
         self.committees[..count].last()
+    }
+
+    /// Returns the committees whose epoch ended below `height`, but close enough that they may have voted there.
+    pub fn iter_ended_committees(&self, height: Height) -> impl Iterator<Item = &Arc<Committee>> {
+        let is_close = move |last_height| last_height < height && height <= last_height + MAX_HEIGHT_WINDOW;
+        let epochs = self.committees.iter().zip(&self.proofs);
+        epochs.filter(move |(_, proof)| is_close(proof.header.height)).map(|(committee, _)| committee)
     }
 
     pub fn find_committee(&self, epoch: Epoch) -> Option<&Arc<Committee>> {

@@ -71,3 +71,13 @@ fn commit_from_an_older_block_log_changes_nothing() {
     state.record_commit(Height(2), build_id(20));
     assert_eq!(state, expected);
 }
+
+#[test]
+fn round_bound_covers_only_round_0_of_a_later_epoch() {
+    let bound = ProposalRoundBound { last_height: Height(20), epoch: Epoch(1), last_round: Round(900) };
+    for (epoch, height, round, expected) in
+        [(1, 20, 900, true), (1, 20, 901, false), (1, 21, 0, false), (2, 20, 0, true), (2, 20, 1, false)]
+    {
+        assert_eq!(bound.covers_position(Epoch(epoch), Height(height), Round(round)), expected);
+    }
+}

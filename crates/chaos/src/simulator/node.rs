@@ -130,12 +130,12 @@ impl DerefMut for Replica {
 
 impl Node {
     pub fn new(seed: u64, validator: ValidatorIndex, role: Role) -> Self {
-        let disk = SimulatedDisk::new();
-        VoteLog::create_for_new_key(&disk).expect("a new simulated disk has no fault");
+        let (disk, key) = (SimulatedDisk::new(), derive_validator_key(seed, validator));
+        VoteLog::create_for_new_key(&disk, key.get_public_key()).expect("a new simulated disk has no fault");
         Self {
             validator,
             role,
-            key: derive_validator_key(seed, validator),
+            key,
             disk,
             process: None,
             start_count: 0,

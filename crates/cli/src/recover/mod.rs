@@ -10,7 +10,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME};
 use jonquil_storage::{ChangeProofStore, Disk, FileSystemDisk, bind_chain};
-use jonquil_types::{Genesis, ValidatorHistory};
+use jonquil_types::Genesis;
 
 pub const PRUNE_EXAMPLE: &str =
     "Example:\n  jonquil recover prune --home /var/lib/jonquil --keep-blocks 100000";
@@ -71,7 +71,7 @@ pub enum RecoverCommand {
 /// The locked data directory of a home.
 struct StoppedNode {
     genesis: Genesis,
-    history: ValidatorHistory,
+    change_proofs: ChangeProofStore,
     disk: Arc<dyn Disk>,
 }
 
@@ -80,9 +80,8 @@ impl StoppedNode {
         let genesis = Genesis::read_file(&home.join(GENESIS_FILE_NAME))?;
         let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME))?);
         bind_chain(&*disk, genesis.compute_chain_id())?;
-        let history =
-            Arc::unwrap_or_clone(ChangeProofStore::open_store(disk.clone(), &genesis)?.get_history());
-        Ok(Self { genesis, history, disk })
+        let change_proofs = ChangeProofStore::open_store(disk.clone(), &genesis)?;
+        Ok(Self { genesis, change_proofs, disk })
     }
 }
 

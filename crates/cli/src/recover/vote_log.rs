@@ -11,12 +11,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use jonquil_api::Encoded;
-use jonquil_node::{KEY_FILE_NAME, read_key_file};
+use jonquil_node::{KEY_FILE_NAME, find_vote_log_key, read_key_file};
 use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, VoteLog, VoteLogContent};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Ballot, ChainId, ChangeProof, Committee, Height, Lock, PublicKey, SigningKey, SigningState,
-    ValidatorChange, ValidatorHistory, Vote, read_json_file,
+    Ballot, ChainId, ChangeProof, Committee, Height, Lock, ProposalRoundBound, PublicKey, Round,
+    SignatureCheck, SigningKey, SigningState, ValidatorChange, ValidatorHistory, Vote, encode_value,
+    read_json_file,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -31,8 +32,7 @@ struct VoteExport {
     public_key: PublicKey,
     signing_state: Encoded<SigningState>,
     validator_changes: Encoded<Vec<ChangeProof>>,
-    /// The change in the block of the lowest lock, unless the exporter has committed that height. No other locked
-    /// block can have one.
+    /// The change in the block of the lowest lock. No other locked block can have one.
     locked_change: Option<ValidatorChange>,
 }
 
@@ -41,6 +41,20 @@ struct VerifiedExport {
     public_key: PublicKey,
     state: SigningState,
     locked_change: Option<ValidatorChange>,
+}
+
+/// The log of another key counts as missing.
+fn open_own_log(home: &Path, node: &StoppedNode) -> Result<(VoteLog, VoteLogContent, SigningKey)> {
+    let key = read_key_file(&home.join(KEY_FILE_NAME))?;
+    let (log, content) = VoteLog::open_log(node.disk.clone())?;
+    if let VoteLogContent::Copied(state) | VoteLogContent::Intact(state) = &content
+        && let Some(owner) = find_vote_log_key(home, state, &node.change_proofs.get_history())
+        && owner != key.get_public_key()
+    {
+        eprintln!("warning: the vote log belongs to the key {owner}, not to {KEY_FILE_NAME}");
+        return Ok((log, VoteLogContent::Missing, key));
+    }
+    Ok((log, content, key))
 }
 
 /// Returns the state if it accounts for the newest vote of its key.
@@ -57,66 +71,110 @@ fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Optio
         return Ok(None);
     };
     let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES)?;
-    if log.get_reader().get_last_height() >= Some(height) {
-        return Ok(None);
-    }
-    let block = log.read_undecided_block(block_id)?;
-    let block = block.with_context(|| format!("the block log lacks the locked block {block_id}"))?;
+    // The proof of a committed change is missing from a damaged `validators.dat`, so its block is read too.
+    let block = if log.get_reader().get_last_height() >= Some(height) {
+        let committed = log.get_reader().read_block(height)?.map(|certified| certified.block);
+        let Some(block) = committed.filter(|block| block.get_id() == block_id) else { return Ok(None) };
+        block
+    } else {
+        log.read_undecided_block(block_id)?
+            .with_context(|| format!("the block log lacks the locked block {block_id}"))?
+    };
     Ok(block.get_metadata().validator_change.as_ref().map(|signed| signed.change.clone()))
 }
 
 pub fn adopt_vote_log(home: &Path, is_json: bool) -> Result<()> {
-    let (mut log, content) = VoteLog::open_log(StoppedNode::open_home(home)?.disk)?;
-    let state = match content {
-        VoteLogContent::Copied(state) | VoteLogContent::Intact(state) if !state.is_rolled_back => state,
-        _ => bail!(
+    let (mut log, content, key) = open_own_log(home, &StoppedNode::open_home(home)?)?;
+    let mut state = content.into_signing_state();
+    state.iter_mut().for_each(SigningState::adopt_copy);
+    let Some(state) = state.filter(|state| !state.is_rolled_back) else {
+        bail!(
             "this vote log is missing, damaged or known to be old; start the node to recover from its peers"
-        ),
+        )
     };
-    log.append_state(&state)?;
+    log.append_state(&SigningState { public_key: Some(key.get_public_key()), ..state.clone() })?;
     let height = state.votes.last().map_or(state.committed_height, |signed| signed.vote.height);
-    let text = format!("adopted the vote log, whose last vote is at height {height}");
-    print_output(is_json, &json!({"lastVoteHeight": height}), text)
+    let vote_bound = Some(state.vote_bound).filter(|bound| *bound > state.committed_height);
+    let mut text = format!("adopted the vote log, whose last vote is at height {height}");
+    if let Some(bound) = vote_bound {
+        text +=
+            &format!("; because of an earlier rollback, the validator signs nothing up to height {bound}");
+    }
+    print_output(is_json, &json!({"lastVoteHeight": height, "voteBound": vote_bound}), text)
 }
 
 pub fn export_votes(home: &Path) -> Result<()> {
-    let StoppedNode { genesis, history, disk } = StoppedNode::open_home(home)?;
-    let state = get_complete_state(VoteLog::open_log(disk.clone())?.1)
+    let node = StoppedNode::open_home(home)?;
+    let ((_, content, key), history) = (open_own_log(home, &node)?, node.change_proofs.get_history());
+    let mut state = get_complete_state(content)
         .context("this vote log was lost or rolled back; rebuild it with `recover vote-log`")?;
+    state.remove_ended_locks(&history);
     let export = VoteExport {
-        chain_id: genesis.compute_chain_id(),
-        public_key: read_key_file(&home.join(KEY_FILE_NAME))?.get_public_key(),
+        chain_id: node.genesis.compute_chain_id(),
+        public_key: key.get_public_key(),
         signing_state: Encoded::from_value(&state),
         validator_changes: Encoded::from_value(
             &history.get_proofs().iter().map(|proof| ChangeProof::clone(proof)).collect(),
         ),
-        locked_change: read_locked_change(disk, &state)?,
+        locked_change: read_locked_change(node.disk, &state)?,
     };
     print_output(true, &export, "")
 }
 
-/// Verifies every signature that matters, and adds the validator changes to `history`.
-fn read_export(path: &Path, history: &mut ValidatorHistory) -> Result<VerifiedExport> {
-    let export: VoteExport = read_json_file(path)?;
+fn add_validator_changes(export: &VoteExport, history: &mut ValidatorHistory) -> Result<()> {
     ensure!(export.chain_id == history.get_latest().chain_id, "it belongs to the chain {}", export.chain_id);
-    export
-        .validator_changes
-        .decode_value()?
-        .iter()
-        .try_for_each(|proof| history.add_proof(proof).map(drop))?;
+    let proofs = export.validator_changes.decode_value()?;
+    Ok(proofs.iter().try_for_each(|proof| history.add_proof(proof).map(drop))?)
+}
+
+/// Verifies every signature that matters, and drops those that an epoch made above its last height, on a branch
+/// that lost against the change. `history` must have the changes of all exports.
+fn verify_export(export: &VoteExport, history: &ValidatorHistory) -> Result<VerifiedExport> {
     let mut state = export.signing_state.decode_value()?;
-    // What the exporter signed above the end of its epoch belongs to a lost branch.
-    if let Some(ending) = history.get_proofs().iter().find(|it| it.header.height > state.committed_height) {
-        state.votes.retain(|signed| signed.vote.height <= ending.header.height);
-        state.locks.retain(|lock| lock.get_height() <= ending.header.height);
-    }
+    let first_lock = state.locks.first().cloned();
+    state.remove_ended_locks(history);
     state.locks.iter().try_for_each(|lock| history.verify_certificate(&lock.certificate))?;
+    let is_own = |check: Option<SignatureCheck>| {
+        check.is_some_and(|check| check.public_key == export.public_key && check.is_valid())
+    };
+    state.votes.retain(|signed| {
+        !history.iter_ended_committees(signed.vote.height).any(|it| is_own(signed.build_signature_check(it)))
+    });
+    state.proposals.retain(|signed| {
+        !history
+            .iter_ended_committees(signed.proposal.height)
+            .any(|it| is_own(signed.build_signature_check(it)))
+    });
     for signed in &state.votes {
         let check = history.get_committee(signed.vote.height).and_then(|it| signed.build_signature_check(it));
-        let is_valid = check.is_some_and(|check| check.public_key == export.public_key && check.is_valid());
-        ensure!(is_valid, "the vote at height {} is not signed by {}", signed.vote.height, export.public_key);
+        ensure!(
+            is_own(check),
+            "the vote at height {} is not signed by {}",
+            signed.vote.height,
+            export.public_key
+        );
     }
-    Ok(VerifiedExport { public_key: export.public_key, state, locked_change: export.locked_change })
+    let locked_change = export.locked_change.clone().filter(|_| state.locks.first() == first_lock.as_ref());
+    Ok(VerifiedExport { public_key: export.public_key, state, locked_change })
+}
+
+/// Adds the validator changes of all exports to `history`. No result depends on the order of `paths`.
+fn read_exports(paths: &[PathBuf], history: &mut ValidatorHistory) -> Result<Vec<VerifiedExport>> {
+    let describe_file = |path: &Path| format!("export {}", path.display());
+    let read_file = |path: &PathBuf| read_json_file(path).with_context(|| describe_file(path));
+    let exports = paths.iter().map(read_file).collect::<Result<Vec<VoteExport>>>()?;
+    let mut exports = Vec::from_iter(exports.iter().zip(paths));
+    // Two certificates of one vote can have different signers, and the first is taken.
+    exports.sort_by_cached_key(|(export, _)| {
+        (export.public_key, export.signing_state.decode_value().ok().map(|state| encode_value(&state)))
+    });
+    for (export, path) in &exports {
+        add_validator_changes(export, history).with_context(|| describe_file(path))?;
+    }
+    exports
+        .iter()
+        .map(|(export, path)| verify_export(export, history).with_context(|| describe_file(path)))
+        .collect()
 }
 
 fn check_coverage(exports: &[VerifiedExport], committee: &Committee) -> Result<()> {
@@ -139,6 +197,23 @@ fn adopt_locks(state: &mut SigningState, other: &SigningState) {
             state.set_lock(lock.clone());
         }
     }
+}
+
+/// Returns the highest round of `committee` that an exporter may have signed in, at any height. A height inherits
+/// the round of its parent.
+fn find_last_round(exports: &[VerifiedExport], committee: &Committee) -> Round {
+    let list_positions = |VerifiedExport { state, .. }: &VerifiedExport| {
+        let votes = state.votes.iter().map(|signed| (signed.vote.height, signed.vote.round));
+        let proposals = state.proposals.iter().map(|signed| (signed.proposal.height, signed.proposal.round));
+        let bound = state.proposal_round_bound.filter(|bound| bound.epoch == committee.epoch);
+        Vec::from_iter(votes.chain(proposals).chain(bound.map(|bound| (bound.last_height, bound.last_round))))
+    };
+    let positions = exports.iter().flat_map(list_positions);
+    positions
+        .filter(|(height, _)| *height >= committee.first_height)
+        .map(|(_, round)| round)
+        .max()
+        .unwrap_or_default()
 }
 
 /// Returns the state, and the first vote that it holds.
@@ -168,7 +243,14 @@ fn derive_state(
         votes: (first_height.0..=last_height.0).filter_map(sign_vote).collect(),
         committed_height,
         vote_bound: committed_height,
-        proposal_bound: last_height + MAX_HEIGHT_WINDOW,
+        proposal_bound: committed_height,
+        proposal_round_bound: Some(ProposalRoundBound {
+            last_height: last_height + MAX_HEIGHT_WINDOW,
+            epoch: committee.epoch,
+            // A validator enters a round only after a quorum, and so an exporter, has voted in the previous one.
+            last_round: find_last_round(exports, committee) + 1,
+        }),
+        public_key: Some(key.get_public_key()),
         // The exports cover this set and all later ones, so the end of the epoch needs no new bounds.
         bound_epoch: committee.epoch,
         ..SigningState::default()
@@ -186,20 +268,21 @@ fn derive_state(
 }
 
 pub fn rebuild_vote_log(home: &Path, export_paths: &[PathBuf], is_json: bool) -> Result<()> {
-    let StoppedNode { mut history, disk, .. } = StoppedNode::open_home(home)?;
-    let (mut log, content) = VoteLog::open_log(disk)?;
+    let node = StoppedNode::open_home(home)?;
+    let (mut log, content, key) = open_own_log(home, &node)?;
     if get_complete_state(content.clone()).is_some() {
         bail!("this vote log is intact, and is left unchanged");
     }
-    let read_file = |path: &PathBuf| {
-        read_export(path, &mut history).with_context(|| format!("export {}", path.display()))
-    };
-    let exports = export_paths.iter().map(read_file).collect::<Result<Vec<_>>>()?;
-    let key = read_key_file(&home.join(KEY_FILE_NAME))?;
+    let mut history = Arc::unwrap_or_clone(node.change_proofs.get_history());
+    let exports = read_exports(export_paths, &mut history)?;
     let is_own = |export: &VerifiedExport| export.public_key == key.get_public_key();
     ensure!(!exports.iter().any(is_own), "an export of this validator predates the loss of its log");
     let (mut state, Vote { height, round, .. }) = derive_state(&exports, &history, &key)?;
-    adopt_locks(&mut state, &content.into_signing_state().unwrap_or_default());
+    let mut own_state = content.into_signing_state().unwrap_or_default();
+    own_state.locks.retain(|lock| history.verify_certificate(&lock.certificate).is_ok());
+    adopt_locks(&mut state, &own_state);
+    // Without the proofs the node admits only the peers of an earlier set, which may all be gone.
+    node.change_proofs.insert_proofs(history.get_proofs().iter().map(Arc::as_ref))?;
     log.append_state(&state)?;
     let locked_id = state.get_lock(height).map(|lock| lock.decision.block_id);
     let lock_text = locked_id.map_or("with no lock".into(), |block_id| format!("locked on block {block_id}"));
@@ -214,7 +297,7 @@ mod tests {
     use jonquil_types::testing::{
         build_added_validator, build_genesis, certify_empty_block, derive_validator_key, sign_certificate,
     };
-    use jonquil_types::{BlockId, Decision, Hash, Round, ValidatorIndex};
+    use jonquil_types::{BlockId, Decision, Hash, ValidatorIndex};
 
     use super::*;
 

@@ -1,11 +1,12 @@
 //! The recovery commands on data directories that a running network rarely leaves behind.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, write_json_file, write_key_file};
-use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, FileSystemDisk, VoteLog};
+use jonquil_storage::{BlockLog, ChangeProofStore, DEFAULT_SEGMENT_BYTES, Disk, FileSystemDisk, VoteLog};
 use jonquil_types::testing::*;
 use jonquil_types::*;
 
@@ -30,6 +31,11 @@ fn create_home(workspace: &Workspace, index: u16, records: &[BlockRecord]) -> Ar
     disk
 }
 
+fn export_votes(workspace: &Workspace, index: u16) {
+    let export = parse_output(workspace.run_command(&format!("recover export-votes --home v{index}")));
+    fs::write(workspace.get_path(&format!("v{index}.votes")), export.to_string()).unwrap();
+}
+
 /// Validators 2 and 3 precommitted a block that replaces validator 3, and heard nothing more. Validators 0, 1
 /// and 4 are a quorum of the next set, and may have committed any number of blocks.
 #[test]
@@ -52,8 +58,7 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
         }
         let disk = create_home(&workspace, index, &[BlockRecord::Body(block.clone())]);
         VoteLog::open_log(disk).unwrap().0.append_state(&state).unwrap();
-        let export = parse_output(workspace.run_command(&format!("recover export-votes --home v{index}")));
-        fs::write(workspace.get_path(&format!("v{index}.votes")), export.to_string()).unwrap();
+        export_votes(&workspace, index);
     }
     create_home(&workspace, 0, &[]);
     let command = "recover vote-log --home v0 --from v2.votes v3.votes";
@@ -62,4 +67,122 @@ fn rebuilt_vote_log_needs_exports_of_the_set_that_the_locked_block_begins() {
         workspace.run_json(&format!("{command} v4.votes"))["lockedBlockId"],
         block.get_id().to_string()
     );
+}
+
+/// Creates the home of a validator that knows `history`, and has precommitted in `round` at `heights` of its last
+/// epoch. Returns its vote log.
+fn create_locked_home(
+    workspace: &Workspace,
+    index: u16,
+    history: &ValidatorHistory,
+    heights: RangeInclusive<u64>,
+    round: Round,
+) -> SigningState {
+    let (committee, key) = (history.get_latest(), derive_validator_key(0, ValidatorIndex(index)));
+    let signer = committee.validators.find_index(key.get_public_key()).unwrap();
+    let mut state = SigningState { committed_height: Height(heights.start() - 1), ..SigningState::default() };
+    let mut records = Vec::new();
+    for height in heights.map(Height) {
+        let position = BlockPosition { height, round, ..BlockPosition::default() };
+        let block = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
+        let prevote = Vote { height, round, ballot: Ballot::Prevote(Some(block.get_id())) };
+        let mut lock = build_lock(certify_vote(0, committee, prevote));
+        // Each validator may hold another certificate of the same vote.
+        if !lock.certificate.iter_votes().any(|signed| signed.signer == signer) {
+            lock.certificate
+                .signatures
+                .push((signer, prevote.sign_as(signer, &key, committee.epoch_id).signature));
+        }
+        let precommit = Vote { ballot: Ballot::Precommit(Some(lock.decision)), ..prevote };
+        state.votes.push(precommit.sign_as(signer, &key, committee.epoch_id));
+        state.set_lock(lock);
+        records.push(BlockRecord::Body(block));
+    }
+    let disk = create_home(workspace, index, &records);
+    let store = ChangeProofStore::open_store(disk.clone(), &build_test_genesis()).unwrap();
+    store.insert_proofs(history.get_proofs().iter().map(Arc::as_ref)).unwrap();
+    VoteLog::open_log(disk).unwrap().0.append_state(&state).unwrap();
+    state
+}
+
+/// Returns the vote log and the epoch with which validator 0 starts after a rebuild from the exports of `indexes`.
+fn rebuild_vote_log(workspace: &Workspace, indexes: &[u16]) -> (SigningState, Epoch) {
+    let paths: String = indexes.iter().map(|index| format!(" v{index}.votes")).collect();
+    workspace.run_json(&format!("recover vote-log --home v0 --from{paths}"));
+    let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0").join(DATA_DIRECTORY_NAME)));
+    let history = ChangeProofStore::open_store(disk.clone(), &build_test_genesis()).unwrap().get_history();
+    let state = VoteLog::open_log(disk).unwrap().1.into_signing_state().unwrap();
+    fs::remove_dir_all(workspace.get_path("v0")).unwrap();
+    (state, history.get_epoch())
+}
+
+fn build_set_change(committee: &Committee) -> ValidatorChange {
+    let key_index = committee.validators.get_count() as u16;
+    ValidatorChange::new(committee, Vec::new(), vec![build_added_validator(0, key_index, "a:1".into())])
+}
+
+fn build_parameter_change(committee: &Committee) -> ValidatorChange {
+    let parameters = ParameterChange { block_interval_us: Some(1_000_000), settings: Vec::new() };
+    ValidatorChange::from_parameters(committee, parameters)
+}
+
+/// Changes win the first heights. Validator 1, and the restored home of validator 0, know none of them, and are locked
+/// in a high round of epoch 0 at the height at which the last epoch may have committed a block.
+#[test]
+fn rebuilt_vote_log_has_no_lock_of_an_ended_epoch_in_any_order_of_the_exports() {
+    type ChangeBuilder = fn(&Committee) -> ValidatorChange;
+    let change_lists: [&[ChangeBuilder]; 3] =
+        [&[build_set_change], &[build_parameter_change], &[build_parameter_change, build_set_change]];
+    for build_changes in change_lists {
+        let (workspace, old_history) =
+            (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
+        let mut history = old_history.clone();
+        for (height, build_change) in (1..).map(Height).zip(build_changes) {
+            let change = build_change(history.get_latest());
+            history.add_block(&certify_empty_block(0, history.get_latest(), height, Some(change))).unwrap();
+        }
+        let height = history.get_latest().first_height;
+        create_locked_home(&workspace, 1, &old_history, 1..=height.0 + 1, Round(7));
+        let [current_state, _] = [2, 3]
+            .map(|index| create_locked_home(&workspace, index, &history, height.0..=height.0, Round(2)));
+        (1..=3).for_each(|index| export_votes(&workspace, index));
+
+        let mut results = Vec::new();
+        for order in [[1, 2, 3], [1, 3, 2], [2, 1, 3], [2, 3, 1], [3, 1, 2], [3, 2, 1]] {
+            create_home(&workspace, 0, &[]);
+            results.push(rebuild_vote_log(&workspace, &order));
+            create_locked_home(&workspace, 0, &old_history, 1..=height.0 + 1, Round(7));
+            fs::remove_dir_all(workspace.get_path("v0/data/votes.marker")).unwrap();
+            results.push(rebuild_vote_log(&workspace, &order));
+        }
+        let (state, epoch) = &results[0];
+        assert_eq!(
+            Vec::from_iter(state.locks.iter().map(|lock| lock.decision)),
+            [current_state.locks[0].decision]
+        );
+        assert_eq!(
+            Vec::from_iter(state.votes.iter().map(|it| (it.vote.height, it.vote.round))),
+            [(height, Round(3))]
+        );
+        assert_eq!(*epoch, history.get_epoch());
+        let last_height = height + limits::MAX_HEIGHT_WINDOW;
+        let expected_bound = ProposalRoundBound { last_height, epoch: *epoch, last_round: Round(3) };
+        assert_eq!((state.proposal_bound, state.proposal_round_bound), (height - 1, Some(expected_bound)));
+        assert!(results.iter().all(|result| *result == results[0]));
+    }
+}
+
+/// The logs name no key, like those of version 2.
+#[test]
+fn vote_log_with_the_votes_of_another_key_is_neither_exported_nor_adopted() {
+    let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
+    for index in 0..4 {
+        create_locked_home(&workspace, index, &history, 1..=1, Round(0));
+        export_votes(&workspace, index);
+    }
+    fs::copy(workspace.get_path("v1/validator.key"), workspace.get_path("v0/validator.key")).unwrap();
+    workspace.assert_failure("recover export-votes --home v0", "belongs to the key");
+    workspace.assert_failure("recover adopt-vote-log --home v0", "belongs to the key");
+    let expected_key = derive_validator_key(0, ValidatorIndex(1)).get_public_key();
+    assert_eq!(rebuild_vote_log(&workspace, &[2, 3]).0.public_key, Some(expected_key));
 }

@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use jonquil_storage::{FileSystemDisk, VoteLog};
+
 use crate::network::{Network, Operator, VALIDATOR_COUNT, get_text};
 use crate::support::wait_until;
 
@@ -135,6 +137,79 @@ fn one_copied_home_recovers_by_itself_and_two_need_adoption() {
     network
         .workspace
         .assert_failure("recover adopt-vote-log --home v3", "missing, damaged or known to be old");
+}
+
+fn set_halt_height(network: &Network, index: usize, height: u64) {
+    network.operators[index].edit_config(&network.workspace, |text| {
+        let other_settings = text.split("[engine]").next().unwrap();
+        format!("{other_settings}[engine]\nhalt_height = {height}\n")
+    });
+}
+
+/// Starts every validator, and stops them once all have committed `height`.
+fn run_until_height(network: &mut Network, height: u64) {
+    (0..VALIDATOR_COUNT).for_each(|index| set_halt_height(network, index, height));
+    network.start_nodes(0..VALIDATOR_COUNT);
+    network.wait_for_readiness("halted");
+    network.operators.iter_mut().for_each(Operator::stop_node);
+}
+
+#[test]
+fn home_that_is_adopted_after_a_first_start_votes_at_once() {
+    let mut network = Network::create_homes();
+    run_until_height(&mut network, 5);
+    move_data_directory(&network, 0);
+    network.start_nodes(0..VALIDATOR_COUNT);
+    network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
+    network.operators.iter_mut().for_each(Operator::stop_node);
+    network.workspace.assert_failure("recover export-votes --home v0", "lost or rolled back");
+    assert!(network.workspace.run_json("recover adopt-vote-log --home v0")["voteBound"].is_null());
+    (0..3).for_each(|index| set_halt_height(&network, index, 8));
+    network.start_nodes(0..3);
+    network.operators[0].wait_for_metric("height", 8.0);
+}
+
+#[test]
+fn chain_resumes_after_every_vote_log_was_rebuilt_within_one_window() {
+    let mut network = Network::create_homes();
+    run_until_height(&mut network, 5);
+    for (lost_homes, intact_homes, halt_height) in
+        [(["v0", "v1"], ["v2", "v3"], 7), (["v2", "v3"], ["v0", "v1"], 25)]
+    {
+        let workspace = &network.workspace;
+        for home in intact_homes {
+            let output = workspace.run_command(&format!("recover export-votes --home {home}"));
+            fs::write(workspace.get_path(home).with_extension("votes"), output.stdout).unwrap();
+        }
+        let paths = intact_homes.map(|home| format!("{home}.votes")).join(" ");
+        for home in lost_homes {
+            fs::remove_dir_all(workspace.get_path(home).join("data")).unwrap();
+            workspace.run_json(&format!("recover vote-log --home {home} --from {paths}"));
+        }
+        run_until_height(&mut network, halt_height);
+    }
+}
+
+/// The second log names no key, like the one that `init` of vote log version 2 wrote.
+#[test]
+fn key_that_is_copied_over_a_new_home_starts_as_after_a_lost_disk() {
+    for has_key_in_log in [true, false] {
+        let mut network = Network::create_homes();
+        let home = network.workspace.get_path(&Operator::create_home(&network.workspace, "moved").home);
+        if !has_key_in_log {
+            let disk = std::sync::Arc::new(FileSystemDisk::new(home.join("data")));
+            VoteLog::open_log(disk).unwrap().0.append_state(&Default::default()).unwrap();
+        }
+        for name in ["validator.key", "config.toml"] {
+            fs::copy(network.workspace.get_path("v0").join(name), home.join(name)).unwrap();
+        }
+        network.workspace.run_json("genesis install --home moved --from net");
+        network.workspace.assert_failure("recover export-votes --home moved", "belongs to the key");
+        network.operators[0].home = "moved".into();
+        network.start_nodes(0..VALIDATOR_COUNT);
+        network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
+        network.operators[0].wait_for_metric("last_vote_height", 1.0);
+    }
 }
 
 /// Flips a bit in the stored body of the only payment, which holds the public key of `sender`.

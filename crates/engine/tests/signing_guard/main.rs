@@ -199,6 +199,61 @@ fn a_revealed_rollback_is_logged_although_the_start_assumed_one() {
     assert!(node.disk.signing_state.is_some_and(|state| state.is_rolled_back));
 }
 
+#[test]
+fn the_log_of_another_key_is_lost() {
+    let mut disk = Disk::default();
+    let public_key = Some(derive_validator_key(0, PEERS[0]).get_public_key());
+    disk.signing_state = Some(SigningState { public_key, ..SigningState::default() });
+    let mut node = Node::start_validator(disk);
+    node.deliver_answers(&PEERS[..2], node.build_answer(0));
+    assert_eq!(list_vote_heights(&mut node, 1), [0; 0]);
+    node.deliver_answers(&PEERS[2..], node.build_answer(0));
+    assert_eq!(list_vote_heights(&mut node, BOUND + 1), [BOUND + 1]);
+    let own_key = derive_validator_key(0, OWN_INDEX).get_public_key();
+    assert_eq!(node.disk.signing_state.unwrap().public_key, Some(own_key));
+}
+
+#[test]
+fn an_adoption_lifts_only_the_bounds_that_a_copy_alone_caused() {
+    for (earlier_bound, is_revealed, expected_height) in [(0, false, 1), (3, false, 4), (0, true, BOUND + 1)]
+    {
+        let (mut disk, bound) = (Disk::default(), Height(earlier_bound));
+        let state = SigningState { vote_bound: bound, proposal_bound: bound, ..SigningState::default() };
+        disk.signing_state.insert(state).record_copy();
+        let mut node = Node::start_validator(disk);
+        let votes = Vec::from_iter(is_revealed.then(|| sign_own_vote(&node, build_prevote(1, 0, None))));
+        node.deliver_answers(&PEERS, ChallengeAnswer { votes, ..node.build_answer(0) });
+        assert_eq!(get_bounds(&node), Some((BOUND, BOUND)));
+        node.disk.signing_state.as_mut().unwrap().adopt_copy();
+        node.restart_process();
+        finish_handshake(&mut node, 0);
+        assert_eq!(list_vote_heights(&mut node, expected_height), [expected_height]);
+    }
+}
+
+/// The validator is the proposer of rounds 0 and 4 of height 1.
+#[test]
+fn a_rebuilt_log_proposes_only_above_its_round_bound() {
+    for (last_height, last_round, expected_rounds) in [(1, 3, vec![4]), (1, 4, vec![]), (0, 4, vec![0, 4])] {
+        let bound = ProposalRoundBound {
+            last_height: Height(last_height),
+            epoch: Epoch(0),
+            last_round: Round(last_round),
+        };
+        let mut disk = Disk::default();
+        disk.signing_state =
+            Some(SigningState { proposal_round_bound: Some(bound), ..SigningState::default() });
+        let mut node = Node::start_validator(disk);
+        finish_handshake(&mut node, 0);
+        node.advance_time(LONG_DELAY);
+        for round in 1..=4 {
+            node.deliver_certificate(build_prevote(1, round, None));
+            node.advance_time(LONG_DELAY);
+        }
+        assert_eq!(Vec::from_iter(node.sent_proposals.iter().map(|it| it.round.0)), expected_rounds);
+    }
+}
+
 /// The model's counterexample to `BoundsFromLateReveal`: the forgotten votes reach two windows above height 2.
 #[test]
 fn an_unrecorded_own_vote_stops_signing_until_a_quorum_of_others_has_answered() {

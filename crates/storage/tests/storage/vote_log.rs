@@ -6,17 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_storage::{
-    Disk, FileSystemDisk, SimulatedDisk, VOTE_LOG_PATH, VOTE_MARKER_DIRECTORY, VoteLog, VoteLogContent,
+    Disk, FileSystemDisk, ReadFault, SimulatedDisk, VOTE_LOG_PATH, VOTE_MARKER_DIRECTORY, VoteLog,
+    VoteLogContent,
 };
 use jonquil_types::testing::build_lock;
-use jonquil_types::{Height, SigningState};
+use jonquil_types::{Height, PublicKey, SigningState};
 
 use crate::fixtures::*;
+
+const PUBLIC_KEY: PublicKey = PublicKey([1; 32]);
 
 /// State 0 is that of a new key. The others span several sectors.
 fn build_state(index: u64) -> SigningState {
     let locks = Vec::from_iter((index > 0).then(|| build_lock(build_certificate(index, 20))));
-    SigningState { locks, vote_bound: Height(index), ..SigningState::default() }
+    SigningState { locks, vote_bound: Height(index), public_key: Some(PUBLIC_KEY), ..SigningState::default() }
 }
 
 fn read_content(disk: &SimulatedDisk) -> VoteLogContent {
@@ -41,7 +44,7 @@ fn revert_marker(disk: &SimulatedDisk) {
 /// Returns the disk, and the end offset of the frame of each state from 0 to `last_index`.
 fn write_log(last_index: u64) -> (SimulatedDisk, Vec<usize>) {
     let disk = SimulatedDisk::new();
-    VoteLog::create_for_new_key(&disk).unwrap();
+    VoteLog::create_for_new_key(&disk, PUBLIC_KEY).unwrap();
     let mut log = VoteLog::open_log(disk.to_shared()).unwrap().0;
     let mut sizes = vec![disk.get_unpadded_size(VOTE_LOG_PATH).unwrap()];
     for index in 1..=last_index {
@@ -75,9 +78,27 @@ fn missing_and_damaged_logs_stay_so_until_the_first_append() {
 }
 
 #[test]
+fn failed_read_is_retried_or_fails_the_start_and_never_replaces_the_log() {
+    let original_disk = write_log(3).0;
+    for (success_count, failure_count) in (0..12).flat_map(|count| [(count, 1), (count, u64::MAX)]) {
+        let (disk, path_prefix) = (original_disk.take_snapshot(), VOTE_LOG_PATH.to_owned());
+        disk.set_read_fault(Some(ReadFault {
+            path_prefix,
+            affects_open: false,
+            success_count,
+            failure_count,
+        }));
+        let content = VoteLog::open_log(disk.to_shared()).ok().map(|(_, content)| content);
+        assert_eq!(content, (failure_count == 1).then(|| build_intact_content(3)), "read {success_count}");
+        disk.set_read_fault(None);
+        assert_eq!(read_content(&disk), build_intact_content(3), "read {success_count}");
+    }
+}
+
+#[test]
 fn new_key_does_not_replace_an_existing_log() {
     let disk = write_log(1).0;
-    assert!(VoteLog::create_for_new_key(&disk).is_err());
+    assert!(VoteLog::create_for_new_key(&disk, PUBLIC_KEY).is_err());
     assert_eq!(read_content(&disk), build_intact_content(1));
 }
 
@@ -199,7 +220,11 @@ fn rotation_bounds_the_file_and_keeps_the_state() {
 fn copy_keeps_its_lock_and_stays_a_copy_until_the_first_append() {
     let (copy, expected) = (write_log(2).0.copy_files(), VoteLogContent::Copied(build_state(2)));
     assert_eq!(read_content(&copy), expected);
-    assert_eq!(expected.clone().into_signing_state(), build_rolled_back_content(2).into_signing_state());
+    let mut state = expected.clone().into_signing_state().unwrap();
+    let unmarked_state = SigningState { bounds_before_copy: None, ..state.clone() };
+    assert_eq!(VoteLogContent::Intact(unmarked_state), build_rolled_back_content(2));
+    state.adopt_copy();
+    assert_eq!(state, build_state(2));
     let append_state =
         |disk: &SimulatedDisk| VoteLog::open_log(disk.to_shared())?.0.append_state(&build_state(9));
     visit_crash_points(&copy, append_state, |disk, result| {
@@ -230,7 +255,7 @@ fn restore_in_place_is_a_rollback_after_any_crash_and_in_a_later_copy() {
 #[test]
 fn copy_of_an_unused_log_is_adopted_after_any_crash() {
     let disk = SimulatedDisk::new();
-    VoteLog::create_for_new_key(&disk).unwrap();
+    VoteLog::create_for_new_key(&disk, PUBLIC_KEY).unwrap();
     visit_crash_points(
         &disk.copy_files(),
         |disk| drop(VoteLog::open_log(disk.to_shared())),
@@ -239,6 +264,77 @@ fn copy_of_an_unused_log_is_adopted_after_any_crash() {
             assert_eq!(read_content(&disk.copy_files()), VoteLogContent::Copied(build_state(0)));
         },
     );
+}
+
+/// The restored log names no marker, or one that is gone, so only the newer marker shows the rollback.
+#[test]
+fn rollback_that_only_another_marker_shows_survives_any_crash() {
+    let unused_disk = SimulatedDisk::new();
+    VoteLog::create_for_new_key(&unused_disk, PUBLIC_KEY).unwrap();
+    let overwritten_disk = write_log(2).0;
+    overwritten_disk.overwrite_files(&unused_disk);
+    let copied_disk = write_log(2).0.copy_files();
+    copied_disk.overwrite_files(&write_log(1).0);
+    for (disk, index) in [(overwritten_disk, 0), (copied_disk, 1)] {
+        visit_crash_points(
+            &disk,
+            |disk| drop(VoteLog::open_log(disk.to_shared())),
+            |disk, ()| {
+                assert_eq!(read_content(disk), build_rolled_back_content(index));
+                assert_eq!(disk.list_files(VOTE_MARKER_DIRECTORY).unwrap().len(), 1);
+            },
+        );
+    }
+}
+
+#[test]
+fn loss_of_the_last_acknowledged_frame_in_a_power_loss_is_a_rollback() {
+    for seed in 0..20 {
+        let (disk, sizes) = write_log(2);
+        disk.lose_power(seed);
+        disk.edit_file(VOTE_LOG_PATH, |bytes| bytes.truncate(sizes[1])).unwrap();
+        assert_eq!(read_content(&disk), build_rolled_back_content(1), "seed {seed}");
+    }
+}
+
+#[test]
+fn backup_from_before_a_lost_log_is_a_rollback() {
+    let disk = write_log(3).0;
+    let backup = disk.copy_files();
+    disk.remove_file(VOTE_LOG_PATH).unwrap();
+    VoteLog::open_log(disk.to_shared()).unwrap().0.append_state(&build_state(9)).unwrap();
+    disk.overwrite_files(&backup);
+    assert_eq!(read_content(&disk), build_rolled_back_content(3));
+}
+
+#[test]
+fn mark_of_a_copy_survives_a_restart_but_no_other_copy_or_rollback() {
+    let disk = write_log(1).0.copy_files();
+    let (mut log, content) = VoteLog::open_log(disk.to_shared()).unwrap();
+    let state = content.into_signing_state().unwrap();
+    log.append_state(&state).unwrap();
+    let backup = disk.copy_files();
+    assert_eq!(read_content(&disk), VoteLogContent::Intact(state));
+    disk.overwrite_files(&backup);
+    for disk in [disk, backup] {
+        assert_eq!(read_content(&disk), build_rolled_back_content(1));
+    }
+}
+
+#[test]
+fn log_that_is_damaged_or_of_another_key_is_saved_before_its_replacement() {
+    let other_state = SigningState { public_key: Some(PublicKey([2; 32])), ..SigningState::default() };
+    let damaged_disk = copy_with_edit(&write_log(2).0, VOTE_LOG_PATH, |bytes| bytes[30] ^= 1);
+    for (disk, state) in [(damaged_disk, build_state(9)), (write_log(2).0, other_state)] {
+        let mut log = VoteLog::open_log(disk.to_shared()).unwrap().0;
+        let mut original_bytes = Vec::new();
+        disk.edit_file(VOTE_LOG_PATH, |bytes| original_bytes.clone_from(bytes)).unwrap();
+        log.append_state(&state).and(log.append_state(&state)).unwrap();
+        disk.lose_power(0);
+        let [saved_path, _] = <[String; 2]>::try_from(disk.list_files("").unwrap()).unwrap();
+        disk.edit_file(&saved_path, |bytes| assert_eq!(*bytes, original_bytes)).unwrap();
+        assert_eq!(read_content(&disk), VoteLogContent::Intact(state));
+    }
 }
 
 fn run_shell_command(directory: &Path, command: &str) {
@@ -254,6 +350,7 @@ fn restores_on_the_real_disk_are_detected() {
         ),
         ("rm -r data; cp -a backup data", VoteLogContent::Copied(build_state(1))),
         ("rm -r data; mv backup data", VoteLogContent::Copied(build_state(1))),
+        ("rm -r data; mv links data", VoteLogContent::Copied(build_state(2))),
         ("cp -a backup/. data", build_rolled_back_content(1)),
         ("cp backup/votes.log data", build_rolled_back_content(1)),
         ("mv backup/votes.log data", build_rolled_back_content(1)),
@@ -261,11 +358,11 @@ fn restores_on_the_real_disk_are_detected() {
     ] {
         let directory = tempfile::tempdir().unwrap();
         let disk = Arc::new(FileSystemDisk::new(directory.path().join("data")));
-        VoteLog::create_for_new_key(&*disk).unwrap();
+        VoteLog::create_for_new_key(&*disk, PUBLIC_KEY).unwrap();
         run_shell_command(directory.path(), "cp -a data unused");
         let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
         log.append_state(&build_state(1)).unwrap();
-        run_shell_command(directory.path(), "cp -a data backup");
+        run_shell_command(directory.path(), "cp -a data backup; cp -al data links");
         log.append_state(&build_state(2)).unwrap();
         // Birth times have the resolution of a kernel tick, at most 10 ms.
         std::thread::sleep(Duration::from_millis(20));

@@ -13,14 +13,14 @@ use crate::harness::*;
 const LARGE_ENTRY_COUNT: u32 = 40_000;
 
 #[test]
-fn queued_signing_states_cost_one_write_one_fsync_and_one_rename() {
+fn queued_signing_states_cost_one_durable_write_and_one_durable_rename() {
     let (chain, disk) = (Chain::new(0, 3), SimulatedDisk::new());
     let mut vote_log = chain.boot_node(&disk).workers.vote_log;
     vote_log.write_states([(1, SigningState::default())]).unwrap();
     let operation_count = disk.get_operation_count();
     let event = vote_log.write_states((2..=5).map(|sequence| (sequence, SigningState::default()))).unwrap();
     assert!(matches!(event, Some(Event::VoteLogSynced(5))));
-    assert_eq!(disk.get_operation_count() - operation_count, 3);
+    assert_eq!(disk.get_operation_count() - operation_count, 4);
 }
 
 #[test]

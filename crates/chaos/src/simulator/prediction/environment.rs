@@ -43,7 +43,7 @@ pub(super) fn boot_empty_node(
     seed: u64,
 ) -> Result<(BootState, Workers<Exchange>)> {
     let disk = SimulatedDisk::new();
-    VoteLog::create_for_new_key(&disk)?;
+    VoteLog::open_log(disk.to_shared())?.0.append_state(&Default::default())?;
     let storage = &StorageConfig { segment_bytes: SEGMENT_BYTES, ..StorageConfig::default() };
     let parameters =
         BootParameters { disk: disk.to_shared(), genesis, storage, mempool: &config.engine.mempool, seed };
