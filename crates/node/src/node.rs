@@ -100,8 +100,14 @@ impl NodeBase {
             feed_server.add_counters(counters);
         });
         let validator_port = validator.as_ref().map(|role| (role.public_key, role.inbox.clone()));
-        let backend =
-            NodeBackend::new(workers, self.verifier.clone(), admission, add_counters, validator_port);
+        let backend = NodeBackend::new(
+            workers,
+            self.verifier.clone(),
+            home.genesis.block_interval,
+            admission,
+            add_counters,
+            validator_port,
+        );
         let status = backend.status.clone();
         self.follower_feed.start_listening(backend.clone())?;
         let validator_index = validator.as_ref().map(|role| role.index);

@@ -310,6 +310,7 @@ impl ExecutionStage {
                 }
                 ExecutionOutcome::Restored(certified) => {
                     tracing::info!(height = %certified.header.height, "restored the state from a snapshot");
+                    self.feed.publish_restore(certified.header.height);
                 }
                 // The queue is closed only after a failure, which its thread reports.
                 ExecutionOutcome::Checkpoint(job) => _ = self.checkpoints.send(job),

@@ -32,6 +32,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Called for every request.
     fn get_phase(&self) -> NodePhase;
 
+    /// Whether the block of the committed state is too old for a running chain, whatever the phase says. The phase
+    /// of a process that resumes after a pause is outdated itself.
+    fn has_outdated_state(&self) -> bool {
+        false
+    }
+
     fn get_status(&self) -> EngineStatus;
 
     /// Returns the lowest height from which the block log has every block up to its last.

@@ -141,6 +141,12 @@ impl Connection {
         }
     }
 
+    /// Tells the client that a transaction of this connection may get no confirmation.
+    pub fn end_confirmations(&self, error: &RpcError) {
+        let Some(subscription) = self.subscriptions.lock().confirmations else { return };
+        self.end_subscription(subscription, error.clone());
+    }
+
     /// Queues `SlowSubscriber`, and closes the connection once the client has read that.
     pub fn disconnect_subscriber(&self, subscription: Subscription, detail: &str) {
         let error = ErrorKind::SlowSubscriber.with_message(format!("the client reads too slowly; {detail}"));

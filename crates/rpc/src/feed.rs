@@ -1,30 +1,23 @@
 //! Takes each executed and each committed block from the node, and passes it to the parts of the server on a thread of its own.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender, TrySendError, bounded};
-use jonquil_types::{BlockTimeline, CertifiedBlock, Timestamp, scale_block_count};
+use crossbeam_channel::{Sender, bounded};
+use jonquil_types::{BlockTimeline, CertifiedBlock, Height, scale_block_count};
 use tokio::runtime::Handle;
 
+use crate::dispatch::{Dispatcher, QueuedBlock, UnqueuedHeights};
 use crate::limits::{MAX_EARLY_RECEIPT_BYTES, MAX_QUEUED_BLOCKS, MAX_QUEUED_EXECUTIONS};
-use crate::receipts::BlockReceipts;
 use crate::service::Service;
-use crate::submission::ExecutionNumber;
 use crate::{CommittedBlock, ExecutedBlock};
-
-/// The interval is in block time.
-const EXPIRY_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-enum QueuedBlock {
-    Executed(ExecutedBlock),
-    Committed(CommittedBlock),
-}
 
 /// Where the node reports what it commits. No method waits for a client or for the disk.
 #[derive(Clone)]
 pub struct Feed {
     blocks: Sender<QueuedBlock>,
+    unqueued: Arc<UnqueuedHeights>,
     runtime: Handle,
     service: Weak<Service>,
 }
@@ -34,11 +27,12 @@ impl Feed {
     pub(crate) fn start_dispatch(service: &Arc<Service>) -> std::io::Result<Self> {
         let (blocks, receiver) =
             bounded(scale_block_count(MAX_QUEUED_BLOCKS, service.get_block_interval()) as usize);
-        let feed = Self { blocks, runtime: Handle::current(), service: Arc::downgrade(service) };
-        let service = feed.service.clone();
+        let (unqueued, service) = (Arc::default(), Arc::downgrade(service));
+        let feed = Self { blocks, unqueued, runtime: Handle::current(), service };
+        let dispatcher = Dispatcher::new(feed.service.clone(), feed.unqueued.clone());
         std::thread::Builder::new()
             .name("rpc-dispatch".into())
-            .spawn(move || dispatch_blocks(&service, &receiver))?;
+            .spawn(move || dispatcher.dispatch_queue(&receiver))?;
         Ok(feed)
     }
 
@@ -61,12 +55,25 @@ impl Feed {
         }
     }
 
-    /// Call it in ascending order of height, after the block is applied to the state.
+    /// Call it in ascending order of height, after the block is applied to the state. The block must also reach the
+    /// block log, from which it is read if the queue is full.
     pub fn publish_block(&self, committed: CommittedBlock) {
         let height = committed.block.get_height();
-        if let Err(TrySendError::Full(_)) = self.blocks.try_send(QueuedBlock::Committed(committed)) {
-            tracing::debug!(%height, "the dispatch queue is full; no notification is sent");
+        if self.blocks.try_send(QueuedBlock::Committed(committed)).is_err() {
+            self.report_unqueued_height(height);
         }
+    }
+
+    /// Call it after the state has jumped to the snapshot of `height`.
+    pub fn publish_restore(&self, height: Height) {
+        self.unqueued.restored_height.store(height.0, Ordering::SeqCst);
+        self.report_unqueued_height(height);
+    }
+
+    fn report_unqueued_height(&self, height: Height) {
+        self.unqueued.last_height.store(height.0, Ordering::SeqCst);
+        // If the queue is full, the dispatcher reads `last_height` once it has drained it.
+        _ = self.blocks.try_send(QueuedBlock::Unqueued);
     }
 
     /// Returns the result of `getStatus`, or `None` once the server has stopped.
@@ -83,36 +90,4 @@ impl Feed {
         let Some(service) = self.service.upgrade() else { return };
         service.telemetry.record_timeline(timeline);
     }
-}
-
-fn dispatch_blocks(service: &Weak<Service>, receiver: &Receiver<QueuedBlock>) {
-    let (mut next_sweep_time, mut execution_number) = (Timestamp(0), ExecutionNumber::MIN);
-    for queued in receiver {
-        let Some(service) = service.upgrade() else { return };
-        match queued {
-            QueuedBlock::Executed(executed) => {
-                service.submissions.send_unproven_receipts(&executed, execution_number);
-                execution_number = execution_number.saturating_add(1);
-            }
-            QueuedBlock::Committed(committed) => {
-                let time = committed.block.get_header().time;
-                dispatch_block(&service, committed);
-                if time >= next_sweep_time {
-                    service.submissions.expire_transactions(time);
-                    next_sweep_time = time + EXPIRY_SWEEP_INTERVAL;
-                }
-            }
-        }
-    }
-}
-
-/// The block is queryable before its receipts are sent.
-fn dispatch_block(service: &Service, committed: CommittedBlock) {
-    let (certified, block) = (committed.build_certified_header(), Arc::new(BlockReceipts::new(committed)));
-    // Freed after the notifications are sent.
-    let _evicted = service.blocks.insert_block(&block);
-    service.submissions.send_confirmations(&block, certified);
-    service.tip.set_dispatched_height(block.summary.height);
-    service.idle_streams.wake_streams(&block);
-    service.submissions.commit_signals.wake_waiters(&block.ids);
 }

@@ -46,15 +46,17 @@ impl IdleStreams {
         }
     }
 
+    /// Call it if the heights up to `last_height` are not passed to `wake_streams`. The streams read them from the disk.
+    pub fn wake_all_streams(&self, last_height: Height) {
+        *self.0.lock() = State { height: last_height, waiters: Vec::new() };
+    }
+
     pub fn wake_streams(&self, block: &BlockReceipts) {
         let (mut state, now) = (self.0.lock(), Instant::now());
         let next_height = std::mem::replace(&mut state.height, block.summary.height) + 1;
         let mut waiters = std::mem::take(&mut state.waiters);
         drop(state);
-        // A restored snapshot or a full dispatch queue skips heights, which the streams then read from the disk.
-        let has_gap = next_height != block.summary.height;
-        let is_due =
-            |waiter: &mut Waiter| has_gap || waiter.deadline <= now || waiter.topic.may_have_entry(block);
+        let is_due = |waiter: &mut Waiter| waiter.deadline <= now || waiter.topic.may_have_entry(block);
         waiters.extract_if(.., is_due).for_each(|waiter| _ = waiter.sender.send(next_height));
         self.0.lock().waiters.append(&mut waiters);
     }

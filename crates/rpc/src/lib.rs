@@ -6,6 +6,7 @@
 mod backend;
 mod blocks;
 mod connection;
+mod dispatch;
 mod events;
 mod feed;
 mod history;

@@ -58,14 +58,13 @@ pub const MAX_RECEIPT_BYTES_PER_CALL: usize = 16 << 20;
 pub const MAX_HISTORY_PAGE_BYTES: usize = 4 << 20;
 pub const HISTORY_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// Pending transactions submitted through this node. Further ones get `MempoolFull`.
+/// Pending transactions submitted through this node, each counted once more for each further subscriber. Those of
+/// the client with the most are evicted: they become `unknown`, and their subscriptions end with an error.
 pub const MAX_TRACKED_TRANSACTIONS: usize = 1 << 21;
-/// Connections that are notified of one transaction. The oldest is replaced.
-pub const MAX_SUBSCRIBERS_PER_TRANSACTION: usize = 8;
 /// Transactions that are remembered as expired. The oldest become `unknown`.
 pub const MAX_EXPIRED_TRANSACTIONS: usize = 65_536;
 
-/// Committed blocks that wait for dispatch. A further one is not notified, and is indexed from the log.
+/// Committed blocks that wait for dispatch. Further ones are read from the block log.
 pub const MAX_QUEUED_BLOCKS: u64 = 32;
 /// An executed block sends no early receipts if this many blocks wait for dispatch, or if its receipts are larger.
 pub const MAX_QUEUED_EXECUTIONS: usize = 4;

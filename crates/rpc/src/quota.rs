@@ -1,5 +1,6 @@
 //! Limits per client address.
 
+use std::hash::BuildHasher;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
@@ -85,7 +86,11 @@ pub struct QuotaTable {
     counters: Arc<ClientCounters>,
 }
 
+/// A hash of the address of a client.
+pub type ClientId = u64;
+
 pub struct ClientQuota {
+    pub id: ClientId,
     requests: RateLimit,
     transactions: RateLimit,
     connections: CountLimit,
@@ -255,7 +260,9 @@ impl QuotaTable {
             let kept_count = clients.len();
             clients.reserve(kept_count);
         }
+        let id = clients.hasher().hash_one(key);
         let build_quota = || ClientQuota {
+            id,
             requests: RateLimit::new("client_requests_per_second", allowance.request_rate),
             transactions: RateLimit::new("client_transactions_per_second", allowance.transaction_rate),
             connections: CountLimit::new("client_connections", allowance.connection_count),

@@ -165,8 +165,8 @@ fn build_table() -> RouteTable {
     });
     (route.priority, route.needs_websocket) = (Priority::High, true);
     table.add_method(GET_TRANSACTION, async |service, parameters: GetTransactionParameters, connection| {
-        let height = service.state.begin_read(parameters.min_height, &parameters.known_heights).await?;
-        service.submissions.get_transaction(parameters, height, connection.get_options().has_outcomes).await
+        service.state.admit_read(&parameters.known_heights)?;
+        service.submissions.get_transaction(parameters, connection.get_options().has_outcomes).await
     });
     table.add_method(GET_ACCOUNT, async |service, query, _| service.state.get_account(query).await);
     table.add_method(GET_ACCOUNT_HISTORY, history::get_account_history);

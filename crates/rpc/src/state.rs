@@ -35,13 +35,18 @@ impl StateReader {
         &self.shedder
     }
 
-    /// Checks what every read has in common, and returns the height that the node has reached.
-    pub async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
+    /// Checks what every read has in common.
+    pub fn admit_read(&self, known_heights: &[Height]) -> Result<(), RpcError> {
         if known_heights.len() > MAX_KNOWN_HEIGHTS {
             let message = format!("knownHeights has more than {MAX_KNOWN_HEIGHTS} elements");
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        self.shedder.admit_read()?;
+        self.shedder.admit_read()
+    }
+
+    /// Admits a read, and returns the height that the node has reached.
+    pub async fn begin_read(&self, min_height: Height, known_heights: &[Height]) -> Result<Height, RpcError> {
+        self.admit_read(known_heights)?;
         self.tip.wait_for_height(min_height).await
     }
 

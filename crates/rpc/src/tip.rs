@@ -19,21 +19,29 @@ pub struct ChainTip {
     has_validator_key: bool,
     /// The highest height whose confirmations have been sent. The state may be ahead of it.
     dispatched_height: watch::Sender<Height>,
-    /// The highest height that has confirmed a transaction before its dispatch.
+    /// The highest height whose certificate a client has got before its dispatch.
     confirmed_height: AtomicU64,
     height_waiters: Semaphore,
 }
 
-/// Returns the height of the committed state, or 0 if it has no certified header.
-fn read_state_height(backend: &dyn Backend) -> Height {
-    let mut height = Height(0);
-    backend.visit_state(&mut |_, certified| height = certified.header.height);
-    height
+/// The block of the committed state. Both members are 0 if that has no certified header.
+#[derive(Clone, Copy, Default)]
+pub struct StateTip {
+    pub height: Height,
+    pub time: Timestamp,
+}
+
+fn read_state_tip(backend: &dyn Backend) -> StateTip {
+    let mut tip = StateTip::default();
+    backend.visit_state(&mut |_, certified| {
+        tip = StateTip { height: certified.header.height, time: certified.header.time };
+    });
+    tip
 }
 
 impl ChainTip {
     pub fn new(backend: Arc<dyn Backend>, has_validator_key: bool) -> Self {
-        let dispatched_height = watch::Sender::new(read_state_height(&*backend));
+        let dispatched_height = watch::Sender::new(read_state_tip(&*backend).height);
         Self {
             backend,
             has_validator_key,
@@ -41,6 +49,10 @@ impl ChainTip {
             confirmed_height: 0.into(),
             height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
         }
+    }
+
+    pub fn read_state_tip(&self) -> StateTip {
+        read_state_tip(&*self.backend)
     }
 
     pub fn get_dispatched_height(&self) -> Height {
@@ -53,14 +65,15 @@ impl ChainTip {
 
     /// Makes reads wait for the dispatch of `height`, so that they show what a client has seen confirmed.
     pub fn set_confirmed_height(&self, height: Height) {
-        self.confirmed_height.store(height.0, Ordering::Release);
+        self.confirmed_height.fetch_max(height.0, Ordering::Release);
     }
 
     pub fn watch_dispatched_height(&self) -> watch::Receiver<Height> {
         self.dispatched_height.subscribe()
     }
 
-    /// Waits briefly until the node may answer for `min_height`, and returns the height that it has.
+    /// Waits briefly until the node may answer for `min_height`, and returns the height of its state. No
+    /// earlier answer of this node has shown a higher one.
     pub async fn wait_for_height(&self, min_height: Height) -> Result<Height, RpcError> {
         if self.backend.get_phase() == NodePhase::Recovering {
             let is_nonmember = self.has_validator_key && self.backend.get_validator_index().is_none();
@@ -70,27 +83,37 @@ impl ChainTip {
                 "this node is recovering after a start"
             }));
         }
-        let min_height = min_height.max(Height(1));
-        let awaited_height = min_height.max(Height(self.confirmed_height.load(Ordering::Acquire)));
-        let is_behind = self.get_dispatched_height() < awaited_height;
-        if is_behind && let Ok(_permit) = self.height_waiters.try_acquire() {
-            let mut receiver = self.dispatched_height.subscribe();
-            let _ = tokio::time::timeout(
-                HEIGHT_WAIT_TIMEOUT,
-                receiver.wait_for(|height| *height >= awaited_height),
-            )
-            .await;
-        }
-        let mut height = self.get_dispatched_height();
-        if height < min_height {
-            // A restored snapshot or a full dispatch queue moves the state without the feed.
-            height = read_state_height(&*self.backend);
-        }
+        let min_height = min_height.max(Height(self.confirmed_height.load(Ordering::Acquire).max(1)));
+        self.wait_for_dispatch(min_height).await;
+        let height = self.read_state_tip().height;
         if height < min_height {
             let message = format!("this node is at height {height}, and height {min_height} is required");
             return Err(ErrorKind::NodeBehind.with_message(message));
         }
         Ok(height)
+    }
+
+    /// Returns once `height` is dispatched, or after `HEIGHT_WAIT_TIMEOUT`.
+    pub async fn wait_for_dispatch(&self, height: Height) {
+        if self.get_dispatched_height() < height
+            && let Ok(_permit) = self.height_waiters.try_acquire()
+        {
+            let mut receiver = self.dispatched_height.subscribe();
+            let _ = tokio::time::timeout(HEIGHT_WAIT_TIMEOUT, receiver.wait_for(|it| *it >= height)).await;
+        }
+    }
+
+    /// Fails unless this node follows the chain, so that the absence of a transaction from its blocks is meaningful.
+    pub fn check_following(&self) -> Result<(), RpcError> {
+        let kind = match self.backend.get_phase() {
+            NodePhase::Active if !self.backend.has_outdated_state() => return Ok(()),
+            NodePhase::Stalled | NodePhase::Halted => ErrorKind::ChainStalled,
+            NodePhase::Active | NodePhase::Syncing | NodePhase::Recovering => ErrorKind::NodeBehind,
+        };
+        Err(kind.with_message(format!(
+            "this node may lack blocks above height {}, which may include the transaction",
+            self.read_state_tip().height
+        )))
     }
 
     /// Fails if this node has proof of later blocks, and its own newest one is old. A stalled node has no such proof.

@@ -91,6 +91,11 @@ impl BlockStore {
         evicted
     }
 
+    /// Call it if the heights up to `last_height` get no `insert_block`.
+    pub fn skip_heights(&self, last_height: Height) {
+        self.index.skip_heights(last_height);
+    }
+
     pub fn is_recent(&self, height: Height) -> bool {
         self.recent_blocks.get_block(height).is_some()
     }
@@ -108,7 +113,7 @@ impl BlockStore {
         self.read_with_priority(Priority::Normal, read).await
     }
 
-    async fn read_with_priority<T: Send + 'static>(
+    pub async fn read_with_priority<T: Send + 'static>(
         self: &Arc<Self>,
         priority: Priority,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
@@ -147,7 +152,7 @@ impl BlockStore {
     }
 
     /// Reads the block at `height` from the block log. Blocks the thread.
-    fn read_committed_block(&self, height: Height) -> Result<CommittedBlock, RpcError> {
+    pub fn read_committed_block(&self, height: Height) -> Result<CommittedBlock, RpcError> {
         let stored = self.backend.read_block(height).map_err(report_disk_error)?;
         let stored = stored.ok_or_else(|| self.explain_missing_block(height))?;
         let output = stored.output.ok_or_else(|| {

@@ -99,10 +99,8 @@ impl CertificateSender {
     ) -> Option<CertificateDelivery> {
         let mut state = self.state.lock();
         let holders = state.executions.get_mut(&key)?.holders.take()?;
-        if !holders.is_empty() {
-            self.tip.set_confirmed_height(key.0);
-        }
         let connections = state.add_watchers(holders)?;
+        self.tip.set_confirmed_height(key.0);
         let Execution { header, result, .. } = &state.executions[&key];
         let certified =
             CertifiedHeader { header: header.clone(), result: *result, certificate: certificate.clone() };
@@ -110,13 +108,19 @@ impl CertificateSender {
     }
 
     /// Sends `certified` unless [`Self::record_decision`] has, and returns the number of its execution.
-    pub fn record_commit(&self, block_id: BlockId, certified: CertifiedHeader) -> Option<ExecutionNumber> {
+    pub fn record_commit(
+        &self,
+        block_id: BlockId,
+        certified: CertifiedHeader,
+        serves_watchers: bool,
+    ) -> Option<ExecutionNumber> {
         let (height, mut state) = (certified.header.height, self.state.lock());
         let execution = state.executions.remove(&(height, block_id));
         state.executions.retain(|key, _| key.0 > height);
         let (number, holders) =
             execution.map_or((None, Some(Vec::new())), |it| (Some(it.number), it.holders));
-        let connections = holders.and_then(|holders| state.add_watchers(holders));
+        let connections =
+            if serves_watchers { holders.and_then(|holders| state.add_watchers(holders)) } else { holders };
         drop(state);
         if let Some(connections) = connections {
             CertificateDelivery { certified, connections }.send_notifications();

@@ -3,8 +3,8 @@
 use std::sync::Weak;
 
 use foldhash::HashMap;
-use jonquil_api::{ConfirmationBatch, ConnectionOptions};
-use jonquil_types::{CertifiedHeader, Timestamp, Transaction, TransactionId};
+use jonquil_api::{ConfirmationBatch, ConnectionOptions, ErrorKind};
+use jonquil_types::{CertifiedHeader, Height, Timestamp, Transaction, TransactionId};
 
 use super::Submissions;
 use super::certificates::ExecutionNumber;
@@ -30,16 +30,27 @@ impl Submissions {
     }
 
     /// Call it after `block` is queryable, and before the dispatched height advances.
-    pub fn send_confirmations(&self, block: &BlockReceipts, certified: CertifiedHeader) {
-        if block.summary.height > self.tip.get_dispatched_height() + 1 {
-            self.tracker.forget_acceptances();
-        }
-        let number = self.certificates.record_commit(block.summary.block_id, certified);
+    pub fn send_confirmations(
+        &self,
+        block: &BlockReceipts,
+        certified: CertifiedHeader,
+        serves_watchers: bool,
+    ) {
+        let number = self.certificates.record_commit(block.summary.block_id, certified, serves_watchers);
         send_receipts(
             &block.ids,
             |ids, subscribers| self.tracker.remove_committed(ids, number, subscribers),
             &|indexes, has_outcomes| block.build_confirmations(indexes, has_outcomes),
         );
+    }
+
+    /// Call it if the heights up to `last_height` get no `send_confirmations`.
+    pub fn report_skipped_heights(&self, last_height: Height) {
+        let error = ErrorKind::NodeBehind.with_message(format!(
+            "this node has skipped blocks up to height {last_height}, which may include transactions of this \
+             connection; subscribe again, and resend them"
+        ));
+        self.tracker.remove_valid_transactions(self.tip.read_state_tip().time, &error);
     }
 
     pub fn expire_transactions(&self, block_time: Timestamp) {

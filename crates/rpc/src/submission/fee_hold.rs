@@ -10,14 +10,20 @@ use jonquil_engine::compute_max_active_lag;
 use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Submissions;
+use crate::tip::StateTip;
 
 /// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// A transaction counts as at least this size, which also bounds the repeated submissions per block.
 const MIN_CHARGED_BYTES: usize = 2048;
+/// A node whose clock is behind takes old blocks for new ones, so a hold also lasts as long as an active node may lag.
+const MIN_HOLD_DURATION: Duration = Duration::from_millis(500);
+/// A node that gets only blocks from before the call for this long is behind, or its clock is ahead. The value is
+/// below the request timeout of the client library.
+const MAX_HOLD_DURATION: Duration = Duration::from_millis(1250);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The capacity that the holds of all calls share.
@@ -26,10 +32,12 @@ pub struct HoldCapacity(Semaphore);
 /// The hold of one call.
 pub struct FeeHold<'a> {
     submissions: &'a Submissions,
-    started_at: Timestamp,
+    started_at: Instant,
+    start_time: Timestamp,
     start_height: Height,
-    /// The height that this node had before the latest submission.
-    submission_height: Height,
+    /// When the latest submission began, and the tip that this node had before it.
+    submitted_at: Instant,
+    submission_tip: StateTip,
     permit: Option<SemaphorePermit<'a>>,
 }
 
@@ -42,25 +50,37 @@ impl Default for HoldCapacity {
 impl<'a> FeeHold<'a> {
     /// Call it before the first submission.
     pub fn new(submissions: &'a Submissions) -> Self {
-        let (started_at, start_height) =
-            (Timestamp::read_system_clock(), submissions.tip.get_dispatched_height());
-        Self { submissions, started_at, start_height, submission_height: start_height, permit: None }
+        let (started_at, start_height) = (Instant::now(), submissions.tip.get_dispatched_height());
+        Self {
+            submissions,
+            started_at,
+            start_time: Timestamp::read_system_clock(),
+            start_height,
+            submitted_at: started_at,
+            submission_tip: StateTip { height: start_height, time: Timestamp(0) },
+            permit: None,
+        }
     }
 
-    /// Whether the latest submission met every block that was confirmed before the call. A block that was built
-    /// after the start of the call proves that. The count of blocks serves a node whose clock is ahead.
+    /// Whether the latest submission met every block that was confirmed before the call.
     pub fn is_complete(&self) -> bool {
-        let is_later_block = || {
-            let receipts = self.submissions.blocks.get_cached_block(self.submission_height);
-            receipts.is_some_and(|receipts| receipts.block.get_header().time >= self.started_at)
-        };
+        self.has_later_block() && self.submitted_at - self.started_at >= MIN_HOLD_DURATION
+    }
+
+    /// Whether the latest submission met a block that was built after the start of the call, by the local clock.
+    fn has_later_block(&self) -> bool {
+        self.submission_tip.height > self.start_height && self.submission_tip.time >= self.start_time
+    }
+
+    fn has_timed_out(&self) -> bool {
         let history = self.submissions.backend.get_validator_history();
         let block_interval = history.get_latest().get_block_interval(self.submissions.genesis_interval);
-        self.submission_height > self.start_height + compute_max_active_lag(block_interval)
-            || (self.submission_height > self.start_height && is_later_block())
+        self.submitted_at - self.started_at >= MAX_HOLD_DURATION
+            && self.submission_tip.height > self.start_height + compute_max_active_lag(block_interval)
     }
 
-    /// Holds transactions of `sizes` bytes until the next block. An error answers all of them, and allows a retry.
+    /// Holds transactions of `sizes` bytes until the next block, or until only time was missing for `is_complete`.
+    /// An error answers all of them, and allows a retry.
     pub async fn wait_for_block(&mut self, sizes: &[usize]) -> Result<(), RpcError> {
         let build_error = |kind: ErrorKind, reason| {
             kind.with_message(format!("{}, and {reason}", AdmissionError::InsufficientFee))
@@ -73,17 +93,23 @@ impl<'a> FeeHold<'a> {
                 build_error(ErrorKind::RateLimited, "too many transactions wait for a payment")
             })?);
         }
+        let build_lag_error = || build_error(ErrorKind::NodeBehind, "this node may lack the latest blocks");
+        if self.has_timed_out() {
+            return Err(build_lag_error());
+        }
         let (mut heights, previous_height) =
-            (self.submissions.tip.watch_dispatched_height(), self.submission_height);
+            (self.submissions.tip.watch_dispatched_height(), self.submission_tip.height);
         while timeout(PHASE_POLL_INTERVAL, heights.wait_for(|height| *height > previous_height))
             .await
             .is_err()
         {
             if self.submissions.backend.get_phase() != NodePhase::Active {
-                return Err(build_error(ErrorKind::NodeBehind, "this node may lack the latest blocks"));
+                return Err(build_lag_error());
+            } else if self.has_later_block() && self.started_at.elapsed() >= MIN_HOLD_DURATION {
+                break;
             }
         }
-        self.submission_height = *heights.borrow();
+        (self.submitted_at, self.submission_tip) = (Instant::now(), self.submissions.tip.read_state_tip());
         Ok(())
     }
 }

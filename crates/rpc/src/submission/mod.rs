@@ -5,6 +5,7 @@ mod confirmations;
 mod fee_hold;
 mod status;
 mod tracker;
+mod verdict;
 mod waiting;
 
 use std::collections::HashSet;
@@ -18,13 +19,14 @@ use jonquil_api::{
 };
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
-use jonquil_types::{Height, NodePhase, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Height, NodePhase, Transaction};
 use tokio::sync::oneshot;
 
 use self::certificates::CertificateSender;
 pub use self::certificates::ExecutionNumber;
 use self::fee_hold::{FeeHold, HoldCapacity};
 use self::tracker::{Registration, Subscriber, Tracker};
+use self::verdict::{Subject, Verdict};
 use self::waiting::CommitSignals;
 use crate::blocks::{BlockStore, Inclusion};
 use crate::connection::Connection;
@@ -61,9 +63,10 @@ struct Candidate<'a> {
 struct PossibleResend {
     /// Index of the transaction in the call.
     index: usize,
-    id: TransactionId,
-    valid_from: Timestamp,
+    transaction: Transaction,
     refusal: Refusal,
+    /// Whether the index of a follower has an entry for it, which may be outdated.
+    is_indexed: bool,
 }
 
 /// What a refusal means to a client.
@@ -196,24 +199,18 @@ impl Submissions {
             else {
                 continue;
             };
-            let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
-            match self.create_candidate(index, transaction, subscriber.as_ref()) {
+            match self.create_candidate(index, transaction, connection, subscriber.as_ref()) {
                 Ok(candidate) => candidates.push(candidate),
-                Err(refusal) => {
-                    results[index] = Some(Err(refusal.to_error()));
-                    resends.extend(refusal.may_hide_commit().then_some(PossibleResend {
-                        index,
-                        id,
-                        valid_from,
-                        refusal,
-                    }));
+                Err(resend) => {
+                    results[index] = Some(Err(resend.refusal.to_error()));
+                    resends.push(resend);
                 }
             }
         }
         self.decide_candidates(candidates, sequence, connection, &mut results).await;
         if !resends.is_empty() {
-            let height = self.tip.get_dispatched_height();
-            self.resolve_resends(height, resends, &mut results, connection.get_options().has_outcomes).await;
+            self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
+                .await;
         }
         results
             .into_iter()
@@ -227,20 +224,33 @@ impl Submissions {
         &self,
         index: usize,
         transaction: Transaction,
+        connection: &Connection,
         subscriber: Option<&Subscriber>,
-    ) -> Result<Candidate<'_>, Refusal> {
+    ) -> Result<Candidate<'_>, PossibleResend> {
         let registration =
-            self.tracker.register_transaction(&transaction, subscriber).ok_or(AdmissionError::MempoolFull)?;
+            self.tracker.register_transaction(&transaction, connection.get_quota().id, subscriber);
         let search_window =
             || self.blocks.search_window(&transaction.get_id(), transaction.get_window().valid_from);
         let max_pending_height = match self.backend.is_forwarding().then(search_window) {
             // The engine may accept the transaction long before it answers the whole call.
             None => self.tip.get_dispatched_height(),
             Some(WindowSearch::Absent(height)) => height,
-            Some(WindowSearch::Found) => return Err(AdmissionError::NonceUsed.into()),
-            Some(WindowSearch::Incomplete) => return Err(Refusal::NodeBehind),
+            Some(search) => {
+                let refusal = self.get_phase_refusal().unwrap_or(Refusal::NodeBehind);
+                let is_indexed = matches!(search, WindowSearch::Found);
+                return Err(PossibleResend { index, transaction, refusal, is_indexed });
+            }
         };
         Ok(Candidate { index, transaction, registration, max_pending_height })
+    }
+
+    fn get_phase_refusal(&self) -> Option<Refusal> {
+        match self.backend.get_phase() {
+            NodePhase::Active => None,
+            NodePhase::Syncing => Some(Refusal::NodeBehind),
+            NodePhase::Halted => Some(Refusal::ChainHalted),
+            NodePhase::Stalled | NodePhase::Recovering => Some(Refusal::ChainStalled),
+        }
     }
 
     /// Sets the result of each of `candidates`.
@@ -291,17 +301,12 @@ impl Submissions {
             connection.wait_for_sequence(sequence).await;
         }
         let (reply, receiver) = oneshot::channel();
-        let phase = self.backend.get_phase();
-        if phase == NodePhase::Active && !transactions.is_empty() {
-            self.backend.submit_transactions(transactions, reply);
-        } else {
-            let refusal = match phase {
-                NodePhase::Syncing => Refusal::NodeBehind,
-                NodePhase::Halted => Refusal::ChainHalted,
-                _ => Refusal::ChainStalled,
-            };
-            let results = vec![Err(refusal); transactions.len()];
-            let _ = reply.send(Admission { height: self.tip.get_dispatched_height(), results });
+        match self.get_phase_refusal() {
+            None if !transactions.is_empty() => self.backend.submit_transactions(transactions, reply),
+            refusal => {
+                let refusal = refusal.unwrap_or(Refusal::ChainStalled);
+                _ = reply.send(Admission::refuse_all(transactions.len(), refusal));
+            }
         }
         if let Some(sequence) = sequence {
             connection.complete_sequence(sequence);
@@ -319,11 +324,10 @@ impl Submissions {
         let mut possible_resends = Vec::new();
         for (candidate, decision) in candidates.into_iter().zip(decisions) {
             let Candidate { index, transaction, registration, max_pending_height } = candidate;
-            let (id, valid_from) = (transaction.get_id(), transaction.get_window().valid_from);
             registration.record_decision(decision.is_ok());
             let was_pending = decision == Ok(Inserted::AlreadyPending);
             let pending = TransactionResult {
-                id,
+                id: transaction.get_id(),
                 status: TransactionStatus::Pending,
                 height: height.min(max_pending_height),
                 confirmation: None,
@@ -333,7 +337,7 @@ impl Submissions {
             if let Err(refusal) = decision
                 && refusal.may_hide_commit()
             {
-                possible_resends.push(PossibleResend { index, id, valid_from, refusal });
+                possible_resends.push(PossibleResend { index, transaction, refusal, is_indexed: false });
             }
         }
         if !possible_resends.is_empty() {
@@ -341,7 +345,8 @@ impl Submissions {
         }
     }
 
-    /// Replaces the refusal of each transaction that is already committed with its confirmation.
+    /// Replaces the refusal of each transaction that is already committed with its confirmation, and each final refusal
+    /// that the blocks of this node do not prove with an error that allows a retry. The refusals are of `height`.
     async fn resolve_resends(
         &self,
         height: Height,
@@ -349,36 +354,38 @@ impl Submissions {
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
     ) {
-        if height == Height(0) {
-            return;
-        }
-        let earliest_height = self.blocks.begin_lookup(height);
-        let inclusions = match self.tip.wait_for_height(height).await {
-            Ok(_) => {
-                self.blocks
-                    .find_inclusions(resends.iter().map(|resend| resend.id).collect(), height, Priority::High)
-                    .await
+        let needs_verdict = |resend: &PossibleResend| resend.is_indexed || resend.refusal.matches_resend();
+        let tip = if resends.iter().any(needs_verdict) {
+            self.wait_for_search_tip(height).await
+        } else {
+            // No refusal is final, so the client should try another node without a delay.
+            let tip = self.tip.read_state_tip();
+            if tip.height == Height(0) || self.backend.get_phase() == NodePhase::Recovering {
+                return;
             }
-            Err(error) => vec![Err(error); resends.len()],
+            Ok(tip)
         };
-        let history_start = self.blocks.read_history_start(earliest_height, Priority::High).await;
+        let build_subject = |PossibleResend { transaction, refusal, .. }: &PossibleResend| {
+            if refusal.matches_resend() {
+                Subject::Unverified(transaction.clone())
+            } else {
+                Subject::Id { id: transaction.get_id(), valid_from: transaction.get_window().valid_from }
+            }
+        };
+        let subjects: Vec<_> = resends.iter().map(build_subject).collect();
+        let (height, verdicts) = match tip {
+            Ok(tip) => (tip.height, self.decide_verdicts(&subjects, tip, Priority::High).await),
+            Err(error) => (height, subjects.iter().map(|_| Err(error.clone())).collect()),
+        };
         let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
-        for (PossibleResend { index, valid_from, refusal, .. }, inclusion) in
-            resends.into_iter().zip(inclusions)
-        {
-            let inclusion = match inclusion {
-                Ok(None) => {
-                    history_start.clone().and_then(|start| start.check_window(valid_from)).map(|()| None)
-                }
-                found => found,
-            };
-            results[index] = Some(match inclusion {
-                Ok(Some(_)) if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL => {
+        for (resend, verdict) in resends.iter().zip(verdicts) {
+            results[resend.index] = Some(match verdict {
+                Ok(Verdict::Confirmed(_)) if receipt_bytes > MAX_RECEIPT_BYTES_PER_CALL => {
                     let message =
                         format!("the receipts of this call exceed {MAX_RECEIPT_BYTES_PER_CALL} bytes");
                     Err(ErrorKind::RateLimited.with_message(message))
                 }
-                Ok(Some(inclusion)) => {
+                Ok(Verdict::Confirmed(inclusion)) => {
                     receipt_bytes += inclusion.0.get_receipt(inclusion.1).len();
                     Ok(build_confirmed_result(
                         &inclusion,
@@ -387,10 +394,15 @@ impl Submissions {
                         has_outcomes,
                     ))
                 }
-                // A final refusal is given only when the lookup has ruled out a commit.
-                Err(error) if refusal.matches_resend() => Err(error),
+                Ok(Verdict::Absent) if resend.refusal == AdmissionError::Expired.into() => {
+                    let message = format!("the window of the transaction has not ended at height {height}");
+                    Err(ErrorKind::NodeBehind.with_message(message))
+                }
+                Err(error) if needs_verdict(resend) => Err(error),
                 // Waiting for this node does not help.
-                Err(error) if error.kind == ErrorKind::InternalError && refusal == Refusal::NodeBehind => {
+                Err(error)
+                    if error.kind == ErrorKind::InternalError && resend.refusal == Refusal::NodeBehind =>
+                {
                     Err(error)
                 }
                 _ => continue,

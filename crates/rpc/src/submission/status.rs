@@ -1,41 +1,57 @@
 //! `getTransaction`.
 
 use jonquil_api::{GetTransactionParameters, RpcError, TransactionResult, TransactionStatus};
-use jonquil_types::Height;
+use jonquil_types::{Height, Transaction};
 
-use super::{Submissions, build_confirmed_result};
+use super::verdict::{Subject, Verdict};
+use super::{ItemResult, Submissions, build_confirmed_result};
 use crate::outbox::Priority;
 
 impl Submissions {
-    /// `height` is the height that the node had reached when the read began.
     pub async fn get_transaction(
         &self,
-        GetTransactionParameters { id, valid_from, known_heights, .. }: GetTransactionParameters,
-        height: Height,
+        GetTransactionParameters { id, valid_from, min_height, known_heights }: GetTransactionParameters,
         has_outcomes: bool,
     ) -> Result<TransactionResult, RpcError> {
+        self.look_up_status(Subject::Id { id, valid_from }, min_height, &known_heights, has_outcomes).await
+    }
+
+    /// As [`Self::get_transaction`], which can also prove the expiry of a transaction that this node never accepted.
+    pub(super) async fn look_up_transaction(
+        &self,
+        transaction: Transaction,
+        has_outcomes: bool,
+    ) -> ItemResult {
+        self.look_up_status(Subject::Unverified(transaction), Height(0), &[], has_outcomes).await
+    }
+
+    async fn look_up_status(
+        &self,
+        subject: Subject,
+        min_height: Height,
+        known_heights: &[Height],
+        has_outcomes: bool,
+    ) -> ItemResult {
+        let (id, tip) = (subject.get_id(), self.wait_for_search_tip(min_height).await?);
         // The tracker is read first, because a commit enters the index before it leaves the tracker.
-        // It knows only the dispatched blocks, and a restored snapshot moves `height` past them.
-        let is_tracked = height <= self.tip.get_dispatched_height();
-        let status = if is_tracked { self.tracker.get_status(&id) } else { TransactionStatus::Unknown };
-        let earliest_height = self.blocks.begin_lookup(height);
-        match self.blocks.find_inclusions(vec![id], height, Priority::Normal).await.remove(0) {
-            Ok(Some(inclusion)) => {
+        let is_dispatched = tip.height <= self.tip.get_dispatched_height();
+        let window = self.tracker.get_accepted_window(&id);
+        let subject = window.map_or(subject, |window| Subject::Accepted { id, window });
+        // Only an acceptance by the own engine rules out a commit without the index.
+        let is_uncommitted = is_dispatched
+            && !self.backend.is_forwarding()
+            && window.is_some_and(|it| tip.time < it.expires_at);
+        let status = match self.decide_verdicts(&[subject], tip, Priority::Normal).await.remove(0) {
+            Ok(Verdict::Confirmed(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
-                return Ok(build_confirmed_result(&inclusion, height, needs_header, has_outcomes));
+                return Ok(build_confirmed_result(&inclusion, tip.height, needs_header, has_outcomes));
             }
-            // Only an acceptance by the own engine rules out a commit without the index.
-            Err(error) if status != TransactionStatus::Pending || self.backend.is_forwarding() => {
-                return Err(error);
-            }
-            _ => self.tip.check_recency()?,
-        }
-        if status == TransactionStatus::Unknown {
-            self.blocks
-                .read_history_start(earliest_height, Priority::Normal)
-                .await?
-                .check_window(valid_from)?;
-        }
-        Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false })
+            Ok(Verdict::Expired) => TransactionStatus::Expired,
+            Ok(Verdict::Absent) if window.is_some() => TransactionStatus::Pending,
+            Ok(Verdict::Absent) => TransactionStatus::Unknown,
+            Err(_) if is_uncommitted => self.tip.check_recency().map(|()| TransactionStatus::Pending)?,
+            Err(error) => return Err(error),
+        };
+        Ok(TransactionResult { id, status, height: tip.height, confirmation: None, was_pending: false })
     }
 }

@@ -2,22 +2,27 @@
 //!
 //! A transaction is registered before the engine sees it, so no commit can pass unnoticed.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::{Arc, Weak};
 
-use foldhash::{HashMap, HashSet};
-use jonquil_api::TransactionStatus;
-use jonquil_types::{Timestamp, Transaction, TransactionId};
+use foldhash::HashMap;
+use jonquil_api::{ErrorKind, RpcError};
+use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use super::certificates::ExecutionNumber;
 use crate::connection::Connection;
-use crate::limits::{MAX_EXPIRED_TRANSACTIONS, MAX_SUBSCRIBERS_PER_TRANSACTION, MAX_TRACKED_TRANSACTIONS};
+use crate::limits::{MAX_EXPIRED_TRANSACTIONS, MAX_TRACKED_TRANSACTIONS};
+use crate::quota::ClientId;
 
 /// Shards keep each resize and each expiry sweep short.
 const SHARD_COUNT: usize = 32;
+const MAX_SHARD_WEIGHT: usize = MAX_TRACKED_TRANSACTIONS / SHARD_COUNT;
+/// An eviction visits the whole shard, so it frees room for many registrations.
+const EVICTED_SHARD_WEIGHT: usize = MAX_SHARD_WEIGHT / 16;
 
 #[derive(Default)]
 pub struct Tracker {
@@ -27,13 +32,19 @@ pub struct Tracker {
 #[derive(Default)]
 struct Shard {
     pending: HashMap<TransactionId, Tracked>,
-    expired: HashSet<TransactionId>,
+    /// At least the summed weight of `pending`. An expiry sweep or an eviction makes it exact.
+    weight_bound: usize,
+    expired: HashMap<TransactionId, ValidityWindow>,
     expiry_order: VecDeque<TransactionId>,
-    gap_count: u64,
+    registration_count: u64,
 }
 
 struct Tracked {
-    expires_at: Timestamp,
+    /// Distinguishes this entry from an earlier one of the same transaction, which a commit or a gap has removed.
+    number: u64,
+    window: ValidityWindow,
+    /// The client that sent the transaction first.
+    client: ClientId,
     is_accepted: bool,
     /// Calls that wait for the decision of the engine.
     open_call_count: u32,
@@ -60,8 +71,49 @@ pub struct Registration<'a> {
     tracker: &'a Tracker,
     id: TransactionId,
     is_accepted: bool,
-    /// The shard's `gap_count` when the call began. An acceptance from before a gap counts for nothing after it.
-    gap_count: u64,
+    /// The `number` of its entry. The decision of this call says nothing about a later entry.
+    number: u64,
+}
+
+impl Tracked {
+    fn get_weight(&self) -> usize {
+        self.subscribers.len().max(1)
+    }
+
+    fn end_subscriptions(self, error: &RpcError) {
+        let connections = self.subscribers.iter().filter_map(|subscriber| subscriber.connection.upgrade());
+        connections.for_each(|connection| connection.end_confirmations(error));
+    }
+}
+
+impl Shard {
+    /// Evicts from the clients with the most entries, latest `valid_from` first. The mempool does not report what it
+    /// drops, so a refusal instead would let one client's dropped transactions exclude all other clients.
+    #[cold]
+    fn evict_transactions(&mut self) {
+        let mut clients: HashMap<ClientId, (usize, Vec<_>)> = HashMap::default();
+        for (id, tracked) in &self.pending {
+            let (weight, entries) = clients.entry(tracked.client).or_default();
+            *weight += tracked.get_weight();
+            entries.push((tracked.window.valid_from, Reverse(tracked.number), *id));
+        }
+        let (weights, mut queues): (Vec<_>, Vec<_>) =
+            clients.into_values().map(|(weight, entries)| (weight, BinaryHeap::from(entries))).unzip();
+        self.weight_bound = weights.iter().sum();
+        let mut weights: BinaryHeap<_> = weights.into_iter().zip(0usize..).collect();
+        let error = ErrorKind::RateLimited.with_message(
+            "this address has too many pending transactions for the node to confirm them all; subscribe again, and \
+             resend them",
+        );
+        while self.weight_bound > MAX_SHARD_WEIGHT - EVICTED_SHARD_WEIGHT
+            && let Some((weight, index)) = weights.pop()
+            && let Some(tracked) = queues[index].pop().and_then(|(.., id)| self.pending.remove(&id))
+        {
+            self.weight_bound -= tracked.get_weight();
+            weights.push((weight - tracked.get_weight(), index));
+            tracked.end_subscriptions(&error);
+        }
+    }
 }
 
 fn get_shard_index(id: &TransactionId) -> usize {
@@ -73,44 +125,42 @@ impl Tracker {
         &self.shards[get_shard_index(id)]
     }
 
-    /// Returns `None` if the tracker is full.
     pub fn register_transaction(
         &self,
         transaction: &Transaction,
+        client: ClientId,
         subscriber: Option<&Subscriber>,
-    ) -> Option<Registration<'_>> {
+    ) -> Registration<'_> {
         let id = transaction.get_id();
-        let mut shard = self.get_shard(&id).lock();
-        if shard.pending.len() >= MAX_TRACKED_TRANSACTIONS / SHARD_COUNT && !shard.pending.contains_key(&id) {
-            return None;
+        let shard = &mut *self.get_shard(&id).lock();
+        if shard.weight_bound >= MAX_SHARD_WEIGHT {
+            shard.evict_transactions();
         }
+        shard.weight_bound += 1;
+        shard.registration_count += 1;
         let tracked = shard.pending.entry(id).or_insert_with(|| Tracked {
-            expires_at: transaction.get_window().expires_at,
+            number: shard.registration_count,
+            window: transaction.get_window(),
+            client,
             is_accepted: false,
             open_call_count: 0,
             subscribers: SmallVec::new(),
         });
         tracked.open_call_count += 1;
         if let Some(subscriber) = subscriber {
-            tracked.subscribers.retain(|other| !other.connection.ptr_eq(&subscriber.connection));
-            if tracked.subscribers.len() == MAX_SUBSCRIBERS_PER_TRANSACTION {
-                tracked.subscribers.remove(0);
-            }
+            tracked.subscribers.retain(|other| {
+                other.connection.strong_count() > 0 && !other.connection.ptr_eq(&subscriber.connection)
+            });
             tracked.subscribers.push(subscriber.clone());
         }
-        Some(Registration { tracker: self, id, is_accepted: false, gap_count: shard.gap_count })
+        Registration { tracker: self, id, is_accepted: false, number: tracked.number }
     }
 
-    /// Returns the status of a transaction that is in no committed block.
-    pub fn get_status(&self, id: &TransactionId) -> TransactionStatus {
+    /// Returns the window of a transaction that this node has accepted, and that no dispatched block has included since.
+    pub fn get_accepted_window(&self, id: &TransactionId) -> Option<ValidityWindow> {
         let shard = self.get_shard(id).lock();
-        if shard.pending.get(id).is_some_and(|tracked| tracked.is_accepted) {
-            TransactionStatus::Pending
-        } else if shard.expired.contains(id) {
-            TransactionStatus::Expired
-        } else {
-            TransactionStatus::Unknown
-        }
+        let pending = shard.pending.get(id).filter(|tracked| tracked.is_accepted);
+        pending.map(|tracked| tracked.window).or_else(|| shard.expired.get(id).copied())
     }
 
     /// Appends each subscriber of `ids` that takes early receipts, with the index of the ID.
@@ -154,24 +204,28 @@ impl Tracker {
         self.shards.each_ref().map(Mutex::lock)
     }
 
-    /// Makes every pending transaction unknown, after a gap in the feed. It may be in a skipped block,
-    /// which a node that restored a snapshot never indexes. Its subscribers are still notified.
-    pub fn forget_acceptances(&self) {
+    /// Forgets the transactions that a skipped block up to `block_time` may include, and ends their subscriptions
+    /// with `error`.
+    pub fn remove_valid_transactions(&self, block_time: Timestamp, error: &RpcError) {
         for shard in &self.shards {
-            let mut shard = shard.lock();
-            shard.gap_count += 1;
-            shard.pending.values_mut().for_each(|tracked| tracked.is_accepted = false);
+            let pending = &mut shard.lock().pending;
+            let removed = pending.extract_if(|_, tracked| tracked.window.valid_from <= block_time);
+            removed.for_each(|(_, tracked)| tracked.end_subscriptions(error));
         }
     }
 
     /// Marks as expired what no block at `block_time` or later can include.
     pub fn expire_transactions(&self, block_time: Timestamp) {
         for shard in &self.shards {
-            let Shard { pending, expired, expiry_order, .. } = &mut *shard.lock();
-            let is_expired =
-                |_: &_, item: &mut Tracked| item.open_call_count == 0 && item.expires_at <= block_time;
+            let Shard { pending, weight_bound, expired, expiry_order, .. } = &mut *shard.lock();
+            *weight_bound = 0;
+            let is_expired = |_: &_, item: &mut Tracked| {
+                let is_expired = item.open_call_count == 0 && item.window.expires_at <= block_time;
+                *weight_bound += if is_expired { 0 } else { item.get_weight() };
+                is_expired
+            };
             for (id, tracked) in pending.extract_if(is_expired) {
-                if tracked.is_accepted && expired.insert(id) {
+                if tracked.is_accepted && expired.insert(id, tracked.window).is_none() {
                     expiry_order.push_back(id);
                 }
                 if expiry_order.len() > MAX_EXPIRED_TRANSACTIONS / SHARD_COUNT
@@ -193,11 +247,12 @@ impl Registration<'_> {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         let mut shard = self.tracker.get_shard(&self.id).lock();
-        let is_accepted = self.is_accepted && shard.gap_count == self.gap_count;
-        if let Entry::Occupied(mut entry) = shard.pending.entry(self.id) {
+        if let Entry::Occupied(mut entry) = shard.pending.entry(self.id)
+            && entry.get().number == self.number
+        {
             let tracked = entry.get_mut();
-            tracked.is_accepted |= is_accepted;
-            tracked.open_call_count = tracked.open_call_count.saturating_sub(1);
+            tracked.is_accepted |= self.is_accepted;
+            tracked.open_call_count -= 1;
             if !tracked.is_accepted && tracked.open_call_count == 0 {
                 entry.remove();
             }
@@ -208,22 +263,58 @@ impl Drop for Registration<'_> {
 #[cfg(test)]
 mod tests {
     use jonquil_types::ChainId;
-    use jonquil_types::testing::sign_transaction;
+    use jonquil_types::testing::{derive_account_key, sign_transaction};
 
     use super::*;
 
     #[test]
     fn an_acceptance_that_is_recorded_after_a_gap_never_becomes_an_expiry() {
-        for (has_gap, expected) in [(false, TransactionStatus::Expired), (true, TransactionStatus::Unknown)] {
+        for has_gap in [false, true] {
             let (tracker, transaction) =
                 (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
-            let registration = tracker.register_transaction(&transaction, None).unwrap();
+            let (registration, window) =
+                (tracker.register_transaction(&transaction, 0, None), transaction.get_window());
             if has_gap {
-                tracker.forget_acceptances();
+                tracker.remove_valid_transactions(window.valid_from, &ErrorKind::NodeBehind.with_message(""));
             }
             registration.record_decision(true);
-            tracker.expire_transactions(transaction.get_window().expires_at);
-            assert_eq!(tracker.get_status(&transaction.get_id()), expected);
+            tracker.expire_transactions(window.expires_at);
+            assert_eq!(tracker.get_accepted_window(&transaction.get_id()), (!has_gap).then_some(window));
         }
+    }
+
+    #[test]
+    fn an_acceptance_from_before_the_commit_does_not_apply_to_a_resend() {
+        let (tracker, transaction) =
+            (Tracker::default(), sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b""));
+        let first = tracker.register_transaction(&transaction, 0, None);
+        tracker.remove_committed(&[transaction.get_id()], None, &mut Vec::new());
+        let resend = tracker.register_transaction(&transaction, 0, None);
+        first.record_decision(true);
+        resend.record_decision(false);
+        assert_eq!(tracker.get_accepted_window(&transaction.get_id()), None);
+    }
+
+    #[test]
+    fn a_full_tracker_evicts_only_from_the_client_with_the_most_transactions() {
+        let (tracker, signer) = (Tracker::default(), derive_account_key(0, 0).get_public_key());
+        let window = ValidityWindow { valid_from: Timestamp(0), expires_at: Timestamp(1) };
+        let build_transaction = |nonce| {
+            Transaction::sign_externally(signer, nonce, window, b"", |_| jonquil_types::Signature([0; 64]))
+        };
+        let mut transactions =
+            (0..).flat_map(build_transaction).filter(|item| get_shard_index(&item.get_id()) == 0);
+        let mut accept_transactions = |client, count| -> Vec<_> {
+            let accept_transaction = |item: Transaction| {
+                tracker.register_transaction(&item, client, None).record_decision(true);
+                item.get_id()
+            };
+            transactions.by_ref().take(count).map(accept_transaction).collect()
+        };
+        let earlier_ids = accept_transactions(1, 100);
+        accept_transactions(2, MAX_SHARD_WEIGHT);
+        let later_ids = accept_transactions(3, 100);
+        assert!(earlier_ids.iter().chain(&later_ids).all(|id| tracker.get_accepted_window(id).is_some()));
+        assert!(tracker.shards[0].lock().pending.len() <= MAX_SHARD_WEIGHT);
     }
 }

@@ -5,16 +5,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use jonquil_api::limits::MAX_WAIT_TIMEOUT_MS;
-use jonquil_api::{
-    ErrorKind, GetTransactionParameters, RpcError, SendAndWaitParameters, SendAndWaitResult,
-    TransactionStatus,
-};
-use jonquil_types::{Height, Timestamp, Transaction, TransactionId};
+use jonquil_api::{ErrorKind, RpcError, SendAndWaitParameters, SendAndWaitResult, TransactionStatus};
+use jonquil_types::{Timestamp, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{ItemResult, Submissions, decode_transaction};
+use super::{Submissions, decode_transaction};
 use crate::connection::Connection;
 
 /// Dropping the sender of a transaction wakes the calls that wait for its commit.
@@ -40,6 +37,11 @@ impl CommitSignals {
         if !senders.is_empty() {
             ids.iter().for_each(|id| drop(senders.remove(id)));
         }
+    }
+
+    /// Call it after heights have been skipped, because any transaction may be in one of them.
+    pub fn wake_all_waiters(&self) {
+        self.0.lock().clear();
     }
 }
 
@@ -73,58 +75,44 @@ impl Submissions {
         }
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
         let transaction = decode_transaction(&encoded)?;
-        let waiter = self.commit_signals.add_waiter(transaction.get_id());
-        let admission = self.admit_transactions(&[encoded], None, &connection).await.remove(0);
-        let expires_at = transaction.get_window().expires_at;
-        let is_decided = match &admission {
-            Ok(result) if result.status == TransactionStatus::Pending => tokio::select! {
+        let (id, expires_at) = (transaction.get_id(), transaction.get_window().expires_at);
+        let has_outcomes = connection.get_options().has_outcomes;
+        let mut waiter = self.commit_signals.add_waiter(id);
+        let mut result = match self.admit_transactions(&[encoded], None, &connection).await.remove(0) {
+            // A caller that repeats the call after the window must learn that it can sign again.
+            Err(error) if error.kind == ErrorKind::InvalidTransaction && self.has_block_time(expires_at) => {
+                self.look_up_transaction(transaction.clone(), has_outcomes).await
+            }
+            admission => admission,
+        }?;
+        while result.status == TransactionStatus::Pending {
+            let is_woken = tokio::select! {
                 () = waiter.wait_for_commit() => true,
                 result = timeout_at(deadline, self.wait_for_block_time(expires_at)) => result.is_ok(),
-            },
-            // A caller that repeats the call after the window must learn that it can sign again.
-            Err(error) if error.kind == ErrorKind::InvalidTransaction => {
-                self.find_height_after(expires_at).is_some()
+            };
+            if !is_woken {
+                break;
             }
-            _ => false,
-        };
-        let result =
-            if is_decided { self.look_up_final_status(&transaction, &connection).await } else { admission };
-        result.map(SendAndWaitResult::new)
+            waiter = self.commit_signals.add_waiter(id);
+            result = self.look_up_transaction(transaction.clone(), has_outcomes).await?;
+            // The tracker has forgotten the acceptance that this call got.
+            if result.status == TransactionStatus::Unknown {
+                result.status = TransactionStatus::Pending;
+            }
+        }
+        Ok(SendAndWaitResult::new(result))
     }
 
-    /// Returns the committed height if its block time has reached `time`.
-    fn find_height_after(&self, time: Timestamp) -> Option<Height> {
-        let mut height = None;
-        self.backend.visit_state(&mut |_, certified| {
-            height = (certified.header.time >= time).then_some(certified.header.height);
-        });
-        height
+    fn has_block_time(&self, time: Timestamp) -> bool {
+        self.tip.read_state_tip().time >= time
     }
 
     async fn wait_for_block_time(&self, time: Timestamp) {
         let mut heights = self.tip.watch_dispatched_height();
-        while self.find_height_after(time).is_none() {
+        while !self.has_block_time(time) {
             sleep(time - Timestamp::read_system_clock()).await;
             heights.changed().await.expect("the tip outlives this call");
         }
-    }
-
-    /// The lookup fails if this node lacks a block that may include `transaction`, so a gap never gives `expired`.
-    async fn look_up_final_status(&self, transaction: &Transaction, connection: &Connection) -> ItemResult {
-        let (id, window) = (transaction.get_id(), transaction.get_window());
-        let end_height = self.find_height_after(window.expires_at);
-        let height = self.tip.wait_for_height(end_height.unwrap_or_default()).await?;
-        let query = GetTransactionParameters {
-            id,
-            valid_from: window.valid_from,
-            min_height: height,
-            known_heights: Vec::new(),
-        };
-        let mut result = self.get_transaction(query, height, connection.get_options().has_outcomes).await?;
-        if result.status != TransactionStatus::Confirmed && end_height.is_some() {
-            result.status = TransactionStatus::Expired;
-        }
-        Ok(result)
     }
 }
 

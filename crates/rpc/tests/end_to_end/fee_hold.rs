@@ -1,5 +1,7 @@
 //! The hold of a submission that the backend refuses for its fee.
 
+use std::time::{Duration, Instant};
+
 use jonquil_api::Base64;
 use jonquil_mempool::AdmissionError;
 use jonquil_types::{NodePhase, Timestamp};
@@ -44,5 +46,29 @@ async fn a_refusal_for_the_fee_is_final_only_after_a_block_that_is_newer_than_th
                 "{response}"
             );
         }
+    }
+}
+
+#[tokio::test]
+async fn neither_a_slow_clock_nor_a_count_of_old_blocks_makes_a_refusal_for_the_fee_final() {
+    let hour = Duration::from_secs(3600);
+    let now = Timestamp::read_system_clock();
+    for (block_time, expected, min_duration_ms) in
+        [(now + hour, "InvalidTransaction", 500), (now - hour, "NodeBehind", 1250)]
+    {
+        let chain = Chain::new(4);
+        chain.set_block_time(Some(block_time));
+        chain.commit_block(Vec::new());
+        let node = chain.start_node().await;
+        node.backend.behavior.lock().drops_submissions = true;
+        node.backend.behavior.lock().refusal = Some(AdmissionError::InsufficientFee.into());
+        chain.start_producing(Duration::from_millis(20));
+        let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+        let transaction = chain.sign_expiring_transfer(1, block_time + Duration::from_secs(1));
+        let (parameters, started_at) =
+            (json!({"transaction": Base64::from_bytes(transaction.as_bytes())}), Instant::now());
+        let response = client.call_method("sendTransaction", parameters).await;
+        assert_eq!(response["error"]["data"]["name"], expected, "{response}");
+        assert!(started_at.elapsed() >= Duration::from_millis(min_duration_ms));
     }
 }

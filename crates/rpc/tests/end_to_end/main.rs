@@ -3,6 +3,7 @@
 mod account_history;
 mod account_streams;
 mod backfill;
+mod dispatch;
 mod early_receipts;
 mod envelopes;
 mod failover;
@@ -16,6 +17,7 @@ mod lying_nodes;
 mod markets;
 mod memory_limits;
 mod mock_chain;
+mod negative_answers;
 mod open_orders;
 mod openrpc;
 mod outcomes;

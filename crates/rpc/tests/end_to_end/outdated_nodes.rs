@@ -28,7 +28,7 @@ fn build_old_chain() -> Arc<Chain> {
 pub async fn fetch_verdict(node: &Node, method: &str, parameters: Value) -> Value {
     let (mut connection, mut verdict) = (RawConnection::connect_to(&node.get_endpoint()).await, Value::Null);
     wait_until(async || {
-        let response = connection.call_method(method, parameters.clone()).await;
+        let response = connection.call_until_admitted(method, parameters.clone()).await;
         verdict = response.pointer("/result/status").unwrap_or(&response["error"]["data"]["name"]).clone();
         verdict != "NodeBehind"
     })

@@ -1,0 +1,126 @@
+//! Decides, for every method, whether a transaction is committed, expired or absent. A negative verdict needs a search
+//! of every block that could include the transaction. Anything less is an error that names what is missing.
+
+use jonquil_api::{ErrorKind, RpcError};
+use jonquil_types::{Height, Timestamp, Transaction, TransactionId, ValidityWindow, verify_transactions};
+
+use super::{RefusalMeaning, Submissions};
+use crate::Refusal;
+use crate::blocks::Inclusion;
+use crate::outbox::Priority;
+use crate::tip::StateTip;
+
+/// What is known of a transaction before the search.
+pub enum Subject {
+    /// No block before `valid_from` can include it.
+    Id { id: TransactionId, valid_from: Timestamp },
+    /// This node has accepted it, and so has verified its signature.
+    Accepted { id: TransactionId, window: ValidityWindow },
+    /// Its bytes, which may be damaged or signed for another chain.
+    Unverified(Transaction),
+}
+
+pub enum Verdict {
+    Confirmed(Inclusion),
+    /// It is authentic, its window has ended, and no block of that window includes it.
+    Expired,
+    /// No block up to the tip includes it. Unless it is `Subject::Accepted`, this node follows the chain.
+    Absent,
+}
+
+impl Subject {
+    pub fn get_id(&self) -> TransactionId {
+        match self {
+            Self::Id { id, .. } | Self::Accepted { id, .. } => *id,
+            Self::Unverified(transaction) => transaction.get_id(),
+        }
+    }
+
+    fn get_bounds(&self) -> (Timestamp, Option<Timestamp>) {
+        let window = match self {
+            Self::Id { valid_from, .. } => return (*valid_from, None),
+            Self::Accepted { window, .. } => *window,
+            Self::Unverified(transaction) => transaction.get_window(),
+        };
+        (window.valid_from, Some(window.expires_at))
+    }
+}
+
+impl Submissions {
+    /// Returns the tip for [`Self::decide_verdicts`]. It is at least `min_height`, and every height that this node
+    /// has shown.
+    pub(super) async fn wait_for_search_tip(&self, min_height: Height) -> Result<StateTip, RpcError> {
+        self.tip.wait_for_height(min_height).await?;
+        let tip = self.tip.read_state_tip();
+        self.tip.wait_for_dispatch(tip.height).await;
+        Ok(tip)
+    }
+
+    /// Returns one result for each of `subjects`.
+    pub(super) async fn decide_verdicts(
+        &self,
+        subjects: &[Subject],
+        tip: StateTip,
+        priority: Priority,
+    ) -> Vec<Result<Verdict, RpcError>> {
+        let height = tip.height.min(self.tip.get_dispatched_height());
+        let earliest_height = if height < tip.height {
+            let message = format!("this node has processed height {height} of its {} blocks", tip.height);
+            Err(ErrorKind::NodeBehind.with_message(message))
+        } else {
+            self.blocks.begin_lookup(height)
+        };
+        let ids = subjects.iter().map(Subject::get_id).collect();
+        let inclusions = self.blocks.find_inclusions(ids, height, priority).await;
+        let history_start = self.blocks.read_history_start(earliest_height, priority).await;
+        let decide_verdict = |(subject, inclusion): (&Subject, Result<_, RpcError>)| {
+            if let Some(inclusion) = inclusion? {
+                return Ok(Verdict::Confirmed(inclusion));
+            }
+            let (valid_from, expires_at) = subject.get_bounds();
+            history_start.clone()?.check_window(valid_from)?;
+            match subject {
+                _ if expires_at.is_some_and(|time| time <= tip.time) => Ok(Verdict::Expired),
+                Subject::Accepted { .. } => self.tip.check_recency().map(|()| Verdict::Absent),
+                _ => self.tip.check_following().map(|()| Verdict::Absent),
+            }
+        };
+        let mut verdicts: Vec<_> = subjects.iter().zip(inclusions).map(decide_verdict).collect();
+        self.reject_forgeries(subjects, &mut verdicts, priority).await;
+        verdicts
+    }
+
+    /// Replaces the negative verdict on each transaction with an invalid signature. The original of damaged bytes, or
+    /// of a transaction for another chain, may have executed.
+    async fn reject_forgeries(
+        &self,
+        subjects: &[Subject],
+        verdicts: &mut [Result<Verdict, RpcError>],
+        priority: Priority,
+    ) {
+        let (transactions, verdicts): (Vec<_>, Vec<_>) = (subjects.iter().zip(verdicts))
+            .filter_map(|(subject, verdict)| match (subject, &*verdict) {
+                (Subject::Unverified(item), Ok(Verdict::Expired | Verdict::Absent)) => {
+                    Some((item.clone(), verdict))
+                }
+                _ => None,
+            })
+            .unzip();
+        if transactions.is_empty() {
+            return;
+        }
+        let chain_id = self.backend.get_validator_history().get_latest().chain_id;
+        // Off the runtime, because a call has up to 1,024 signatures and no credit of the engine covers them.
+        let verification = self
+            .blocks
+            .read_with_priority(priority, move |_| Ok(verify_transactions(chain_id, transactions)));
+        let results = verification.await;
+        for (index, verdict) in verdicts.into_iter().enumerate() {
+            match results.as_ref().map(|results| results[index].is_ok()) {
+                Ok(true) => {}
+                Ok(false) => *verdict = Err(Refusal::InvalidSignature.to_error()),
+                Err(error) => *verdict = Err(error.clone()),
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Every committed height reaches the confirmations, the streams and the lookups, or they fail.
+
+use jonquil_types::{Height, Transaction};
+use serde_json::{Value, json};
+
+use crate::mock_chain::*;
+use crate::outdated_nodes::fetch_verdict;
+use crate::protocol::encode_transaction;
+use crate::proxy::RawConnection;
+
+/// Returns a connection that waits for the confirmations of `transactions`.
+async fn send_transactions(node: &Node, transactions: &[Transaction]) -> RawConnection {
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    connection.call_method("subscribeConfirmations", json!({})).await;
+    for transaction in transactions {
+        let parameters = json!({"transaction": encode_transaction(transaction)});
+        assert_eq!(
+            connection.call_method("sendTransaction", parameters).await["result"]["status"],
+            "pending"
+        );
+    }
+    connection
+}
+
+async fn receive_notification(connection: &mut RawConnection) -> Value {
+    connection.receive_json().await["params"]["result"].take()
+}
+
+#[tokio::test]
+async fn blocks_that_overflow_the_queue_are_dispatched_without_a_later_block() {
+    /// This is more than the queue holds.
+    const BLOCK_COUNT: u64 = 100;
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let transactions: Vec<_> = (0..BLOCK_COUNT).map(|_| chain.sign_transfer(1)).collect();
+    transactions.iter().for_each(|item| chain.withhold_transaction(item));
+    let mut connection = send_transactions(&node, &transactions).await;
+    let blocks: Vec<_> =
+        transactions.iter().map(|item| chain.get_block(chain.commit_block(vec![item.clone()]))).collect();
+    blocks.iter().for_each(|block| node.backend.store_block(block));
+
+    // The dispatch waits for the first block, which neither the queue nor the block log has yet.
+    let unwritten_blocks = node.backend.block_log.lock().split_off(&Height(2));
+    blocks[1..].iter().for_each(|block| node.server.get_feed().publish_block(block.clone()));
+    node.backend.block_log.lock().extend(unwritten_blocks);
+    for transaction in &transactions {
+        let batch = receive_notification(&mut connection).await;
+        assert_eq!(batch["transactions"][0]["id"], json!(transaction.get_id()), "{batch}");
+    }
+    let parameters = json!({"id": transactions.last().unwrap().get_id()});
+    assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, "confirmed");
+}
+
+#[tokio::test]
+async fn a_restore_ends_the_confirmations_and_the_waits_that_it_may_skip() {
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let payment = chain.sign_transfer(1);
+    let mut subscriber = send_transactions(&node, std::slice::from_ref(&payment)).await;
+    let mut caller = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"transaction": encode_transaction(&payment), "timeoutMs": 60_000});
+    let call = tokio::spawn(async move { caller.call_method("sendTransactionAndWait", parameters).await });
+    wait_until(async || node.backend.submitted_ids.lock().len() == 2).await;
+    chain.commit_block(Vec::new());
+    let snapshot_height = chain.commit_block(Vec::new());
+    node.restore_snapshot();
+    node.server.get_feed().publish_restore(snapshot_height);
+
+    assert_eq!(receive_notification(&mut subscriber).await["error"]["data"]["name"], "NodeBehind");
+    let response = call.await.unwrap();
+    let error_name = &response["error"]["data"]["name"];
+    assert!(error_name == "NodeBehind" || error_name == "HistoryPruned", "{response}");
+}
+
+#[tokio::test]
+async fn a_restored_tip_is_served_without_a_later_block() {
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let mut stream = RawConnection::connect_to(&node.get_endpoint()).await;
+    stream.call_method("subscribeBlocks", json!({})).await;
+    let payment = chain.sign_transfer(1);
+    let height = chain.commit_block(vec![payment.clone()]);
+    node.backend.store_block(&chain.get_block(height));
+
+    // The state is ahead of the dispatch.
+    let mut reader = RawConnection::connect_to(&node.get_endpoint()).await;
+    assert_eq!(reader.call_until_admitted("getBlock", json!({})).await["result"]["height"], height.0);
+    let lookup = json!({"id": payment.get_id()});
+    assert_eq!(
+        reader.call_until_admitted("getTransaction", lookup.clone()).await["error"]["data"]["name"],
+        "NodeBehind"
+    );
+
+    node.server.get_feed().publish_restore(height);
+    assert_eq!(fetch_verdict(&node, "getTransaction", lookup).await, "confirmed");
+    assert_eq!(receive_notification(&mut stream).await["block"]["height"], height.0);
+}
+
+#[tokio::test]
+async fn every_connection_that_sent_a_transaction_gets_its_confirmation() {
+    let chain = Chain::new(1);
+    let (node, payment) = (chain.start_node().await, chain.sign_transfer(1));
+    let mut connections = Vec::new();
+    for _ in 0..20 {
+        connections.push(send_transactions(&node, std::slice::from_ref(&payment)).await);
+    }
+    chain.commit_block(Vec::new());
+    for connection in &mut connections {
+        assert_eq!(receive_notification(connection).await["transactions"][0]["id"], json!(payment.get_id()));
+    }
+}

@@ -1,0 +1,139 @@
+//! `expired`, `unknown` and a final refusal need an authentic transaction, and every block that could include it.
+
+use std::time::Duration;
+
+use jonquil_mempool::AdmissionError;
+use jonquil_types::{Height, NodePhase, Timestamp, Transaction};
+use serde_json::{Value, json};
+
+use crate::mock_chain::*;
+use crate::outdated_nodes::fetch_verdict;
+use crate::protocol::encode_transaction;
+use crate::proxy::RawConnection;
+
+async fn call_method(node: &Node, method: &str, parameters: Value) -> Value {
+    RawConnection::connect_to(&node.get_endpoint()).await.call_until_admitted(method, parameters).await
+}
+
+fn build_submission(transaction: &Transaction) -> Value {
+    json!({"transaction": encode_transaction(transaction)})
+}
+
+/// Returns a node with one block, once its index has that block.
+async fn start_indexed_node(chain: &std::sync::Arc<Chain>) -> Node {
+    chain.commit_block(Vec::new());
+    let (node, absent) = (chain.start_node().await, chain.sign_transfer(1));
+    assert_eq!(fetch_verdict(&node, "getTransaction", json!({"id": absent.get_id()})).await, "unknown");
+    node
+}
+
+#[tokio::test]
+async fn bytes_with_an_invalid_signature_never_expire() {
+    let (chain, expires_at) = (Chain::new(1), Timestamp::read_system_clock());
+    let node = start_indexed_node(&chain).await;
+    // As the engine does, which refuses an expired transaction before its signature check.
+    node.backend.behavior.lock().skips_signatures = true;
+    let authentic = chain.sign_expiring_transfer(1, expires_at);
+    let mut damaged_bytes = authentic.as_bytes().to_vec();
+    damaged_bytes[authentic.get_size() - 40] ^= 1;
+    let foreign = Chain::new(1).sign_expiring_transfer(1, expires_at);
+    for forged in [Transaction::from_bytes(&damaged_bytes).unwrap(), foreign] {
+        for method in ["sendTransactionAndWait", "sendTransaction"] {
+            let response = call_method(&node, method, build_submission(&forged)).await;
+            let message = response["error"]["message"].as_str().unwrap_or_default();
+            assert!(message.contains("signature is invalid"), "{response}");
+        }
+    }
+    assert_eq!(fetch_verdict(&node, "sendTransactionAndWait", build_submission(&authentic)).await, "expired");
+}
+
+#[tokio::test]
+async fn only_a_node_that_follows_the_chain_answers_unknown() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let payment = chain.sign_transfer(1);
+    chain.commit_block(vec![payment.clone()]);
+    for (phase, expected) in [
+        (NodePhase::Stalled, "ChainStalled"),
+        (NodePhase::Halted, "ChainStalled"),
+        (NodePhase::Syncing, "NodeBehind"),
+    ] {
+        node.backend.behavior.lock().phase = phase;
+        let response = call_method(&node, "getTransaction", json!({"id": payment.get_id()})).await;
+        assert_eq!(response["error"]["data"]["name"], expected, "{response}");
+    }
+}
+
+#[tokio::test]
+async fn an_accepted_transaction_is_expired_only_while_the_blocks_of_its_window_are_stored() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    let transaction = chain.sign_transfer(1);
+    chain.withhold_transaction(&transaction);
+    assert_eq!(fetch_verdict(&node, "sendTransaction", build_submission(&transaction)).await, "pending");
+    chain.set_block_time(Some(transaction.get_window().expires_at));
+    chain.commit_block(Vec::new());
+    let lookup = json!({"id": transaction.get_id(), "minHeight": chain.commit_block(Vec::new())});
+    assert_eq!(fetch_verdict(&node, "getTransaction", lookup.clone()).await, "expired");
+    node.backend.block_log.lock().remove(&Height(1));
+    assert_eq!(fetch_verdict(&node, "getTransaction", lookup).await, "HistoryPruned");
+}
+
+#[tokio::test]
+async fn a_follower_without_blocks_gives_no_final_refusal_for_an_entry_of_its_old_index() {
+    /// This is more than the blocks of one index run.
+    const BLOCK_COUNT: u64 = 2100;
+    let chain = Chain::new(1);
+    let payment = chain.sign_transfer(1);
+    chain.commit_block(vec![payment.clone()]);
+    (1..BLOCK_COUNT).for_each(|_| _ = chain.commit_block(Vec::new()));
+    let node = chain.start_node().await;
+    let absent_id = chain.sign_transfer(2).get_id();
+    assert_eq!(fetch_verdict(&node, "getTransaction", json!({"id": absent_id})).await, "unknown");
+    let node = chain.restart_node(node.stop_server().await, 0, Height(0)).await;
+    node.backend.behavior.lock().has_stale_upstream = true;
+    // The upstream accepts the payment until the node has opened its index.
+    wait_until(async || {
+        let response = call_method(&node, "sendTransaction", build_submission(&payment)).await;
+        let is_refused = response["error"].is_object();
+        assert!(!is_refused || response["error"]["data"]["name"] == "NodeBehind", "{response}");
+        is_refused
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_refusal_at_a_height_that_is_not_yet_dispatched_waits_for_it() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let expires_at = Timestamp::read_system_clock() + Duration::from_secs(4);
+    chain.set_block_time(Some(expires_at - Duration::from_secs(1)));
+    for nonce in 0..5 {
+        let block =
+            chain.get_block(chain.commit_block(vec![chain.sign_expiring_transfer(nonce, expires_at)]));
+        let conflicting = chain.sign_expiring_transfer(nonce, expires_at + Duration::from_micros(1));
+        let publish_block = async {
+            wait_until(async || node.backend.submitted_ids.lock().contains(&conflicting.get_id())).await;
+            node.backend.store_block(&block);
+            node.server.get_feed().publish_block(block);
+        };
+        let call = call_method(&node, "sendTransaction", build_submission(&conflicting));
+        let response = tokio::join!(call, publish_block).0;
+        // On a loaded machine the wait may time out, which is another error.
+        let message = response["error"]["message"].as_str().unwrap();
+        assert!(message.contains("same nonce") || message.contains("height"), "{response}");
+        assert!(!message.contains("being rebuilt"), "{response}");
+    }
+}
+
+#[tokio::test]
+async fn an_upstream_cannot_end_a_window_early() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().has_stale_upstream = true;
+    node.backend.behavior.lock().refusal = Some(AdmissionError::Expired.into());
+    let response = call_method(&node, "sendTransaction", build_submission(&chain.sign_transfer(1))).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
+}
