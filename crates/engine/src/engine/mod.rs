@@ -129,8 +129,8 @@ impl Engine {
             if self.is_upcoming_proposer {
                 self.call_consensus(Consensus::prepare_fee_check);
             }
+            self.pipeline.start_due_jobs(&mut self.context);
         }
-        self.pipeline.start_verification_jobs(&mut self.context);
         self.ingress.start_due_jobs(self.is_upcoming_proposer, &mut self.context);
     }
 

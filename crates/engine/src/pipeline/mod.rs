@@ -4,10 +4,11 @@
 mod block_log;
 mod commit;
 mod reconstruction;
+mod scheduling;
 mod unvalidated;
 mod validation;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use jonquil_propagation::{BlockKey, Propagator};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, ChangeProof, Counters,
     ExecutionOutput, Hash, Height, MonotonicTime, Now, Round, SignedVote, Transaction, ValidatorHistory,
-    Vote,
+    ValidatorIndex, Vote,
 };
 
 use self::block_log::BlockLogProgress;
@@ -50,6 +51,10 @@ struct Candidate {
     /// When `block` was set.
     completed_at: Option<Now>,
     timeline: BlockTimeline,
+    /// The signer and the parent of each admitted proposal that names the block.
+    proposals: BTreeSet<(ValidatorIndex, BlockId)>,
+    /// The signatures that have been sent to the verifier.
+    charged_signature_count: usize,
     verdict: Verdict,
     /// Set once the transactions have passed their check.
     checked: Option<CheckedBlock>,
@@ -77,8 +82,10 @@ pub(crate) struct BlockPipeline {
     decisions: BTreeMap<Height, DecidedBlock>,
     /// The candidates whose status has changed since the last `pop_status`.
     changed_keys: VecDeque<BlockKey>,
-    /// The signatures that reconstruction has asked for in the current event.
-    verification_jobs: Vec<(BlockId, Vec<Transaction>)>,
+    /// The signatures that reconstruction has asked for, until they are sent to the verifier.
+    verification_queues: BTreeMap<BlockId, VecDeque<Transaction>>,
+    running_signature_count: usize,
+    running_execution_count: usize,
     block_log: BlockLogProgress,
     budget: BlockBudget,
     propagator: Propagator,
@@ -115,7 +122,9 @@ impl BlockPipeline {
             candidates: BTreeMap::new(),
             decisions: BTreeMap::new(),
             changed_keys: VecDeque::new(),
-            verification_jobs: Vec::new(),
+            verification_queues: BTreeMap::new(),
+            running_signature_count: 0,
+            running_execution_count: 0,
             block_log: BlockLogProgress::new(context),
             budget: BlockBudget::new(compute_time_limit(context), context.config.core_count),
             propagator,

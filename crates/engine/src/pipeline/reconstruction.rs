@@ -14,7 +14,7 @@ use jonquil_types::{
 
 use super::BlockPipeline;
 use crate::context::Context;
-use crate::{Action, ExecutionJob, Message, TransactionSource};
+use crate::{Action, ExecutionJob, Message};
 
 impl BlockPipeline {
     fn call_propagator(
@@ -49,7 +49,7 @@ impl BlockPipeline {
                 context.send_message(to, Message::Propagation(message))
             }
             PropagationAction::VerifyTransactions { block_id, transactions } => {
-                self.verification_jobs.push((block_id, transactions))
+                self.verification_queues.entry(block_id).or_default().extend(transactions)
             }
             PropagationAction::AnnouncementDecoded { block_id } => {
                 for candidate in self.iter_candidates_mut(block_id) {
@@ -63,20 +63,10 @@ impl BlockPipeline {
         }
     }
 
-    /// Runs after each event. A node that is behind handles a proposal and the votes that decide it in the same one.
-    pub(crate) fn start_verification_jobs(&mut self, context: &mut Context) {
-        for (block_id, transactions) in self.verification_jobs.drain(..) {
-            if self.decisions.values().all(|decided| decided.key.block_id != block_id) {
-                self.budget.begin_job(context.now.monotonic);
-                let source = TransactionSource::Repair { block_id };
-                context.push_action(Action::VerifyTransactions { source, transactions });
-            }
-        }
-    }
-
     fn track_proposal(&mut self, signed: &SignedProposal, context: &Context) {
         let candidate = self.track_candidate(BlockKey::from_proposal(signed), context.now);
         candidate.timeline.first_shard_at.get_or_insert(context.now.wall);
+        candidate.proposals.insert((signed.signer, signed.proposal.parent_id));
     }
 
     /// Starts to reconstruct the block of a proposal whose signer is the elected proposer.
@@ -130,6 +120,7 @@ impl BlockPipeline {
         context: &mut Context,
     ) {
         self.budget.end_job(context.now.monotonic);
+        self.running_signature_count = self.running_signature_count.saturating_sub(results.len());
         self.call_propagator(mempool, context, |it, context| {
             it.handle_verified_transactions(block_id, results, context)
         });

@@ -120,7 +120,6 @@ impl BlockPipeline {
         }
         candidate.verdict = Verdict::Valid { fresh_round };
         self.changed_keys.push_back(key);
-        self.start_execution(key, context);
         self.advance_height(key.height + 1, mempool, context);
     }
 
@@ -161,6 +160,7 @@ impl BlockPipeline {
             && let Some(block) = candidate.block.clone()
         {
             candidate.has_overlay = true;
+            self.running_execution_count += 1;
             self.budget.begin_job(context.now.monotonic);
             context.push_action(Action::Execute(ExecutionJob::Execute(block)));
         }
@@ -168,6 +168,7 @@ impl BlockPipeline {
 
     pub(crate) fn handle_execution(&mut self, block_id: BlockId, output: Arc<ExecutionOutput>, now: Now) {
         self.budget.end_job(now.monotonic);
+        self.running_execution_count = self.running_execution_count.saturating_sub(1);
         let Some((&key, candidate)) = self.find_complete_candidate(block_id).filter(|(_, it)| it.has_overlay)
         else {
             return self.budget.record_block(0);
