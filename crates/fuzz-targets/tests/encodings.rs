@@ -139,10 +139,10 @@ fn vote_log_encoding_is_stable() {
          e2d3f8901f732e871f50b39173a99cafca07109b23519f4bff3f1a878d329d0f
          c956d53934d96f5f00dc0850a41c900f96d93457ec79cf8e7a7fc5aac540010e";
     let encoded_bounds = "00 0400000000000000 0500000000000000 00000000";
-    // Room for another frame of 232 bytes, and three times the 244 bytes before it.
-    let padding = "a5".repeat(232 + 3 * 244);
+    // Room for another frame of 222 bytes, and three times the 234 bytes before it.
+    let padding = "a5".repeat(222 + 3 * 234);
     let expected = format!(
-        "4a51564c 03000000 3f862584 dc000000 c16aea32 bd76dcfd 01 0100000000000000 00 01 0000000000000000 00
+        "4a51564c 03000000 3f862584 d2000000 d915b6c1 6c85ec10 01 0100000000000000 00
          0100000000000000 00000000 0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} 00 00 00
          {padding}"
     );
@@ -172,8 +172,9 @@ fn vote_log_encoding_is_stable() {
          00000000 0000000000000000 {encoded_votes} 00000000 00000000 {encoded_bounds} {padding}"
     );
     let decode_text = |text: &str| hex::decode(String::from_iter(text.split_whitespace())).unwrap();
-    disk.edit_file(VOTE_LOG_PATH, |bytes| *bytes = decode_text(&version_2_log)).unwrap();
-    disk.to_shared().rename_file("votes.marker/2", "votes.marker/1").unwrap();
+    let disk = SimulatedDisk::new();
+    disk.to_shared().create_file("votes.marker/1").unwrap();
+    disk.to_shared().create_file(VOTE_LOG_PATH).unwrap().append_bytes(&decode_text(&version_2_log)).unwrap();
     assert_eq!(read_content(&disk), VoteLogContent::Intact(state.clone()));
 
     // A log of version 1 is adopted, and from then on its copies are detected.

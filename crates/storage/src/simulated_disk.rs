@@ -367,10 +367,10 @@ impl Disk for SimulatedDisk {
     }
 
     fn get_identity(&self, path: &str) -> io::Result<FileIdentity> {
-        // Directories have no inode here, so all of them share the number 0.
-        let is_directory = !self.list_files(path)?.is_empty();
-        let inode_number = if is_directory { 0 } else { self.0.lock().get_inode(path)?.lock().number };
-        Ok(FileIdentity { inode_number, birth_time_nanos: None })
+        Ok(FileIdentity {
+            inode_number: self.0.lock().get_inode(path)?.lock().number,
+            birth_time_nanos: None,
+        })
     }
 
     fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {

@@ -38,8 +38,6 @@ pub enum VoteLogContent {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct MarkerReference {
     identity: Option<FileIdentity>,
-    /// A backup of hard links has the same marker in another directory. `None` in a log of version 2.
-    directory_identity: Option<FileIdentity>,
     sequence: u64,
 }
 
@@ -144,19 +142,16 @@ impl VoteLog {
         reference: MarkerReference,
         mut state: SigningState,
     ) -> StorageResult<VoteLogContent> {
-        let MarkerReference { identity, directory_identity, sequence } = reference;
+        let MarkerReference { identity, sequence } = reference;
         let markers = VoteMarker::list_markers(&*self.disk)?;
-        let is_own = |marker: &&VoteMarker| {
-            identity.is_some_and(|own| marker.identity.is_same_file(own))
-                && directory_identity.is_none_or(|own| marker.directory_identity.is_same_file(own))
-        };
+        let is_own = |marker: &&VoteMarker| identity.is_some_and(|own| marker.identity.is_same_file(own));
         (self.marker, self.public_key) = (markers.iter().find(is_own).copied(), state.public_key);
         self.sequence = markers.iter().map(|marker| marker.sequence).fold(sequence, u64::max);
-        let (is_behind, is_copied) = (self.sequence > sequence, identity.is_some() && self.marker.is_none());
+        let is_copied = identity.is_some() && self.marker.is_none();
+        let is_behind = self.sequence > sequence || self.marker.is_some_and(|marker| marker.is_retired);
         if is_behind {
             tracing::warn!(
-                "{VOTE_LOG_PATH} is rolled back: it ends at frame {sequence} of {}",
-                self.sequence
+                "{VOTE_LOG_PATH} is rolled back: its marker shows a frame after its last, {sequence}"
             );
             state.is_rolled_back = true;
         }
@@ -194,26 +189,25 @@ impl VoteLog {
             (self.is_damaged, self.writer) = (false, None);
         }
         self.public_key = state.public_key;
-        let is_first_append = self.writer.is_none();
-        if is_first_append {
+        let writer = self.writer.take().filter(|writer| writer.get_size() < ROTATION_BYTES);
+        let is_new_file = writer.is_none();
+        if is_new_file {
             let markers = VoteMarker::list_markers(&*self.disk)?;
             self.sequence = markers.iter().map(|marker| marker.sequence).fold(self.sequence, u64::max);
+            // A crash has left a marker of sequence 0 with the name that a new one needs, so that is kept.
+            self.marker.take_if(|marker| marker.sequence > 0 || marker.is_retired);
         }
         let marker = self.marker.map_or_else(|| VoteMarker::create_marker(&*self.disk), Ok)?;
         let marker = self.marker.insert(marker);
         self.sequence = self.sequence.saturating_add(1);
-        let reference = MarkerReference {
-            identity: Some(marker.identity),
-            directory_identity: Some(marker.directory_identity),
-            sequence: self.sequence,
-        };
-        let writer = match self.writer.take() {
-            Some(mut writer) if writer.get_size() < ROTATION_BYTES => {
+        let reference = MarkerReference { identity: Some(marker.identity), sequence: self.sequence };
+        let writer = match writer {
+            Some(mut writer) => {
                 writer.overwrite_padding(&Frame::new(reference, state.clone(), &self.locks))?;
                 writer.sync_data()?;
                 writer
             }
-            _ => {
+            None => {
                 let mut writer = FrameWriter::create_temporary(&*self.disk, VOTE_LOG_PATH, FORMAT)?;
                 writer.append_value(&Frame::new(reference, state.clone(), &[]))?;
                 writer.append_padding()?;
@@ -225,7 +219,7 @@ impl VoteLog {
         self.locks.clone_from(&state.locks);
         marker.set_sequence(&*self.disk, self.sequence)?;
         // Until now the other markers were the only record of a rollback.
-        if is_first_append { marker.remove_other_markers(&*self.disk) } else { Ok(()) }
+        if is_new_file { marker.retire_other_markers(&*self.disk) } else { Ok(()) }
     }
 }
 

@@ -3,6 +3,9 @@
 //! The log records the marker's identity, which no copy of the marker has. The marker's name is the sequence
 //! number of the log's last fsynced frame, which overwriting the log does not change. The name is fsynced before
 //! that frame is acknowledged, so after a crash it may be behind the log, but it is never ahead.
+//!
+//! Each file of the log has its own marker. A backup of hard links keeps a replaced log together with its marker,
+//! so that marker is retired by a write, which all its links show.
 
 use crate::disk::{Disk, FileIdentity};
 use crate::error::{IoContext, StorageResult};
@@ -13,8 +16,8 @@ pub const VOTE_MARKER_DIRECTORY: &str = "votes.marker";
 #[derive(Clone, Copy)]
 pub(crate) struct VoteMarker {
     pub identity: FileIdentity,
-    pub directory_identity: FileIdentity,
     pub sequence: u64,
+    pub is_retired: bool,
 }
 
 fn format_path(sequence: u64) -> String {
@@ -27,9 +30,12 @@ fn sync_markers(disk: &dyn Disk) -> StorageResult<()> {
 
 impl VoteMarker {
     fn read_marker(disk: &dyn Disk, sequence: u64) -> StorageResult<Self> {
-        let get_identity = |path: &str| disk.get_identity(path).add_context("inspect", path);
-        let identity = get_identity(&format_path(sequence))?;
-        Ok(Self { identity, directory_identity: get_identity(VOTE_MARKER_DIRECTORY)?, sequence })
+        let path = format_path(sequence);
+        let inspect_file = || {
+            let is_retired = disk.open_file(&path)?.get_size()? > 0;
+            Ok(Self { identity: disk.get_identity(&path)?, sequence, is_retired })
+        };
+        inspect_file().add_context("inspect", &path)
     }
 
     /// A restore into an existing directory leaves several markers.
@@ -57,9 +63,17 @@ impl VoteMarker {
     }
 
     /// This marker must be durably ahead of the others.
-    pub fn remove_other_markers(&self, disk: &dyn Disk) -> StorageResult<()> {
-        let mut others =
-            Self::list_markers(disk)?.into_iter().filter(|other| other.sequence != self.sequence);
-        others.try_for_each(|other| remove_file(disk, &format_path(other.sequence)))
+    pub fn retire_other_markers(&self, disk: &dyn Disk) -> StorageResult<()> {
+        for other in Self::list_markers(disk)?.into_iter().filter(|other| other.sequence != self.sequence) {
+            let path = format_path(other.sequence);
+            // On a file system, `create_file` truncates the existing inode.
+            let write_byte =
+                || disk.create_file(&path).and_then(|mut file| file.append_bytes(&[1]).and(file.sync_data()));
+            if !other.identity.is_same_file(self.identity) {
+                write_byte().add_context("write", &path)?;
+            }
+            remove_file(disk, &path)?;
+        }
+        Ok(())
     }
 }

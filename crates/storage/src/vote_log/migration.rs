@@ -4,7 +4,6 @@ use borsh::BorshDeserialize;
 use jonquil_types::{Certificate, Decision, Epoch, Height, Lock, SignedProposal, SignedVote, SigningState};
 
 use super::{Frame, MarkerReference};
-use crate::disk::FileIdentity;
 
 /// Its writer voted at a height only after durably committing the parent.
 #[derive(BorshDeserialize)]
@@ -18,8 +17,7 @@ pub(super) struct FrameV1 {
 
 #[derive(BorshDeserialize)]
 pub(super) struct FrameV2 {
-    identity: Option<FileIdentity>,
-    sequence: u64,
+    reference: MarkerReference,
     kept_lock_heights: Vec<Height>,
     committed_height: Height,
     votes: Vec<SignedVote>,
@@ -60,11 +58,7 @@ impl From<FrameV2> for Frame {
     fn from(old: FrameV2) -> Self {
         let FrameV2 { committed_height, votes, proposals, locks, .. } = old;
         Self {
-            reference: MarkerReference {
-                identity: old.identity,
-                directory_identity: None,
-                sequence: old.sequence,
-            },
+            reference: old.reference,
             kept_lock_heights: old.kept_lock_heights,
             state: SigningState { committed_height, votes, proposals, locks, ..old.rollback.into() },
         }

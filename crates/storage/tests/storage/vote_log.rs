@@ -350,7 +350,6 @@ fn restores_on_the_real_disk_are_detected() {
         ),
         ("rm -r data; cp -a backup data", VoteLogContent::Copied(build_state(1))),
         ("rm -r data; mv backup data", VoteLogContent::Copied(build_state(1))),
-        ("rm -r data; mv links data", VoteLogContent::Copied(build_state(2))),
         ("cp -a backup/. data", build_rolled_back_content(1)),
         ("cp backup/votes.log data", build_rolled_back_content(1)),
         ("mv backup/votes.log data", build_rolled_back_content(1)),
@@ -362,11 +361,33 @@ fn restores_on_the_real_disk_are_detected() {
         run_shell_command(directory.path(), "cp -a data unused");
         let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
         log.append_state(&build_state(1)).unwrap();
-        run_shell_command(directory.path(), "cp -a data backup; cp -al data links");
+        run_shell_command(directory.path(), "cp -a data backup");
         log.append_state(&build_state(2)).unwrap();
         // Birth times have the resolution of a kernel tick, at most 10 ms.
         std::thread::sleep(Duration::from_millis(20));
         run_shell_command(directory.path(), command);
         assert_eq!(VoteLog::open_log(disk).unwrap().1, expected, "{command}");
+    }
+}
+
+/// The links share each appended frame, until the log is replaced by a new file.
+#[test]
+fn backup_of_hard_links_is_a_rollback_once_it_lacks_a_frame() {
+    for command in ["rm -r data; mv links data", "rm data/votes.marker/*; cp -alf links/. data"] {
+        for (is_restarted, expected) in
+            [(false, build_intact_content(2)), (true, build_rolled_back_content(1))]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let disk = Arc::new(FileSystemDisk::new(directory.path().join("data")));
+            let mut log = VoteLog::open_log(disk.clone()).unwrap().0;
+            log.append_state(&build_state(1)).unwrap();
+            run_shell_command(directory.path(), "cp -al data links");
+            if is_restarted {
+                log = VoteLog::open_log(disk.clone()).unwrap().0;
+            }
+            log.append_state(&build_state(2)).unwrap();
+            run_shell_command(directory.path(), command);
+            assert_eq!(VoteLog::open_log(disk).unwrap().1, expected, "{command}");
+        }
     }
 }
