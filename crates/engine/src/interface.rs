@@ -124,6 +124,9 @@ pub enum BackfillJob {
     Scrub,
     /// Makes the stored commits durable and readable, and targets the highest missing height up to this one.
     Seek(Height),
+    /// Like `Seek` without a limit, for the heights that lack even their block. Until no target is left, the jobs
+    /// concern only those heights, and the pages are those of `SyncRequest::BlockPage`.
+    SeekBlocks,
     /// Verifies and stores the parts of the page that starts at the target height.
     StorePage(Vec<Vec<u8>>),
 }

@@ -81,6 +81,11 @@ pub enum SyncRequest {
         height: Height,
         offset: u32,
     },
+    /// Like `Page`, and with the same responses, for the certified blocks without their results and receipts.
+    BlockPage {
+        height: Height,
+        offset: u32,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

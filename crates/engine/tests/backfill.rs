@@ -28,6 +28,8 @@ enum Peer {
     Minimal,
     /// Denies each height, and offers the next lower one.
     FalseOffer,
+    /// Honest, with every block and no receipts.
+    WithoutReceipts,
 }
 
 const EMPTY_PEER: Peer = Peer::Partial(0);
@@ -41,6 +43,9 @@ struct Harness {
     page_bytes: usize,
     size_proof: Option<Box<PageSizeProof>>,
     missing_heights: BTreeSet<Height>,
+    /// The missing heights that lack even their block.
+    missing_blocks: BTreeSet<Height>,
+    is_seeking_blocks: bool,
     target_height: Height,
     is_caught_up: bool,
     now: MonotonicTime,
@@ -68,6 +73,8 @@ impl Harness {
             page_bytes,
             size_proof: build_size_proof(1, RulesVersion::V1, limits::MAX_BLOCK_BYTES as u32),
             missing_heights: (1..=missing_height).map(Height).collect(),
+            missing_blocks: BTreeSet::new(),
+            is_seeking_blocks: false,
             target_height: Height(0),
             is_caught_up: true,
             now: MonotonicTime(0),
@@ -82,8 +89,11 @@ impl Harness {
         let (page_bytes, first_byte) = match peer {
             Peer::Silent | Peer::Disconnected => return None,
             Peer::Partial(last_height) if height.0 > last_height => return deny_height(Height(last_height)),
+            Peer::WithoutReceipts if !self.is_seeking_blocks => return deny_height(Height(0)),
             Peer::FalseOffer => return deny_height(height - 1),
-            Peer::Honest | Peer::Partial(_) | Peer::Slow => (self.page_bytes, VALID_BYTE),
+            Peer::Honest | Peer::Partial(_) | Peer::Slow | Peer::WithoutReceipts => {
+                (self.page_bytes, VALID_BYTE)
+            }
             Peer::Forging => (self.page_bytes, 0),
             Peer::Oversized(page_bytes) => (page_bytes, 0),
             Peer::Minimal => (1, VALID_BYTE),
@@ -108,16 +118,27 @@ impl Harness {
         let (limit, verdict) = match job {
             BackfillJob::Scan | BackfillJob::Scrub => (Height(0), None),
             BackfillJob::Seek(height) => (height, None),
+            BackfillJob::SeekBlocks => {
+                self.is_seeking_blocks = true;
+                (Height(u64::MAX), None)
+            }
             BackfillJob::StorePage(parts) if parts[0][0] != VALID_BYTE => {
                 (self.target_height, Some(PageVerdict::Invalid))
             }
             BackfillJob::StorePage(parts) => {
-                self.missing_heights.remove(&self.target_height);
+                self.missing_blocks.remove(&self.target_height);
+                if !self.is_seeking_blocks {
+                    self.missing_heights.remove(&self.target_height);
+                }
                 let is_full = parts.iter().map(Vec::len).sum::<usize>() == self.page_bytes;
                 (self.target_height, Some(if is_full { PageVerdict::Full } else { PageVerdict::Short }))
             }
         };
-        self.target_height = self.find_missing_height(limit);
+        self.target_height = match self.is_seeking_blocks {
+            true => self.missing_blocks.range(..=limit).next_back().copied().unwrap_or_default(),
+            false => self.find_missing_height(limit),
+        };
+        self.is_seeking_blocks &= self.target_height > Height(0);
         BackfillReport {
             target_height: self.target_height,
             missing_height: self.find_missing_height(Height(u64::MAX)),
@@ -149,7 +170,11 @@ impl Harness {
                 self.backfill.finish_job(report);
             }
             Some(BackfillAction::SendRequest(peer, request)) => {
-                let SyncRequest::Page { height, offset } = request else { panic!("{request:?}") };
+                let (height, offset) = match (request, self.is_seeking_blocks) {
+                    (SyncRequest::Page { height, offset }, false)
+                    | (SyncRequest::BlockPage { height, offset }, true) => (height, offset),
+                    (request, _) => panic!("{request:?}"),
+                };
                 if let Some(response) = self.answer_request(self.peers[peer.to_usize()], height, offset) {
                     self.backfill.handle_response(peer, response, self.now);
                 }
@@ -326,6 +351,17 @@ fn connection_revokes_the_denial_of_that_peer_only() {
         harness.run_for(15);
         assert_eq!(harness.get_progress(), expected, "{peer:?}");
     }
+}
+
+#[test]
+fn backfill_is_pending_until_it_has_the_blocks_whose_receipts_no_peer_has() {
+    let mut harness = Harness::new([EMPTY_PEER, Peer::WithoutReceipts, EMPTY_PEER], 1000, 100);
+    harness.missing_blocks = harness.missing_heights.clone();
+    for _ in 0..20 {
+        harness.run_for(1);
+        assert!(harness.get_progress().1 || harness.missing_blocks.is_empty());
+    }
+    assert_eq!(harness.get_progress(), (100, false));
 }
 
 #[test]

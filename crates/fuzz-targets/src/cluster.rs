@@ -48,7 +48,14 @@ impl Cluster {
         let now = Now { monotonic: MonotonicTime(1), wall: START_TIME };
         let start_node = |(index, disk): (ValidatorIndex, SimulatedDisk)| {
             let (storage, mempool, seed) = (&config.storage, &config.engine.mempool, index.0.into());
-            let parameters = BootParameters { disk: disk.to_shared(), genesis, storage, mempool, seed };
+            let parameters = BootParameters {
+                disk: disk.to_shared(),
+                genesis,
+                storage,
+                mempool,
+                seed,
+                restores_snapshots: true,
+            };
             let (boot_state, workers) = boot_workers(parameters, || Ok(GENESIS_STATE.clone())).ok()?;
             let key = derive_validator_key(0, index);
             let engine = Engine::new(config.engine.clone(), genesis, key, boot_state, seed, now);

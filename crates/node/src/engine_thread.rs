@@ -176,7 +176,7 @@ impl<P: Protocol> EngineThread<P> {
             }
             Action::Serve { to, request } => {
                 let Some(to) = self.ports.mesh.table.get_mesh_index(to) else { return Ok(()) };
-                let is_backfill = matches!(request, SyncRequest::Page { .. });
+                let is_backfill = matches!(request, SyncRequest::Page { .. } | SyncRequest::BlockPage { .. });
                 let queue = if is_backfill { &workers.page_requests } else { &workers.sync_requests };
                 self.dropped_job_count += u64::from(queue.try_send((to, request)).is_err());
             }

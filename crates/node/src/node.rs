@@ -169,6 +169,7 @@ fn recover_chain<Key>(home: &Home<Key>, disk: Arc<dyn Disk>) -> Result<(BootStat
         storage: &home.config.storage,
         mempool: &home.config.engine.mempool,
         seed: rand::random(),
+        restores_snapshots: home.config.follower.as_ref().is_none_or(|follower| !follower.archive),
     };
     boot_workers(parameters, || read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root))
         .with_context(|| format!("cannot recover from {}", home.get_data_directory().display()))

@@ -54,7 +54,10 @@ fn run_process<Key>(home: &Home<Key>, start_node: impl FnOnce() -> Result<Node>)
 pub fn report_failure(error: &anyhow::Error) -> i32 {
     tracing::error!("{error:#}");
     let is_mismatch = error.is::<HaltReason>()
-        || matches!(error.downcast_ref(), Some(WorkerError::Apply(ApplyError::ResultMismatch { .. })));
+        || matches!(
+            error.downcast_ref(),
+            Some(WorkerError::Apply(ApplyError::ResultMismatch { .. }) | WorkerError::Halt(_))
+        );
     if is_mismatch { STATE_MISMATCH_EXIT_CODE } else { 1 }
 }
 

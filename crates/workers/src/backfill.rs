@@ -2,20 +2,21 @@
 //!
 //! Each block must have the ID that the stored block above it names, so not even retired keys can forge one.
 //! Only below a height that no peer has does a block rest on its certificate alone, as it does for a client.
+//! The lowest block of a gap must in turn name the stored block below it.
 
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
-use jonquil_engine::{BackfillJob, BackfillReport, PageVerdict};
+use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict};
 use jonquil_storage::{BackfillWriter, BlockLog, BlockReader, ChangeProofStore, StorageResult};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{BlockId, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height};
+use jonquil_types::{BlockId, CertifiedBlock, ExecutionOutput, Header, Height};
 
-use crate::BootParameters;
-use crate::page::is_full_page;
+use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
+use crate::{StorageConfig, WorkerError};
 
-type PageEntry = (CertifiedBlock, ExecutionOutput);
+type PageEntry = (CertifiedBlock, Option<ExecutionOutput>);
 
 /// The next block to store.
 #[derive(Clone, Copy)]
@@ -23,6 +24,8 @@ struct Target {
     height: Height,
     /// `None` if no stored header names it.
     block_id: Option<BlockId>,
+    /// Whether the log has every block from its child up to the last height.
+    is_linked_to_tip: bool,
 }
 
 pub struct BackfillWorker {
@@ -34,16 +37,18 @@ pub struct BackfillWorker {
     /// Whether heights below the lowest stored one count as missing.
     extends_history: bool,
     target: Option<Target>,
+    /// What the heights of the current part of the pass lack.
+    kind: PageKind,
     /// The number of missing heights at the end of the last pass or scrub.
     logged_missing_count: u64,
     /// Whether a skipped height was logged since that number last changed.
     has_logged_skip: bool,
 }
 
-fn decode_entry(page: &mut &[u8]) -> io::Result<PageEntry> {
+fn decode_entry(kind: PageKind, page: &mut &[u8]) -> io::Result<PageEntry> {
     // A decoded block is larger than its encoding, so it must not span a page of the maximum size.
     let certified = CertifiedBlock::deserialize_reader(&mut page.take(MAX_MESSAGE_BYTES as u64))?;
-    Ok((certified, ExecutionOutput::deserialize(page)?))
+    Ok((certified, (kind == PageKind::Commits).then(|| ExecutionOutput::deserialize(page)).transpose()?))
 }
 
 /// Frees each part once it is copied.
@@ -54,15 +59,21 @@ fn join_parts(parts: Vec<Vec<u8>>) -> Vec<u8> {
 }
 
 impl BackfillWorker {
-    pub(crate) fn new(log: &BlockLog, change_proofs: ChangeProofStore, parameters: &BootParameters) -> Self {
+    pub(crate) fn new(
+        log: &BlockLog,
+        change_proofs: ChangeProofStore,
+        config: &StorageConfig,
+        seed: u64,
+    ) -> Self {
         Self {
             writer: log.create_backfill_writer(),
             blocks: log.get_reader().clone(),
             change_proofs,
-            scrubber: Scrubber::new(log.get_reader(), parameters.seed),
-            retained_blocks: parameters.storage.retained_blocks,
+            scrubber: Scrubber::new(log.get_reader(), seed),
+            retained_blocks: config.retained_blocks,
             extends_history: true,
             target: None,
+            kind: PageKind::Commits,
             logged_missing_count: 0,
             has_logged_skip: false,
         }
@@ -73,7 +84,7 @@ impl BackfillWorker {
         self.extends_history = false;
     }
 
-    pub fn handle_job(&mut self, job: BackfillJob) -> StorageResult<BackfillReport> {
+    pub fn handle_job(&mut self, job: BackfillJob) -> Result<BackfillReport, WorkerError> {
         let mut verdict = None;
         match job {
             BackfillJob::Scan => {
@@ -85,6 +96,10 @@ impl BackfillWorker {
                 self.log_skipped_target();
                 self.seek_target(height)?;
             }
+            BackfillJob::SeekBlocks => {
+                self.kind = PageKind::Blocks;
+                self.seek_target(Height(u64::MAX))?;
+            }
             BackfillJob::StorePage(parts) => verdict = Some(self.store_page(&join_parts(parts))?),
         }
         let (first_height, last_height) = (self.get_first_height(), self.get_last_height());
@@ -92,6 +107,7 @@ impl BackfillWorker {
         let missing_height =
             if missing_count == 0 { Height(0) } else { self.blocks.find_missing_height(last_height) };
         if self.target.is_none() {
+            self.kind = PageKind::Commits;
             self.log_missing_heights(missing_count, missing_height);
         }
         let target_height = self.target.map_or(Height(0), |target| target.height);
@@ -133,19 +149,28 @@ impl BackfillWorker {
     /// Makes the stored commits available, and selects the highest missing height up to `limit`.
     fn seek_target(&mut self, limit: Height) -> StorageResult<()> {
         self.writer.seal_segment()?;
-        let read_header = |height| Some(self.blocks.read_commit(height).ok()??.header);
         self.target = self.find_missing_height(limit.min(self.get_last_height())).map(|height| {
-            let named_id = read_header(height + 1).map(|child| child.parent_id);
-            Target { height, block_id: named_id.or_else(|| Some(read_header(height)?.compute_id())) }
+            let named_id = self.read_header(height + 1).map(|child| child.parent_id);
+            let block_id = named_id.or_else(|| Some(self.read_header(height)?.compute_id()));
+            let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
+            Target { height, block_id, is_linked_to_tip: block_id.is_some() && gap_height <= height }
         });
         Ok(())
     }
 
+    fn read_header(&self, height: Height) -> Option<Header> {
+        Some(self.blocks.read_commit(height).ok()??.header)
+    }
+
     fn find_missing_height(&self, limit: Height) -> Option<Height> {
-        let (first_height, mut height) = (self.get_first_height(), self.blocks.find_missing_height(limit));
+        let find_candidate = |limit| match self.kind {
+            PageKind::Commits => self.blocks.find_missing_height(limit),
+            PageKind::Blocks => self.blocks.find_missing_block_height(limit),
+        };
+        let (first_height, mut height) = (self.get_first_height(), find_candidate(limit));
         // A read may have failed only once.
         while height >= first_height && !self.is_missing(height) {
-            height = self.blocks.find_missing_height(height - 1);
+            height = find_candidate(height - 1);
         }
         if height < first_height {
             return None;
@@ -159,26 +184,43 @@ impl BackfillWorker {
 
     /// Reads the commit, if it is stored.
     fn is_missing(&self, height: Height) -> bool {
-        self.blocks.verify_commit(height);
-        !self.blocks.is_available(height)
+        match self.kind {
+            PageKind::Commits => {
+                self.blocks.verify_commit(height).is_none() && !self.blocks.is_available(height)
+            }
+            PageKind::Blocks => {
+                self.blocks.locate_block(height).ok().flatten().is_none() && !self.blocks.has_block(height)
+            }
+        }
     }
 
     /// Stores the entries up to the first that is invalid or not missing.
-    fn store_page(&mut self, page: &[u8]) -> StorageResult<PageVerdict> {
+    fn store_page(&mut self, page: &[u8]) -> Result<PageVerdict, WorkerError> {
         let (mut remainder, mut block_count, first_height) = (page, 0, self.get_first_height());
         while let Some(target) = self.target {
-            let entry = decode_entry(&mut remainder).ok();
+            let entry = decode_entry(self.kind, &mut remainder).ok();
             let Some((certified, output)) = entry.filter(|entry| self.is_valid_entry(entry, target)) else {
                 return Ok(PageVerdict::Invalid);
             };
-            self.writer.append_commit(&certified, &output)?;
+            let header = certified.block.get_header();
+            if self.contradicts_stored_chain(header) {
+                // Retired keys can forge a block that rests on its certificate alone, and must not stop the node.
+                return match target.is_linked_to_tip {
+                    true => Err(HaltReason::ConflictingChain { height: target.height }.into()),
+                    false => Ok(PageVerdict::Invalid),
+                };
+            }
+            match &output {
+                Some(output) => self.writer.append_commit(&certified, output)?,
+                None => self.writer.append_block(&certified)?,
+            }
             block_count += 1;
             let height = target.height - 1;
             if height < first_height || !self.is_missing(height) {
                 self.seek_target(height)?;
                 break;
             }
-            self.target = Some(Target { height, block_id: Some(certified.block.get_header().parent_id) });
+            self.target = Some(Target { height, block_id: Some(header.parent_id), ..target });
             match (is_full_page(block_count, page.len() - remainder.len()), remainder.is_empty()) {
                 (true, true) => break,
                 // Padding would use up the bandwidth.
@@ -195,11 +237,23 @@ impl BackfillWorker {
         (CertifiedBlock { block, certificate }, output): &PageEntry,
         target: Target,
     ) -> bool {
-        let (header, certificate) = (block.get_header().clone(), certificate.clone());
-        let certified = CertifiedHeader { header, result: output.result, certificate };
-        block.get_height() == target.height
+        let (header, history) = (block.get_header(), self.change_proofs.get_history());
+        let Some(decision) = certificate.get_decision() else { return false };
+        header.height == target.height
             && target.block_id.is_none_or(|block_id| block.get_id() == block_id)
-            && self.change_proofs.get_history().verify_header(&certified).is_ok()
-            && output.receipts.matches_result(block, &output.result)
+            && certificate.commits_header(header)
+            && history.verify_certificate(certificate).is_ok()
+            && history.check_epoch_end(header, decision.result_hash).is_ok()
+            && output.as_ref().is_none_or(|ExecutionOutput { result, receipts }| {
+                result.compute_hash() == decision.result_hash && receipts.matches_result(block, result)
+            })
+    }
+
+    /// Whether the log has another block at the height of `header`, or another parent.
+    fn contradicts_stored_chain(&self, header: &Header) -> bool {
+        self.read_header(header.height).is_some_and(|stored| stored != *header)
+            || self
+                .read_header(header.height - 1)
+                .is_some_and(|parent| parent.compute_id() != header.parent_id)
     }
 }

@@ -5,6 +5,7 @@
 //! format version, the data of another chain and a replayed result that differs from its certificate are errors.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::panic::resume_unwind;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -22,6 +23,7 @@ use jonquil_types::{
     Block, BlockId, CertifiedBlock, ChangeProof, Genesis, Header, Height, SigningState, ValidatorHistory,
 };
 
+use crate::checkpoint::CheckpointSchedule;
 use crate::state_file::load_state;
 use crate::{
     BackfillWorker, BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, FeeWorker,
@@ -34,6 +36,9 @@ const RECENT_BLOCK_COUNT: usize = MAX_HEIGHT_WINDOW as usize;
 /// Blocks that are read ahead of the replay.
 const READ_AHEAD_BLOCK_COUNT: usize = 4;
 
+/// A replay from the genesis that must end at a gap is omitted if it spans more checkpoint intervals than this.
+const MAX_PARTIAL_REPLAY_INTERVALS: u64 = 8;
+
 pub struct BootParameters<'a> {
     /// The data directory.
     pub disk: Arc<dyn Disk>,
@@ -42,6 +47,8 @@ pub struct BootParameters<'a> {
     pub mempool: &'a MempoolConfig,
     /// Keys the mempool's hashers.
     pub seed: u64,
+    /// False for a node that must execute every block.
+    pub restores_snapshots: bool,
 }
 
 pub struct Workers<A> {
@@ -68,6 +75,14 @@ struct ChainCursor {
     /// The change proofs of the blocks that were read.
     change_proofs: Vec<ChangeProof>,
     mempool: Mempool,
+}
+
+enum LoadedCheckpoint {
+    Usable(Box<(CommittedState, ChainCursor)>),
+    Unusable {
+        /// A height of the checkpoint's history that the log lacks although it has later ones.
+        gap_height: Option<Height>,
+    },
 }
 
 impl ChainCursor {
@@ -158,21 +173,32 @@ pub fn boot_workers<A: Application>(
     let mut block_log = BlockLog::open_log(disk.clone(), config.segment_bytes)?;
     let (block_reader, open_ms) = (block_log.get_reader().clone(), end_stage());
 
-    let (committed, mut cursor) = match load_newest_checkpoint::<A>(
-        &parameters,
-        &checkpoints,
-        &block_reader,
-        &change_proofs.get_history(),
-    )? {
-        Some(loaded) => loaded,
-        None => start_from_genesis::<A>(&parameters, load_genesis_state()?)?,
+    let schedule = CheckpointSchedule {
+        config: config.clone(),
+        genesis_interval: parameters.genesis.block_interval,
+        change_proofs: change_proofs.clone(),
+    };
+    let loaded =
+        load_newest_checkpoint::<A>(&parameters, &checkpoints, &block_reader, &change_proofs.get_history())?;
+    let ((committed, mut cursor), gap_height) = match loaded {
+        LoadedCheckpoint::Usable(loaded) => (*loaded, None),
+        LoadedCheckpoint::Unusable { gap_height } => {
+            (start_from_genesis::<A>(&parameters, load_genesis_state()?)?, gap_height)
+        }
     };
     let (checkpoint_height, checkpoint_ms) = (committed.state.get_height(), end_stage());
-    let block_interval =
-        change_proofs.get_history().get_latest().get_block_interval(parameters.genesis.block_interval);
-    let mut execution = ExecutionWorker::new(committed, config.get_checkpoint_interval(block_interval));
-    replay_blocks(&mut execution, &mut cursor, &block_reader)?;
+    let mut execution = ExecutionWorker::new(committed, NonZeroU64::MAX);
+    // The node needs its peers to pass the gap, and their snapshot takes a time that does not grow with the chain.
+    let max_replay_height =
+        Height(schedule.get_interval_after(Height(0)).get().saturating_mul(MAX_PARTIAL_REPLAY_INTERVALS));
+    match gap_height.filter(|height| parameters.restores_snapshots && *height > max_replay_height) {
+        Some(gap_height) => {
+            tracing::warn!(%gap_height, "no replay can pass a lost block, so the peers must supply the state")
+        }
+        None => replay_blocks(&mut execution, &mut cursor, &block_reader)?,
+    }
     change_proofs.insert_proofs(&cursor.change_proofs)?;
+    execution.set_schedule(schedule);
     let (height, history) = (cursor.next_height - 1, change_proofs.get_history());
     let replay_ms = end_stage();
     tracing::info!(%height, %checkpoint_height, open_ms, checkpoint_ms, replay_ms, "recovered the chain from the disk");
@@ -194,7 +220,7 @@ pub fn boot_workers<A: Application>(
     mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), &parameters),
+        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),
@@ -263,31 +289,34 @@ fn load_newest_checkpoint<A: Application>(
     checkpoints: &CheckpointStore,
     blocks: &BlockReader,
     history: &ValidatorHistory,
-) -> StorageResult<Option<(CommittedState, ChainCursor)>> {
+) -> StorageResult<LoadedCheckpoint> {
+    let mut gap_heights = Vec::new();
     for height in checkpoints.list_heights() {
         let result = checkpoints
             .open_checkpoint(height)
             .and_then(|checkpoint| load_checkpoint::<A>(parameters, &checkpoint, blocks, history));
-        match skip_file_fault(result)?.flatten() {
-            Some(loaded) => return Ok(Some(loaded)),
-            None => {
-                tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history");
-                checkpoints.skip_checkpoint(height);
-            }
+        match skip_file_fault(result)? {
+            Some(LoadedCheckpoint::Unusable { gap_height }) => gap_heights.extend(gap_height),
+            Some(usable) => return Ok(usable),
+            None => {}
         }
+        tracing::warn!(%height, "skipping a checkpoint that is damaged or lacks its block history");
+        checkpoints.skip_checkpoint(height);
     }
-    Ok(None)
+    Ok(LoadedCheckpoint::Unusable { gap_height: gap_heights.into_iter().min() })
 }
 
-/// Returns `None` if the block log lacks part of the checkpoint's history.
+/// The checkpoint is unusable if the block log lacks part of its history.
 fn load_checkpoint<A: Application>(
     parameters: &BootParameters,
     checkpoint: &Checkpoint,
     blocks: &BlockReader,
     history: &ValidatorHistory,
-) -> StorageResult<Option<(CommittedState, ChainCursor)>> {
+) -> StorageResult<LoadedCheckpoint> {
     let metadata = checkpoint.get_metadata();
-    let Some(certified) = &metadata.certified else { return Ok(None) };
+    let Some(certified) = &metadata.certified else {
+        return Ok(LoadedCheckpoint::Unusable { gap_height: None });
+    };
     let verdict = history.verify_header(certified);
     verdict.map_err(|error| checkpoint.build_damage_error(error.to_string()))?;
     // Version 0.1.0 may have deleted the required blocks below `history_start`.
@@ -300,9 +329,14 @@ fn load_checkpoint<A: Application>(
     );
     history_result?;
     if cursor.parent_id != Some(certified.header.compute_id()) {
-        return Ok(None);
+        let height = cursor.next_height;
+        // The read is repeated, because its failure may have been transient.
+        let is_gap =
+            Some(height) < blocks.get_last_height() && !matches!(blocks.read_block(height), Ok(Some(_)));
+        return Ok(LoadedCheckpoint::Unusable { gap_height: is_gap.then_some(height) });
     }
-    Ok(Some((CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) }, cursor)))
+    let committed = CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) };
+    Ok(LoadedCheckpoint::Usable(Box::new((committed, cursor))))
 }
 
 fn read_undecided_blocks(

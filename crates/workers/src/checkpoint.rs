@@ -1,12 +1,14 @@
 //! The worker that writes checkpoints in paced steps and then applies the retention.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
-    BlockReader, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult, skip_file_fault,
+    BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult,
+    skip_file_fault,
 };
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
@@ -23,6 +25,22 @@ pub struct CheckpointJob {
     pub(crate) certified: Arc<CertifiedHeader>,
     /// Set for the state of a restored snapshot.
     pub(crate) restored_history_start: Option<Height>,
+}
+
+/// Derives the checkpoint interval from the chain, so that all nodes write checkpoints at the same heights.
+pub(crate) struct CheckpointSchedule {
+    pub(crate) config: StorageConfig,
+    pub(crate) genesis_interval: Duration,
+    pub(crate) change_proofs: ChangeProofStore,
+}
+
+impl CheckpointSchedule {
+    /// Returns the interval that applies after `height`. The proofs of all changes up to `height` must be stored.
+    pub(crate) fn get_interval_after(&self, height: Height) -> NonZeroU64 {
+        let history = self.change_proofs.get_history();
+        let block_interval = history.get_committee(height + 1).and_then(|committee| committee.block_interval);
+        self.config.get_checkpoint_interval(block_interval.unwrap_or(self.genesis_interval))
+    }
 }
 
 struct ActiveCheckpoint {

@@ -1,5 +1,6 @@
 //! The failures that stop a node.
 
+use jonquil_engine::HaltReason;
 use jonquil_state::{ApplyError, ParentMismatch, SnapshotError};
 use jonquil_storage::StorageError;
 use jonquil_types::{Hash, Height, RulesVersion};
@@ -12,12 +13,16 @@ pub enum WorkerError {
     ParentMismatch(#[from] ParentMismatch),
     #[error(transparent)]
     Apply(#[from] ApplyError),
+    #[error(transparent)]
+    Halt(#[from] HaltReason),
     #[error(
         "block {height} has execution rules version {version}, but this build supports versions up to {}: \
          upgrade the node",
         RulesVersion::LATEST
     )]
     UnsupportedRules { height: Height, version: RulesVersion },
+    #[error("the block or the receipts at height {height} of the source do not belong to this node's chain")]
+    InvalidImport { height: Height },
     #[error("snapshot: {0}")]
     Snapshot(#[from] SnapshotError),
     #[error("a snapshot restore was finished without having begun")]

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use jonquil_engine::{Event, ExecutionJob, SnapshotManifest};
 use jonquil_state::{Application, OverlayTree, SnapshotChunk, SnapshotRestorer, State};
 use jonquil_types::merkle::MerkleTree;
-use jonquil_types::{Block, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, RulesVersion};
+use jonquil_types::{
+    Block, CertifiedBlock, CertifiedHeader, ExecutionOutput, Height, ParameterChange, RulesVersion,
+};
 use parking_lot::{RwLock, RwLockReadGuard};
 
+use crate::checkpoint::CheckpointSchedule;
 use crate::{CheckpointJob, WorkerError};
 
 /// Checkpoints are deferred for at most this many intervals, which bounds the replay of the next start.
@@ -59,6 +62,8 @@ pub struct ExecutionWorker<A> {
     overlays: OverlayTree,
     restore: Option<Restore>,
     checkpoint_interval: NonZeroU64,
+    /// Without it, `checkpoint_interval` is constant.
+    schedule: Option<CheckpointSchedule>,
     /// Height of the state that was last loaded or given to the checkpoint worker.
     checkpoint_height: Height,
     defers_checkpoints: bool,
@@ -91,8 +96,15 @@ impl<A: Application> ExecutionWorker<A> {
             overlays: OverlayTree::default(),
             restore: None,
             checkpoint_interval,
+            schedule: None,
             application: PhantomData,
         }
+    }
+
+    pub(crate) fn set_schedule(&mut self, schedule: CheckpointSchedule) {
+        self.checkpoint_interval =
+            schedule.get_interval_after(self.committed.read_committed().state.get_height());
+        self.schedule = Some(schedule);
     }
 
     pub fn get_shared_state(&self) -> &SharedState {
@@ -114,7 +126,9 @@ impl<A: Application> ExecutionWorker<A> {
             ExecutionJob::Commit(certified) => {
                 let committed = self.commit_block(certified)?;
                 let certified = committed.certified.clone();
-                let has_new_parameters = committed.block.get_metadata().get_parameter_change().is_some();
+                let change = committed.block.get_metadata().get_parameter_change();
+                let (has_new_parameters, block_interval) =
+                    (change.is_some(), change.and_then(ParameterChange::get_block_interval));
                 outcomes.push(ExecutionOutcome::Committed(committed));
                 outcomes.extend(has_new_parameters.then(|| self.report_fee()));
                 if self.is_checkpoint_due(certified.header.height) {
@@ -125,6 +139,10 @@ impl<A: Application> ExecutionWorker<A> {
                         certified,
                         restored_history_start: None,
                     }));
+                }
+                // The block log may not have stored the proof of this change yet.
+                if let Some((schedule, block_interval)) = self.schedule.as_ref().zip(block_interval) {
+                    self.checkpoint_interval = schedule.config.get_checkpoint_interval(block_interval);
                 }
             }
             ExecutionJob::DeferCheckpoints(is_deferred) => self.defers_checkpoints = is_deferred,
@@ -207,6 +225,9 @@ impl<A: Application> ExecutionWorker<A> {
         let (snapshot, certified) = (state.begin_snapshot(), Arc::new(manifest.checkpoint.clone()));
         self.overlays = OverlayTree::default();
         self.checkpoint_height = state.get_height();
+        if let Some(schedule) = &self.schedule {
+            self.checkpoint_interval = schedule.get_interval_after(state.get_height());
+        }
         let restored = CommittedState { state, certified: Some(certified.clone()) };
         // The old state is freed after the lock is released.
         let _old_state = std::mem::replace(&mut *self.committed.0.write(), restored);

@@ -1,6 +1,7 @@
 //! The pages of a backfill, and the side that serves them.
 //!
-//! A page is the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for descending heights.
+//! A page is the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for descending heights, or those of
+//! `CertifiedBlock` alone.
 
 use std::collections::VecDeque;
 
@@ -14,10 +15,17 @@ use jonquil_types::Height;
 /// Pages whose extents are kept until their last part is served. Beyond it the least recently used is dropped.
 const MAX_OPEN_PAGES: usize = 16;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PageKind {
+    Commits,
+    /// Blocks without their results and receipts.
+    Blocks,
+}
+
 pub(crate) struct PageServer {
     blocks: BlockReader,
-    /// The pages are keyed by their first height.
-    open_pages: VecDeque<(Height, CommitExtents)>,
+    /// The pages are keyed by their kind and their first height.
+    open_pages: VecDeque<((PageKind, Height), CommitExtents)>,
     verified_bytes: usize,
 }
 
@@ -34,21 +42,37 @@ impl PageServer {
         std::mem::take(&mut self.verified_bytes)
     }
 
-    pub(crate) fn read_part(&mut self, height: Height, offset: u32) -> StorageResult<SyncResponse> {
-        let index = self.open_pages.iter().position(|(first_height, _)| *first_height == height);
+    /// After an error, the response offers `height` itself, which the requester counts as a failure and no denial.
+    pub(crate) fn serve_part(&mut self, kind: PageKind, height: Height, offset: u32) -> SyncResponse {
+        self.read_part(kind, height, offset).unwrap_or_else(|error| {
+            tracing::warn!("cannot serve a peer: {error}");
+            SyncResponse::PageUnavailable { height, next_height: height }
+        })
+    }
+
+    pub(crate) fn read_part(
+        &mut self,
+        kind: PageKind,
+        height: Height,
+        offset: u32,
+    ) -> StorageResult<SyncResponse> {
+        let index = self.open_pages.iter().position(|(key, _)| *key == (kind, height));
         let extents = match index.and_then(|index| self.open_pages.remove(index)) {
             Some((_, extents)) => extents,
-            None => self.locate_page(height)?,
+            None => self.locate_page(kind, height)?,
         };
         let (page_bytes, end) = (extents.get_size(), offset as usize + PAGE_PART_BYTES);
         if page_bytes == 0 {
-            return Ok(SyncResponse::PageUnavailable { height, next_height: self.find_next_height(height)? });
+            return Ok(SyncResponse::PageUnavailable {
+                height,
+                next_height: self.find_next_height(kind, height)?,
+            });
         }
         let bytes = self.blocks.read_extents(&extents, offset as usize..end)?;
         let block_count = extents.get_commit_count() as u32;
         if end < page_bytes {
             self.open_pages.truncate(MAX_OPEN_PAGES - 1);
-            self.open_pages.push_front((height, extents));
+            self.open_pages.push_front(((kind, height), extents));
         }
         let needs_proof = offset == 0 && page_bytes > MAX_UNPROVEN_PAGE_BYTES;
         let size_proof = if needs_proof { self.read_size_proof(height)? } else { None };
@@ -63,10 +87,10 @@ impl PageServer {
     }
 
     /// The page ends before a commit that is missing, damaged or without receipts, or that needs a page of its own.
-    fn locate_page(&mut self, height: Height) -> StorageResult<CommitExtents> {
+    fn locate_page(&mut self, kind: PageKind, height: Height) -> StorageResult<CommitExtents> {
         let mut page = CommitExtents::default();
         while !is_full_page(page.get_commit_count(), page.get_size())
-            && let Some(commit) = self.locate_commit(height - page.get_commit_count())?
+            && let Some(commit) = self.locate_commit(kind, height - page.get_commit_count())?
             && (page.get_size() == 0 || page.get_size() + commit.get_size() <= MAX_UNPROVEN_PAGE_BYTES)
         {
             page.append_commits(commit);
@@ -75,17 +99,24 @@ impl PageServer {
     }
 
     /// Returns the highest intact height below `height`, or 0. The requester holds this node to that offer.
-    fn find_next_height(&mut self, mut height: Height) -> StorageResult<Height> {
+    fn find_next_height(&mut self, kind: PageKind, mut height: Height) -> StorageResult<Height> {
         loop {
-            height = self.blocks.find_available_height(height - 1);
-            if height == Height(0) || self.locate_commit(height)?.is_some() {
+            height = match kind {
+                PageKind::Commits => self.blocks.find_available_height(height - 1),
+                PageKind::Blocks => self.blocks.find_block_height(height - 1),
+            };
+            if height == Height(0) || self.locate_commit(kind, height)?.is_some() {
                 return Ok(height);
             }
         }
     }
 
-    fn locate_commit(&mut self, height: Height) -> StorageResult<Option<CommitExtents>> {
-        match self.blocks.locate_commit(height) {
+    fn locate_commit(&mut self, kind: PageKind, height: Height) -> StorageResult<Option<CommitExtents>> {
+        let result = match kind {
+            PageKind::Commits => self.blocks.locate_commit(height),
+            PageKind::Blocks => self.blocks.locate_block(height),
+        };
+        match result {
             Err(error) if error.is_file_fault() => Ok(None),
             result => Ok(result?.inspect(|commit| self.verified_bytes += commit.get_size())),
         }

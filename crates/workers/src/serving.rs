@@ -9,7 +9,7 @@ use jonquil_storage::{
 };
 use jonquil_types::Height;
 
-use crate::page::PageServer;
+use crate::page::{PageKind, PageServer};
 
 /// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
 /// Beyond it the lowest is closed.
@@ -76,8 +76,10 @@ impl ServingWorker {
             SyncRequest::ChangeProofs(first_epoch) => {
                 SyncResponse::ChangeProofs(self.change_proofs.get_history().list_proofs(first_epoch))
             }
-            SyncRequest::Page { height, offset } => log_error(self.pages.read_part(height, offset))
-                .unwrap_or(SyncResponse::PageUnavailable { height, next_height: height }),
+            SyncRequest::Page { height, offset } => self.pages.serve_part(PageKind::Commits, height, offset),
+            SyncRequest::BlockPage { height, offset } => {
+                self.pages.serve_part(PageKind::Blocks, height, offset)
+            }
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }
             }

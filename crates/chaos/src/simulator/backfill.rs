@@ -33,7 +33,7 @@ impl Simulation<'_> {
                     Ok(())
                 }
             }
-            Err(error) => self.handle_worker_error(node, error.into()),
+            Err(error) => self.handle_worker_error(node, error),
         }
     }
 

@@ -203,6 +203,7 @@ impl Simulation<'_> {
             storage: &self.plan.storage,
             mempool: &self.plan.engine.mempool,
             seed: self.scheduler.rng.random(),
+            restores_snapshots: true,
         };
         let (boot_state, workers) = match boot_workers(parameters, || Ok(self.genesis_state.clone())) {
             Ok(booted) => booted,

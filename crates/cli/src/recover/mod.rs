@@ -1,5 +1,6 @@
 //! `jonquil recover`: the tools of the runbook in `docs/operations.md`. They need a stopped node.
 
+mod blocks;
 mod prune;
 mod vote_log;
 
@@ -26,6 +27,21 @@ pub enum RecoverCommand {
         /// Keep at least this many blocks up to the newest checkpoint, like storage.retained_blocks
         #[arg(long, value_name = "COUNT")]
         keep_blocks: u64,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Copy the blocks and receipts that a stopped node lacks from another data directory, and verify each
+    #[command(
+        after_help = "Example:\n  jonquil recover blocks --home /var/lib/jonquil --from /mnt/archive/data"
+    )]
+    Blocks {
+        /// Home directory of the node
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// Data directory of a stopped node, such as an archive follower, or a copy of one. It must be writable
+        #[arg(long, value_name = "DIR")]
+        from: PathBuf,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -88,6 +104,7 @@ impl StoppedNode {
 pub fn run_recover(command: RecoverCommand) -> Result<()> {
     match command {
         RecoverCommand::Prune { home, keep_blocks, json } => prune::prune_blocks(&home, keep_blocks, json),
+        RecoverCommand::Blocks { home, from, json } => blocks::run_import(&home, &from, json),
         RecoverCommand::AdoptVoteLog { home, json } => vote_log::adopt_vote_log(&home, json),
         RecoverCommand::ExportVotes { home } => vote_log::export_votes(&home),
         RecoverCommand::VoteLog { home, from, json } => vote_log::rebuild_vote_log(&home, &from, json),

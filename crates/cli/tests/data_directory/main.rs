@@ -109,6 +109,7 @@ fn check_recovery(home_directory: &Path, expected: &ExpectedContent) {
     let home = load_home(home_directory).unwrap();
     read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root).unwrap();
     let parameters = BootParameters {
+        restores_snapshots: true,
         disk: Arc::new(FileSystemDisk::new(home.get_data_directory())),
         genesis: &home.genesis,
         storage: &home.config.storage,

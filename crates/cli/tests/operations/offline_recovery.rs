@@ -186,3 +186,18 @@ fn vote_log_with_the_votes_of_another_key_is_neither_exported_nor_adopted() {
     let expected_key = derive_validator_key(0, ValidatorIndex(1)).get_public_key();
     assert_eq!(rebuild_vote_log(&workspace, &[2, 3]).0.public_key, Some(expected_key));
 }
+
+#[test]
+fn blocks_are_imported_from_another_data_directory() {
+    let (workspace, committee) = (Workspace::new(), build_test_genesis().to_committee());
+    let first = certify_empty_block(0, &committee, Height(1), None);
+    let last = certify_empty_block(0, &committee, Height(3), None);
+    create_home(&workspace, 0, &[BlockRecord::Commit { certified: last, output: None }]);
+    create_home(&workspace, 1, &[BlockRecord::Commit { certified: first.clone(), output: None }]);
+    workspace.assert_failure("recover blocks --home v0 --from v1", "v1/blocks");
+    let result = workspace.run_json("recover blocks --home v0 --from v1/data");
+    assert_eq!(result, serde_json::json!({"importedCount": 0, "missingCount": 3}));
+    let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
+    let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES).unwrap();
+    assert_eq!(log.get_reader().read_block(Height(1)).unwrap(), Some(first));
+}

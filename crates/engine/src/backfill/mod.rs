@@ -1,6 +1,7 @@
 //! Backfill: fetches the blocks and receipts that a snapshot skipped or that are damaged on the disk.
 //!
-//! A *pass* visits the missing heights from the newest, and skips those that no peer supplies. The next page is
+//! A *pass* visits the missing heights from the newest, and skips those that no peer supplies. It then visits
+//! the skipped ones that lack even their block, because a peer may have that without its receipts. The next page is
 //! requested while the worker stores the previous one, and no earlier, so the slowest of the peer, the
 //! link, the worker's thread and the disk sets the rate. A page is opaque here: the worker finds the missing
 //! heights, and decodes, verifies and stores the pages.
@@ -77,12 +78,21 @@ pub struct Backfill {
     sources: Sources,
     page: Option<Page>,
     search: Search,
+    stage: PassStage,
     /// The possible holders to which a connection is needed. Unlike `search`, it outlasts a stored page, whose sender
     /// may be one of them. `None` in a new epoch until it is known.
     awaited_holders: Option<BTreeSet<ValidatorIndex>>,
     pacing: TokenBucket,
     next_scrub_at: MonotonicTime,
     invalid_page_count: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum PassStage {
+    #[default]
+    Idle,
+    Commits,
+    Blocks,
 }
 
 /// A job that the worker has not finished.
@@ -191,12 +201,17 @@ impl Backfill {
 
     fn select_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         if !std::mem::replace(&mut self.has_requested_scan, true) {
-            (self.report, self.page) = (None, None);
+            (self.report, self.page, self.stage) = (None, None, PassStage::Idle);
             return Some(BackfillAction::RunJob(BackfillJob::Scan));
         }
         let report = self.report.filter(|_| context.is_caught_up)?;
         if report.target_height > Height(0) {
             return self.continue_pass(report.target_height, context);
+        }
+        if std::mem::take(&mut self.stage) == PassStage::Commits && report.missing_count > 0 {
+            self.stage = PassStage::Blocks;
+            self.sources.clear_denials();
+            return Some(BackfillAction::RunJob(BackfillJob::SeekBlocks));
         }
         if let Some(holders) = self.search.finish_pass(context.now) {
             self.awaited_holders = Some(holders.clone());
@@ -205,6 +220,7 @@ impl Backfill {
             self.awaited_holders = Some(BTreeSet::new());
         }
         let job = if report.missing_count > 0 && self.search.try_start_pass(context.now) {
+            self.stage = PassStage::Commits;
             self.sources.clear_claims();
             BackfillJob::Seek(Height(u64::MAX))
         } else if self.next_scrub_at <= context.now {
@@ -242,7 +258,11 @@ impl Backfill {
         let page = page.filter(|page| page.source == source).unwrap_or_default();
         let offset = page.get_received_bytes() as u32;
         self.page = Some(Page { height, source, requested_at: Some(context.now), ..page });
-        Some(BackfillAction::SendRequest(source, SyncRequest::Page { height, offset }))
+        let request = match self.stage {
+            PassStage::Blocks => SyncRequest::BlockPage { height, offset },
+            PassStage::Idle | PassStage::Commits => SyncRequest::Page { height, offset },
+        };
+        Some(BackfillAction::SendRequest(source, request))
     }
 
     fn skip_height(&mut self, height: Height, context: &BackfillContext) -> BackfillAction {

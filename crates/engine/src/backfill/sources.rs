@@ -65,6 +65,12 @@ impl Sources {
         self.0.values_mut().for_each(|source| source.claim = Claim::Unknown);
     }
 
+    /// A peer that has failed stays excluded.
+    pub(super) fn clear_denials(&mut self) {
+        let sources = self.0.values_mut().filter(|source| source.claim != Claim::Failed);
+        sources.for_each(|source| source.claim = Claim::Unknown);
+    }
+
     pub(super) fn clear_announcements(&mut self) {
         self.0.values_mut().for_each(|source| source.announced_bytes = 0);
     }

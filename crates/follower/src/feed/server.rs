@@ -162,7 +162,10 @@ impl FeedServer {
             SyncRequest::ChangeProofs(epoch) => {
                 Some(SyncResponse::ChangeProofs(self.verifier.get_history().list_proofs(epoch)))
             }
-            SyncRequest::Manifest | SyncRequest::Chunk { .. } | SyncRequest::Page { .. } => None,
+            SyncRequest::Manifest
+            | SyncRequest::Chunk { .. }
+            | SyncRequest::Page { .. }
+            | SyncRequest::BlockPage { .. } => None,
         };
         let response = from_memory.unwrap_or_else(|| self.worker.lock().handle_request(request));
         encode_value(&Reply::Sync(response)).into()

@@ -1,8 +1,9 @@
-//! Which heights the log can supply with their block and their receipts.
+//! Which heights the log can supply with their block and their receipts, or at least with their block.
 //!
 //! A stored commit counts as available until a read of it fails, so every reader contributes to finding damage.
 
 use jonquil_types::Height;
+use rangemap::RangeSet;
 
 use super::BlockReader;
 use super::segment::is_backfilled;
@@ -11,21 +12,43 @@ use crate::error::{StorageResult, skip_file_fault};
 /// An eviction also drops what the kernel has read ahead.
 const EVICTION_INTERVAL_HEIGHTS: u64 = 8;
 
+fn find_included_height(heights: &RangeSet<Height>, limit: Height) -> Height {
+    let ranges = heights.iter().take_while(|range| range.start <= limit);
+    ranges.last().map_or(Height(0), |range| limit.min(range.end - 1))
+}
+
+fn find_excluded_height(heights: &RangeSet<Height>, limit: Height) -> Height {
+    heights.get(&limit).map_or(limit, |range| range.start - 1)
+}
+
 impl BlockReader {
+    /// Whether the block at `height` is stored, with or without its receipts, and not known to be damaged.
+    pub fn has_block(&self, height: Height) -> bool {
+        self.catalog.read().block_heights.contains(&height)
+    }
+
+    /// Returns the highest height up to `height` for which `has_block` is true, or 0 if there is none.
+    pub fn find_block_height(&self, height: Height) -> Height {
+        find_included_height(&self.catalog.read().block_heights, height)
+    }
+
+    /// Returns the highest height up to `height` for which `has_block` is false, or 0 if there is none.
+    pub fn find_missing_block_height(&self, height: Height) -> Height {
+        find_excluded_height(&self.catalog.read().block_heights, height)
+    }
+
     pub fn is_available(&self, height: Height) -> bool {
         self.catalog.read().available_heights.contains(&height)
     }
 
     /// Returns the highest available height up to `height`, or 0 if there is none.
     pub fn find_available_height(&self, height: Height) -> Height {
-        let catalog = self.catalog.read();
-        let ranges = catalog.available_heights.iter().take_while(|range| range.start <= height);
-        ranges.last().map_or(Height(0), |range| height.min(range.end - 1))
+        find_included_height(&self.catalog.read().available_heights, height)
     }
 
     /// Returns the highest height up to `height` that is not available, or 0 if there is none.
     pub fn find_missing_height(&self, height: Height) -> Height {
-        self.catalog.read().available_heights.get(&height).map_or(height, |range| range.start - 1)
+        find_excluded_height(&self.catalog.read().available_heights, height)
     }
 
     /// Counts the heights from `first_height` to `last_height` that are not available.
@@ -34,8 +57,8 @@ impl BlockReader {
         self.catalog.read().available_heights.gaps(&heights).map(|gap| gap.end.0 - gap.start.0).sum()
     }
 
-    /// Finds the segments that lack receipts or a file, or are truncated or unreadable. It reads the last commit record of
-    /// each, which takes too long for a start.
+    /// Finds the segments that lack receipts or a file, or are truncated or unreadable. It reads the last commit
+    /// record of each, which takes too long for a start.
     pub fn probe_segments(&self) -> StorageResult<()> {
         let sealed = self.catalog.read().sealed.clone();
         for range in sealed {
@@ -54,7 +77,8 @@ impl BlockReader {
     /// Verifies the checksums of the commit at `height`, and updates its availability. Returns its size if it
     /// is intact. An error that does not concern the file, such as a lack of file descriptors, changes nothing.
     pub fn verify_commit(&self, height: Height) -> Option<usize> {
-        let extents = self.locate_commit(height).ok()??;
+        // The block may be intact although its receipts are not.
+        let extents = self.locate_commit(height).inspect_err(|_| _ = self.locate_block(height)).ok()??;
         // A scrub would otherwise fill the page cache with the whole log.
         if height.0.is_multiple_of(EVICTION_INTERVAL_HEIGHTS)
             && let Some(Ok(file)) = extents.find_path().map(|path| self.disk.open_file(path))

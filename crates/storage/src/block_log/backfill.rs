@@ -21,6 +21,8 @@ pub struct BackfillWriter {
     pub(super) segment_bytes: u64,
     pub(super) next_sequence: u64,
     pub(super) open_segment: Option<(FrameWriter, UnsealedSegment)>,
+    /// Whether the commits of `open_segment` have receipts.
+    pub(super) has_outputs: bool,
 }
 
 impl BackfillWriter {
@@ -30,14 +32,30 @@ impl BackfillWriter {
         certified: &CertifiedBlock,
         output: &ExecutionOutput,
     ) -> StorageResult<()> {
+        self.append_records(certified, Some(output))
+    }
+
+    /// Like `append_commit`, for a block whose receipts no peer has.
+    pub fn append_block(&mut self, certified: &CertifiedBlock) -> StorageResult<()> {
+        self.append_records(certified, None)
+    }
+
+    fn append_records(
+        &mut self,
+        certified: &CertifiedBlock,
+        output: Option<&ExecutionOutput>,
+    ) -> StorageResult<()> {
         let height = certified.block.get_height();
-        if self.open_segment.as_ref().is_some_and(|(_, segment)| !segment.accepts_height(height)) {
+        if self.has_outputs != output.is_some()
+            || self.open_segment.as_ref().is_some_and(|(_, segment)| !segment.accepts_height(height))
+        {
             self.seal_segment()?;
         }
+        self.has_outputs = output.is_some();
         let opened = self.open_segment.take().map_or_else(|| self.create_segment(), Ok)?;
         let (writer, segment) = self.open_segment.insert(opened);
         let body_offset = writer.append_value(&(RecordKind::Body, &certified.block))?;
-        segment.add_commit(height, append_commit_records(writer, certified, Some(output), body_offset)?);
+        segment.add_commit(height, append_commit_records(writer, certified, output, body_offset)?);
         if writer.get_size() >= self.segment_bytes || segment.commit_offsets.len() == MAX_SEGMENT_BLOCKS {
             self.seal_segment()
         } else if writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES {
@@ -52,7 +70,7 @@ impl BackfillWriter {
         let Some((mut writer, segment)) = self.open_segment.take() else { return Ok(()) };
         writer.publish_file(&*self.reader.disk)?;
         if let Some(range) = segment.seal_files(&*self.reader.disk)? {
-            self.reader.catalog.write().add_backfilled_segment(range);
+            self.reader.catalog.write().add_backfilled_segment(range, self.has_outputs);
         }
         Ok(())
     }

@@ -6,13 +6,14 @@ use jonquil_types::{Height, encode_value};
 
 use super::BlockReader;
 use super::segment::LOG_FORMAT;
-use crate::error::StorageResult;
+use crate::error::{StorageError, StorageResult};
 use crate::frame::{FrameReader, HEADER_BYTES};
 
 /// The size of the `RecordKind` that precedes the value of a record.
 const KIND_BYTES: u64 = 1;
 
-/// Locates the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for a list of commits.
+/// Locates the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for a list of commits, or those
+/// of `CertifiedBlock` alone.
 #[derive(Default)]
 pub struct CommitExtents(Vec<[Extent; 4]>);
 
@@ -69,11 +70,32 @@ impl BlockReader {
             Ok(Some([Extent::Memory(encode_value(&result)), Extent::from_record(log, offset)?]))
         })?;
         let Some([result, receipts]) = output else { return Ok(None) };
-        let block = self.read_newest_copy(height, |log, commit| {
+        Ok(self
+            .locate_block_records(height)?
+            .map(|[body, certificate]| CommitExtents(vec![[body, certificate, result, receipts]])))
+    }
+
+    /// Like `locate_commit`, but without the result and the receipts, which need not be stored.
+    pub fn locate_block(&self, height: Height) -> StorageResult<Option<CommitExtents>> {
+        let [result, receipts] = [Vec::new(), Vec::new()].map(Extent::Memory);
+        Ok(self
+            .locate_block_records(height)?
+            .map(|[body, certificate]| CommitExtents(vec![[body, certificate, result, receipts]])))
+    }
+
+    fn locate_block_records(&self, height: Height) -> StorageResult<Option<[Extent; 2]>> {
+        // A commit that is appended during the read must stay in `block_heights`.
+        let had_block = self.has_block(height);
+        let result = self.read_newest_copy(height, |log, commit| {
             let body = Extent::from_record(log, commit.body_offset)?;
             Ok(Some([body, Extent::Memory(encode_value(&commit.certificate))]))
-        })?;
-        Ok(block.map(|[body, certificate]| CommitExtents(vec![[body, certificate, result, receipts]])))
+        });
+        if had_block && result.as_ref().map_or_else(StorageError::is_file_fault, Option::is_none) {
+            self.catalog.write().block_heights.remove(height..height + 1);
+        } else if !had_block && matches!(result, Ok(Some(_))) {
+            self.catalog.write().block_heights.insert(height..height + 1);
+        }
+        result
     }
 
     /// Reads the part of `range` that lies inside `extents`.

@@ -90,6 +90,7 @@ impl BlockLog {
             segment_bytes: self.segment_bytes,
             next_sequence: self.next_backfill_sequence,
             open_segment: None,
+            has_outputs: true,
         }
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Catalog {
     pub synced_height: Height,
     /// The stored heights, except those that are known to be damaged or without receipts.
     pub available_heights: RangeSet<Height>,
+    /// The stored heights, except those whose block is known to be damaged.
+    pub block_heights: RangeSet<Height>,
     /// Whether a read has failed at a height of the active segment.
     pub is_active_damaged: bool,
 }
@@ -45,8 +47,14 @@ pub struct BlockReader {
 impl Catalog {
     pub fn new(sealed: Vec<SegmentRange>, active: UnsealedSegment) -> Self {
         let ranges = sealed.iter().copied().chain(active.get_range());
-        let available_heights = ranges.filter_map(SegmentRange::to_heights).collect();
-        let catalog = Self { sealed, active, available_heights, ..Self::default() };
+        let available_heights: RangeSet<_> = ranges.filter_map(SegmentRange::to_heights).collect();
+        let catalog = Self {
+            sealed,
+            active,
+            block_heights: available_heights.clone(),
+            available_heights,
+            ..Self::default()
+        };
         Self {
             last_height: catalog.find_last_range().map_or(Height(0), |range| range.last_height),
             ..catalog
@@ -56,14 +64,16 @@ impl Catalog {
     pub fn add_commit(&mut self, height: Height, offset: u64, has_output: bool) {
         self.active.add_commit(height, offset);
         self.last_height = height;
+        self.block_heights.insert(height..height + 1);
         if has_output {
             self.available_heights.insert(height..height + 1);
         }
     }
 
-    pub fn add_backfilled_segment(&mut self, range: SegmentRange) {
+    pub fn add_backfilled_segment(&mut self, range: SegmentRange, has_outputs: bool) {
         self.sealed.insert(0, range);
-        self.available_heights.extend(range.to_heights());
+        self.block_heights.extend(range.to_heights());
+        self.available_heights.extend(range.to_heights().filter(|_| has_outputs));
     }
 
     fn has_segment(&self, sequence: u64) -> bool {
@@ -172,7 +182,8 @@ impl BlockReader {
         let mut catalog = self.catalog.write();
         let removed: Vec<_> = catalog.sealed.extract_if(.., |range| range.last_height < height).collect();
         for heights in removed.iter().filter_map(|range| range.to_heights()) {
-            catalog.available_heights.remove(heights);
+            catalog.available_heights.remove(heights.clone());
+            catalog.block_heights.remove(heights);
         }
         drop(catalog);
         removed.iter().try_for_each(|range| range.remove_files(&*self.disk))

@@ -1,12 +1,13 @@
 use std::sync::Arc;
 
 use jonquil_engine::{
-    BackfillJob, FULL_PAGE_BLOCKS, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict, SyncRequest,
-    SyncResponse,
+    BackfillJob, FULL_PAGE_BLOCKS, HaltReason, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PageVerdict,
+    SyncRequest, SyncResponse,
 };
 use jonquil_storage::{ReadFault, SimulatedDisk};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::*;
+use jonquil_workers::{ImportReport, WorkerError, import_blocks};
 
 use crate::harness::*;
 
@@ -278,4 +279,88 @@ fn limited_backfill_adds_receipts_but_no_older_block() {
     node.workers.backfill.limit_to_stored_range();
     backfill_from(&mut node, &mut peer).unwrap();
     assert_eq!(reader.find_missing_height(Height(LAST_HEIGHT)), lowest_height - 1);
+}
+
+#[test]
+fn gap_above_the_blocks_of_another_branch_stops_the_node() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let other_chain = Chain::with_spacing(3, 10, std::time::Duration::from_secs(19));
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let disk = other_chain.build_disk(3);
+    let mut node = other_chain.boot_node(&disk);
+    node.restore_from(&mut peer).unwrap();
+
+    // No stored block links this one to the tip, so its certificate may be by retired keys.
+    assert_eq!(run_job(&mut node, BackfillJob::Seek(Height(4))).unwrap().0, 4);
+    let result = run_job(&mut node, BackfillJob::StorePage(request_page(&mut peer, 4))).unwrap();
+    assert_eq!(result, (4, Some(PageVerdict::Invalid)));
+
+    for _ in 0..2 {
+        let result = backfill_from(&mut chain.boot_node(&disk), &mut peer);
+        let expected = HaltReason::ConflictingChain { height: Height(4) };
+        assert!(matches!(&result, Err(WorkerError::Halt(reason)) if *reason == expected), "{result:?}");
+    }
+    assert_eq!(chain.boot_node(&disk).request_block(3), Ok(other_chain.get_block(3)));
+}
+
+#[test]
+fn block_without_receipts_is_verified_and_stored_until_a_peer_has_them() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut full_peer = chain.boot_node(&chain.build_disk(20));
+    // It has only the history of that snapshot.
+    let mut peer = chain.boot_node(&build_restored_disk(&chain, &mut full_peer, 0));
+    full_peer.advance_to(LAST_HEIGHT).unwrap();
+    let lowest_height = peer.workers.block_reader.get_lowest_height().unwrap().0;
+    let disk = build_restored_disk(&chain, &mut full_peer, 0);
+    let mut node = chain.boot_node(&disk);
+    backfill_from(&mut node, &mut peer).unwrap();
+    let mut request_blocks = |height| {
+        peer.workers.serving.handle_request(SyncRequest::BlockPage { height: Height(height), offset: 0 })
+    };
+    let (height, _) = run_job(&mut node, BackfillJob::SeekBlocks).unwrap();
+    assert!(matches!(request_blocks(height), SyncResponse::PageUnavailable { next_height: Height(20), .. }));
+    run_job(&mut node, BackfillJob::Seek(Height(20))).unwrap();
+
+    let genuine = encode_value(&chain.get_block(20));
+    for offset in 0..genuine.len() {
+        let mut page = genuine.clone();
+        page[offset] ^= 1 << (offset % 8);
+        let result = run_job(&mut node, BackfillJob::StorePage(vec![page])).unwrap();
+        assert_eq!(result, (20, Some(PageVerdict::Invalid)));
+    }
+    let SyncResponse::Page(part) = request_blocks(20) else { panic!("the peer has block 20") };
+    assert_eq!(run_job(&mut node, BackfillJob::StorePage(vec![part.bytes])).unwrap().0, lowest_height - 1);
+    run_job(&mut node, BackfillJob::Seek(Height(0))).unwrap();
+    assert!(!node.workers.block_reader.is_available(Height(20)));
+
+    disk.lose_power(0);
+    let mut node = chain.boot_node(&disk);
+    assert!((lowest_height..=20).all(|height| node.request_block(height) == Ok(chain.get_block(height))));
+    backfill_from(&mut node, &mut full_peer).unwrap();
+    assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&full_peer, height)));
+}
+
+#[test]
+fn import_copies_what_another_directory_has_and_rejects_another_branch() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let (full_disk, old_disk) = (chain.build_disk(LAST_HEIGHT), chain.build_disk(20));
+    let mut peer = chain.boot_node(&full_disk.take_snapshot());
+    let disk = build_restored_disk(&chain, &mut peer, 0);
+    let import_from = |source: &SimulatedDisk| {
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config)
+    };
+
+    let receiptless_disk = build_restored_disk(&chain, &mut chain.boot_node(&old_disk), 0);
+    assert_eq!(import_from(&receiptless_disk).unwrap().missing_count, LAST_HEIGHT);
+    assert_eq!(chain.boot_node(&disk).request_block(20), Ok(chain.get_block(20)));
+
+    let other_disk = Chain::with_spacing(20, 10, std::time::Duration::from_secs(19)).build_disk(20);
+    assert!(matches!(import_from(&other_disk), Err(WorkerError::InvalidImport { height: Height(20) })));
+
+    for (source, imported_count, missing_count) in [(&old_disk, 20, 25), (&full_disk, 25, 0)] {
+        assert_eq!(import_from(source).unwrap(), ImportReport { imported_count, missing_count });
+    }
+    disk.lose_power(0);
+    let node = chain.boot_node(&disk);
+    assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
 }

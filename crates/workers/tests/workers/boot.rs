@@ -147,6 +147,24 @@ fn start_at_a_lower_height_keeps_and_serves_the_later_blocks() {
 }
 
 #[test]
+fn long_replay_that_must_end_at_a_gap_is_omitted_unless_the_node_restores_no_snapshot() {
+    let mut chain = Chain::new(65, 3);
+    chain.config.segment_bytes = 1;
+    // The histories of both checkpoints have the block of the gap.
+    for (last_height, gap_height, restores_snapshots, expected_height) in
+        [(60, 53, true, 0), (60, 53, false, 52), (30, 23, true, 22)]
+    {
+        chain.restores_snapshots = restores_snapshots;
+        let disk = chain.build_disk(last_height);
+        damage_file(&disk, &format!("blocks/{:010}.log", gap_height - 1));
+        let mut node = chain.boot_node(&disk);
+        assert_eq!(node.get_checked_height(), expected_height);
+        assert!((1..=last_height).all(|height| node.request_block(height).is_ok() == (height != gap_height)));
+        assert_progress(&chain, &disk, 65);
+    }
+}
+
+#[test]
 fn skipped_checkpoints_displace_no_other_and_stay_until_a_newer_one() {
     let chain = Chain::new(35, 3);
     let disk = chain.build_disk(30);

@@ -54,6 +54,7 @@ pub struct Chain {
     pub genesis: Genesis,
     pub genesis_state: State,
     pub config: StorageConfig,
+    pub restores_snapshots: bool,
     block_spacing: Duration,
     blocks: Vec<CertifiedBlock>,
     /// The roots are indexed by height.
@@ -74,6 +75,16 @@ impl Chain {
     }
 
     pub fn with_spacing(block_count: u64, entry_count: u32, block_spacing: Duration) -> Self {
+        Self::with_changes(block_count, entry_count, block_spacing, |_, _| None)
+    }
+
+    /// `build_change` returns the change that the block at a height has, if any.
+    pub fn with_changes(
+        block_count: u64,
+        entry_count: u32,
+        block_spacing: Duration,
+        build_change: impl Fn(&Committee, u64) -> Option<ValidatorChange>,
+    ) -> Self {
         let genesis_state =
             State::from_entries((0..entry_count).map(|index| (index.to_be_bytes(), [0; 40]))).unwrap();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), genesis_state.get_root());
@@ -90,11 +101,22 @@ impl Chain {
             config,
             block_spacing,
             blocks: Vec::new(),
+            restores_snapshots: true,
         };
+        let mut history = ValidatorHistory::from_genesis(&chain.genesis);
         for height in 1..=block_count {
-            let block = chain.build_block(height, &(height as u32 % 7).to_be_bytes());
+            let mut block = chain.build_block(height, &(height as u32 % 7).to_be_bytes());
+            let committee = history.get_latest().clone();
+            if let Some(change) = build_change(&committee, height) {
+                let validator_change = Some(Arc::new(testing::approve_change(0, &committee, change)));
+                let metadata = BlockMetadata { validator_change, ..BlockMetadata::default() };
+                block = Arc::new(Block::new(block.get_header().get_position(), metadata, Vec::new()));
+            }
             let overlay = execute_block::<TestApplication>(&state, &block).unwrap().0;
-            let certified = chain.certify_block(block, overlay.get_decision().result_hash);
+            let vote =
+                chain.certify_block(block.clone(), overlay.get_decision().result_hash).certificate.vote;
+            let certified = CertifiedBlock { block, certificate: testing::certify_vote(0, &committee, vote) };
+            history.add_block(&certified).unwrap();
             state.apply_overlay(overlay, &certified.certificate).unwrap();
             chain.blocks.push(certified);
             chain.roots.push(state.get_root());
@@ -134,8 +156,14 @@ impl Chain {
 
     pub fn boot_from(&self, disk: Arc<dyn Disk>) -> TestResult<Node<'_>> {
         let mempool = &MempoolConfig::default();
-        let parameters =
-            BootParameters { disk, genesis: &self.genesis, storage: &self.config, mempool, seed: 0 };
+        let parameters = BootParameters {
+            disk,
+            genesis: &self.genesis,
+            storage: &self.config,
+            mempool,
+            seed: 0,
+            restores_snapshots: self.restores_snapshots,
+        };
         let (boot_state, workers) = boot_workers(parameters, || Ok(self.genesis_state.clone()))?;
         let node = Node { chain: self, boot_state, workers, synced_height: 0 };
         let height = node.get_checked_height();

@@ -193,3 +193,28 @@ fn retention_keeps_the_configured_blocks_and_the_history_of_both_checkpoints() {
         assert!((earliest_height..=30).all(|height| node.request_block(height).is_ok()));
     }
 }
+
+#[test]
+fn checkpoint_heights_follow_a_change_of_the_block_interval_with_or_without_a_restart() {
+    let new_interval = Duration::from_millis(100);
+    let parameters = ParameterChange { block_interval_us: Some(100_000), settings: Vec::new() };
+    let mut chain = Chain::with_changes(600, 3, Duration::from_secs(1), |committee, height| {
+        (height == 3).then(|| ValidatorChange::from_parameters(committee, parameters.clone()))
+    });
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (None, 1 << 20);
+    let interval = chain.config.get_checkpoint_interval(new_interval).get();
+    assert!(interval > chain.config.get_checkpoint_interval(chain.genesis.block_interval).get());
+
+    let mut running = chain.boot_node(&SimulatedDisk::new());
+    running.advance_to(interval).unwrap();
+    let (restarted, mut restored) =
+        (chain.boot_node(&chain.build_disk(5)), chain.boot_node(&SimulatedDisk::new()));
+    restored
+        .write_record(BlockRecord::ChangeProof(ChangeProof::from_block(&chain.get_block(3)).unwrap().into()))
+        .unwrap();
+    restored.restore_from(&mut running).unwrap();
+    for mut node in [running, restarted, restored] {
+        node.advance_to(2 * interval - 1).unwrap();
+        assert_eq!(node.request_manifest().unwrap().checkpoint.header.height, Height(interval));
+    }
+}

@@ -45,8 +45,14 @@ pub(super) fn boot_empty_node(
     let disk = SimulatedDisk::new();
     VoteLog::open_log(disk.to_shared())?.0.append_state(&Default::default())?;
     let storage = &StorageConfig { segment_bytes: SEGMENT_BYTES, ..StorageConfig::default() };
-    let parameters =
-        BootParameters { disk: disk.to_shared(), genesis, storage, mempool: &config.engine.mempool, seed };
+    let parameters = BootParameters {
+        disk: disk.to_shared(),
+        genesis,
+        storage,
+        mempool: &config.engine.mempool,
+        seed,
+        restores_snapshots: true,
+    };
     Ok(boot_workers(parameters, || Ok(state.clone()))?)
 }
 

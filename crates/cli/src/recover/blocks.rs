@@ -1,0 +1,31 @@
+//! Returns blocks to a node from a data directory that is none of its peers.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use jonquil_node::load_keyless_home;
+use jonquil_storage::FileSystemDisk;
+use jonquil_workers::{ImportReport, import_blocks};
+use serde_json::json;
+
+use crate::output::print_output;
+
+pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
+    let home = load_keyless_home(home)?;
+    // Opening the source would create it.
+    let block_directory = source.join("blocks");
+    ensure!(
+        block_directory.is_dir(),
+        "--from must be a data directory, but {} is missing",
+        block_directory.display()
+    );
+    let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
+    let source = Arc::new(FileSystemDisk::open_exclusive(source)?);
+    let ImportReport { imported_count, missing_count } =
+        import_blocks(disk, source, &home.genesis, &home.config.storage)?;
+    let text = format!(
+        "imported {imported_count} heights; {missing_count} still lack their block or their receipts"
+    );
+    print_output(is_json, &json!({"importedCount": imported_count, "missingCount": missing_count}), text)
+}

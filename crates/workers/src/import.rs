@@ -1,0 +1,82 @@
+//! One pass of the backfill on a stopped node, whose only peer is another data directory.
+
+use std::sync::Arc;
+
+use jonquil_engine::{BackfillJob, BackfillReport, PAGE_PART_BYTES, PageVerdict, SyncResponse};
+use jonquil_storage::{BlockLog, ChangeProofStore, Disk, StorageResult, bind_chain, rewrite_small_files};
+use jonquil_types::{Genesis, Height};
+
+use crate::page::{PageKind, PageServer};
+use crate::{BackfillWorker, StorageConfig, WorkerError};
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct ImportReport {
+    /// The heights that were missing, and now have their block and their receipts.
+    pub imported_count: u64,
+    /// The heights that still lack either.
+    pub missing_count: u64,
+}
+
+/// Durably copies to `disk` the blocks and receipts that it lacks below its last height, and that `source` has.
+pub fn import_blocks(
+    disk: Arc<dyn Disk>,
+    source: Arc<dyn Disk>,
+    genesis: &Genesis,
+    config: &StorageConfig,
+) -> Result<ImportReport, WorkerError> {
+    bind_chain(&*disk, genesis.compute_chain_id())?;
+    rewrite_small_files(&*disk)?;
+    let change_proofs = ChangeProofStore::open_store(disk.clone(), genesis)?;
+    let log = BlockLog::open_log(disk, config.segment_bytes)?;
+    let mut pages = PageServer::new(BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone());
+    let mut worker = BackfillWorker::new(&log, change_proofs, config, 0);
+    worker.handle_job(BackfillJob::Scan)?;
+    // No scrub has found the damage yet.
+    let reader = log.get_reader();
+    let mut height = reader.find_available_height(reader.get_last_height().unwrap_or_default());
+    while height > Height(0) {
+        reader.verify_commit(height);
+        height = reader.find_available_height(height - 1);
+    }
+
+    let first_report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
+    copy_pages(&mut worker, &mut pages, PageKind::Commits, first_report)?;
+    let report = worker.handle_job(BackfillJob::SeekBlocks)?;
+    let missing_count = copy_pages(&mut worker, &mut pages, PageKind::Blocks, report)?.missing_count;
+    Ok(ImportReport {
+        imported_count: first_report.missing_count.saturating_sub(missing_count),
+        missing_count,
+    })
+}
+
+/// Continues from `report` until the worker has no target, and returns its last report.
+fn copy_pages(
+    worker: &mut BackfillWorker,
+    pages: &mut PageServer,
+    kind: PageKind,
+    mut report: BackfillReport,
+) -> Result<BackfillReport, WorkerError> {
+    while report.target_height > Height(0) {
+        report = worker.handle_job(build_job(pages, kind, report.target_height)?)?;
+        if report.verdict == Some(PageVerdict::Invalid) {
+            return Err(WorkerError::InvalidImport { height: report.target_height });
+        }
+    }
+    Ok(report)
+}
+
+fn build_job(pages: &mut PageServer, kind: PageKind, height: Height) -> StorageResult<BackfillJob> {
+    let mut parts = Vec::new();
+    loop {
+        match pages.read_part(kind, height, (parts.len() * PAGE_PART_BYTES) as u32)? {
+            SyncResponse::Page(part) => {
+                parts.push(part.bytes);
+                if parts.len() * PAGE_PART_BYTES >= part.page_bytes as usize {
+                    return Ok(BackfillJob::StorePage(parts));
+                }
+            }
+            SyncResponse::PageUnavailable { next_height, .. } => return Ok(BackfillJob::Seek(next_height)),
+            response => unreachable!("{response:?} answers no page request"),
+        }
+    }
+}
