@@ -6,6 +6,7 @@ use std::time::Duration;
 use jonquil_engine::{Event, Verifier, compute_stall_timeout};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
+use jonquil_follower::SubmissionSource;
 use jonquil_rpc::{Admission, Backend, BackendError, StoredBlock};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
@@ -25,7 +26,12 @@ const BLOCK_TIME_TOLERANCE: Duration = Duration::from_secs(3);
 
 /// Where client transactions go: to the own mempool, or to an upstream node.
 pub(crate) trait SubmissionSink: Send + Sync {
-    fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
+    fn queue_submission(
+        &self,
+        source: SubmissionSource,
+        transactions: Vec<Transaction>,
+        reply: oneshot::Sender<Admission>,
+    );
 }
 
 /// Adds the counters of one part of the node.
@@ -69,14 +75,27 @@ impl NodeBackend {
 }
 
 impl SubmissionSink for Inbox {
-    fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
+    fn queue_submission(
+        &self,
+        _: SubmissionSource,
+        transactions: Vec<Transaction>,
+        reply: oneshot::Sender<Admission>,
+    ) {
         self.push_inputs([(Lane::Submission, Input::Submission { transactions, reply })]);
     }
 }
 
 impl Backend for NodeBackend {
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
-        self.admission.queue_submission(transactions, reply);
+        self.admission.queue_submission(SubmissionSource::Client, transactions, reply);
+    }
+
+    fn submit_forwarded_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+        reply: oneshot::Sender<Admission>,
+    ) {
+        self.admission.queue_submission(SubmissionSource::Feed, transactions, reply);
     }
 
     fn is_forwarding(&self) -> bool {

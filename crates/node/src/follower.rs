@@ -7,7 +7,9 @@
 
 use anyhow::{Context, Result, ensure};
 use jonquil_engine::Follower;
-use jonquil_follower::{FollowerConfig, Forwarder, SubmissionQueue, Upstreams, check_trusted_checkpoint};
+use jonquil_follower::{
+    FollowerConfig, Forwarder, SubmissionQueue, SubmissionSource, Upstreams, check_trusted_checkpoint,
+};
 use jonquil_rpc::Admission;
 use jonquil_types::{CachingVerifier, Committee, Transaction, ValidatorHistory, read_json_file};
 use tokio::runtime::Handle;
@@ -22,8 +24,13 @@ use crate::workers::{ExecutionStage, spawn_backfill, spawn_execution, spawn_stor
 use crate::{KeylessHome, Node};
 
 impl SubmissionSink for SubmissionQueue {
-    fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
-        self.queue_submission(transactions, reply);
+    fn queue_submission(
+        &self,
+        source: SubmissionSource,
+        transactions: Vec<Transaction>,
+        reply: oneshot::Sender<Admission>,
+    ) {
+        self.queue_submission(source, transactions, reply);
     }
 }
 

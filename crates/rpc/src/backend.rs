@@ -21,6 +21,15 @@ pub trait Backend: Send + Sync + 'static {
     /// `reply` means that the transactions may still execute, and closes the connection of the submitter.
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 
+    /// As `submit_transactions`, for the transactions of a follower. They may have come from this node.
+    fn submit_forwarded_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+        reply: oneshot::Sender<Admission>,
+    ) {
+        self.submit_transactions(transactions, reply);
+    }
+
     /// Whether another node decides on submissions. It may lag, lie or not answer, so an acceptance does
     /// not show that the transaction is in no committed block.
     fn is_forwarding(&self) -> bool;

@@ -15,11 +15,13 @@ use crate::memory::{Json, MemoryAccount};
 use crate::message::Message;
 use crate::outbox::{Outbox, Priority};
 use crate::quota::{ClientQuota, ConnectionPermit};
+use crate::submission::SignerOrder;
 
 /// Lives as long as the connection is served. The tracker refers to it weakly.
 pub struct Connection {
     pub memory: Arc<MemoryAccount>,
     pub outbox: Outbox,
+    pub signer_order: SignerOrder,
     /// Set by each HTTP request, the last of which may open a WebSocket.
     options: Mutex<ConnectionOptions>,
     subscriptions: Mutex<Subscriptions>,
@@ -54,6 +56,7 @@ impl Connection {
         Self {
             memory,
             outbox: Outbox::default(),
+            signer_order: SignerOrder::default(),
             options: Mutex::default(),
             subscriptions: Mutex::default(),
             next_sequence: watch::Sender::new(0),
@@ -141,10 +144,11 @@ impl Connection {
         }
     }
 
-    /// Tells the client that a transaction of this connection may get no confirmation.
-    pub fn end_confirmations(&self, error: &RpcError) {
-        let Some(subscription) = self.subscriptions.lock().confirmations else { return };
-        self.end_subscription(subscription, error.clone());
+    /// Closes the connection with `reason`, because one of its transactions may get no confirmation.
+    pub fn end_confirmations(&self, reason: &'static str) {
+        if self.has_confirmation_subscription() {
+            self.outbox.close_with_reason(reason);
+        }
     }
 
     /// Queues `SlowSubscriber`, and closes the connection once the client has read that.
@@ -171,6 +175,14 @@ impl Connection {
 
     pub fn complete_sequence(&self, sequence: u64) {
         self.next_sequence.send_modify(|next| *next = sequence.saturating_add(1).max(*next));
+    }
+
+    /// Lets the successor of a call that is refused whole go ahead, once its predecessor has.
+    pub async fn skip_sequence(&self, sequence: Option<u64>) {
+        if let Some(sequence) = sequence {
+            self.wait_for_sequence(sequence).await;
+            self.complete_sequence(sequence);
+        }
     }
 
     /// Runs `read`, whose result may have megabytes, once the client has received the results of earlier ones.

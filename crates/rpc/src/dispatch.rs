@@ -116,7 +116,7 @@ impl Dispatcher {
 fn skip_heights(service: &Service, last_height: Height) {
     // First, so that a submission that registers after the sweep of the tracker finds the index incomplete.
     service.blocks.skip_heights(last_height);
-    service.submissions.report_skipped_heights(last_height);
+    service.submissions.report_skipped_heights();
     service.tip.set_dispatched_height(last_height);
     service.idle_streams.wake_all_streams(last_height);
     service.submissions.commit_signals.wake_all_waiters();

@@ -81,6 +81,11 @@ impl Feed {
         Some(self.service.upgrade()?.get_status())
     }
 
+    /// Whether the transaction index makes this node refuse new transactions. May block.
+    pub fn lacks_recent_index(&self) -> bool {
+        self.service.upgrade().is_some_and(|service| service.submissions.lacks_recent_index())
+    }
+
     /// Returns the block interval of the latest epoch, or `None` once the server has stopped.
     pub fn get_block_interval(&self) -> Option<Duration> {
         Some(self.service.upgrade()?.get_block_interval())

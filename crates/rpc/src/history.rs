@@ -66,8 +66,9 @@ pub async fn get_account_history(
             Some(cursor),
         ),
         None => {
-            let (heads, result) =
-                service.state.prove_heads(address, min_height, known_heights, proof_only).await?;
+            service.state.begin_read(min_height, known_heights).await?;
+            service.tip.check_recency()?;
+            let (heads, result) = service.state.prove_heads(address, known_heights, proof_only)?;
             (result.height, Some(result), heads.history.to_entry())
         }
     };

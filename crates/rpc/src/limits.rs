@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-/// Refused connections that are being told so. Further ones are closed at once.
-pub const MAX_REFUSED_CONNECTIONS: usize = 256;
+/// Refused connections that are being told so get the inverse of this share of the reserved file descriptors, which is
+/// 256 unless the open-file limit is low. Further ones are closed at once.
+pub const REFUSED_CONNECTION_DIVISOR: usize = 8;
 /// Calls in one JSON-RPC batch. A larger batch is refused whole.
 pub const MAX_BATCH_CALLS: usize = 256;
 /// Once the results of a batch exceed this, its further calls get `RateLimited`.
@@ -32,8 +33,9 @@ pub const MAX_READ_BACKLOG_BYTES: usize = 256 << 10;
 pub const STREAM_BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
 /// So is that of a waiting stream whose distance to the latest block has grown by this many blocks.
 pub const MAX_STREAM_LAG_GROWTH: u64 = 64;
-/// Encoded notifications that are kept for further subscribers. The lowest height is evicted.
-pub const MAX_SHARED_NOTIFICATION_BYTES: usize = 32 << 20;
+/// Encoded notifications that are kept for further subscribers get the inverse of this share of `max_buffered_bytes`,
+/// because closing connections does not free them. The lowest height is evicted.
+pub const SHARED_NOTIFICATION_DIVISOR: usize = 4;
 pub const MAX_SHARED_NOTIFICATION_HEIGHTS: usize = 24;
 /// A notification with more receipts or events than this is encoded on a disk thread.
 pub const MAX_INLINE_NOTIFICATION_BYTES: usize = 256 << 10;
@@ -43,7 +45,7 @@ pub const HEIGHT_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Further calls that would wait for a height get `NodeBehind` at once.
 pub const MAX_HEIGHT_WAITERS: usize = 1024;
 /// How long a `sendTransactions` call waits for its predecessor before it goes ahead. Only a call that
-/// was refused whole leaves a gap, so this is set above the scheduling delays of a busy node.
+/// is malformed or never sent leaves a gap, so this is set above the scheduling delays of a busy node.
 pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Disk reads that run at once.
@@ -59,7 +61,7 @@ pub const MAX_HISTORY_PAGE_BYTES: usize = 4 << 20;
 pub const HISTORY_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Pending transactions submitted through this node, each counted once more for each further subscriber. Those of
-/// the client with the most are evicted: they become `unknown`, and their subscriptions end with an error.
+/// the client with the most are evicted: they become `unknown`, and their subscribers are disconnected.
 pub const MAX_TRACKED_TRANSACTIONS: usize = 1 << 21;
 /// Transactions that are remembered as expired. The oldest become `unknown`.
 pub const MAX_EXPIRED_TRANSACTIONS: usize = 65_536;

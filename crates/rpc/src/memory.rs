@@ -23,6 +23,7 @@ use crate::limits::{HUGE_VALUE_BYTES, HUGE_VALUE_RETRY_DELAY, HUGE_VALUE_TIMEOUT
 
 /// An eviction frees this fraction of the limit, because it visits every connection.
 const EVICTION_DIVISOR: usize = 16;
+const INITIAL_JSON_CAPACITY: usize = 2048;
 
 pub struct MemoryPool {
     total: ByteLimit,
@@ -90,6 +91,10 @@ impl MemoryPool {
         })
     }
 
+    pub fn get_max_bytes(&self) -> usize {
+        self.total.max_bytes
+    }
+
     pub fn open_account(
         self: &Arc<Self>,
         client: Arc<ByteLimit>,
@@ -110,7 +115,7 @@ impl MemoryPool {
 
     /// Fails with `RateLimited` if `value` is huge and another huge value exists.
     pub fn encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
-        let bytes = Vec::with_capacity(2048);
+        let bytes = Vec::with_capacity(INITIAL_JSON_CAPACITY);
         let mut buffer = JsonBuffer { pool: self.clone(), bytes, charged_bytes: 0, is_huge: false };
         serde_json::to_writer(&mut buffer, value).map_err(|error| {
             ErrorKind::RateLimited.with_message(error).with_retry_after(HUGE_VALUE_RETRY_DELAY)
@@ -236,6 +241,11 @@ impl Drop for Charge {
 }
 
 impl Json {
+    /// Returns a bound on the capacity of its buffer, which is what counts toward the total.
+    pub fn get_max_charge(&self) -> usize {
+        INITIAL_JSON_CAPACITY.max(2 * self.get_size())
+    }
+
     pub fn get_size(&self) -> usize {
         self.0.len()
     }

@@ -11,8 +11,8 @@ use tokio::time::sleep;
 
 use crate::blocks::{BlockStore, wait_for_block_log};
 use crate::limits::{
-    HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_BYTES,
-    MAX_SHARED_NOTIFICATION_HEIGHTS,
+    HUGE_VALUE_RETRY_DELAY, MAX_INLINE_NOTIFICATION_BYTES, MAX_SHARED_NOTIFICATION_HEIGHTS,
+    SHARED_NOTIFICATION_DIVISOR,
 };
 use crate::memory::{Json, MemoryPool};
 use crate::topics::Topic;
@@ -24,15 +24,17 @@ pub struct NotificationSource {
 }
 
 /// The notifications of the highest heights that have been requested.
-#[derive(Default)]
 struct NotificationCache {
+    max_bytes: usize,
     heights: BTreeMap<Height, HashMap<Topic, Json>>,
     byte_count: usize,
 }
 
 impl NotificationSource {
     pub fn new(blocks: Arc<BlockStore>, memory: Arc<MemoryPool>) -> Self {
-        Self { blocks, memory, cache: Mutex::default() }
+        let max_bytes = memory.get_max_bytes() / SHARED_NOTIFICATION_DIVISOR;
+        let cache = NotificationCache { max_bytes, heights: BTreeMap::new(), byte_count: 0 };
+        Self { blocks, memory, cache: cache.into() }
     }
 
     /// Returns `None` if the block at `height` has nothing for `topic`.
@@ -88,14 +90,13 @@ impl NotificationSource {
 
 impl NotificationCache {
     fn insert_notification(&mut self, topic: Topic, height: Height, json: Json) {
-        self.byte_count += json.get_size();
+        self.byte_count += json.get_max_charge();
         let replaced = self.heights.entry(height).or_default().insert(topic, json);
-        self.byte_count -= replaced.map_or(0, |json| json.get_size());
-        while (self.byte_count > MAX_SHARED_NOTIFICATION_BYTES
-            || self.heights.len() > MAX_SHARED_NOTIFICATION_HEIGHTS)
+        self.byte_count -= replaced.map_or(0, |json| json.get_max_charge());
+        while (self.byte_count > self.max_bytes || self.heights.len() > MAX_SHARED_NOTIFICATION_HEIGHTS)
             && let Some((_, evicted)) = self.heights.pop_first()
         {
-            self.byte_count -= evicted.values().map(Json::get_size).sum::<usize>();
+            self.byte_count -= evicted.values().map(Json::get_max_charge).sum::<usize>();
         }
     }
 }

@@ -39,6 +39,7 @@ struct State {
     /// The queues are indexed by [`Priority`].
     queues: [Queue; 2],
     is_closed: bool,
+    close_reason: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -70,6 +71,16 @@ impl Outbox {
         let was_closed = std::mem::replace(&mut self.state.lock().is_closed, true);
         self.push_signal.notify_one();
         !was_closed
+    }
+
+    /// As [`Self::close_queues`]. The close frame has `reason`, which must be below 124 bytes.
+    pub fn close_with_reason(&self, reason: &'static str) {
+        self.state.lock().close_reason = Some(reason);
+        self.close_queues();
+    }
+
+    pub fn get_close_reason(&self) -> Option<&'static str> {
+        self.state.lock().close_reason
     }
 
     pub fn is_closed(&self) -> bool {

@@ -210,9 +210,18 @@ fn get_client_key(address: IpAddr) -> IpAddr {
     }
 }
 
+fn read_descriptor_limit() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Returns the file descriptors that admitted RPC connections cannot take.
+pub fn count_reserved_descriptors() -> usize {
+    RESERVED_DESCRIPTOR_COUNT.min(read_descriptor_limit().div_ceil(2)) as usize
+}
+
 fn fit_descriptor_limit(max_connections: u32) -> u32 {
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
-    let available_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT).max(limit / 2);
+    let limit = read_descriptor_limit();
+    let available_count = limit - count_reserved_descriptors() as u64;
     if available_count < max_connections.into() {
         tracing::info!(limit, available_count, "the open-file limit reduces rpc.limits.max_connections");
     }

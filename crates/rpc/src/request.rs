@@ -63,6 +63,12 @@ struct Envelope<'a> {
     params: Option<&'a RawValue>,
 }
 
+/// What is read of the parameters of a refused submission.
+#[derive(Deserialize)]
+struct Sequenced {
+    sequence: u64,
+}
+
 #[derive(Serialize)]
 #[serde(untagged)]
 pub enum CallError {
@@ -162,6 +168,19 @@ fn parse_calls(bytes: &[u8], transport: Transport) -> Result<(Vec<Call>, bool), 
     ))
 }
 
+/// `response_bytes` is the size of the earlier results of the batch.
+fn admit_call(route: &Route, response_bytes: usize, connection: &Connection) -> Result<(), RpcError> {
+    if !route.is_rate_limited {
+        return Ok(());
+    }
+    connection.get_quota().charge_request()?;
+    if response_bytes > MAX_BATCH_RESPONSE_BYTES {
+        let message = format!("the results of this batch exceed {MAX_BATCH_RESPONSE_BYTES} bytes");
+        return Err(ErrorKind::RateLimited.with_message(message));
+    }
+    Ok(())
+}
+
 impl Request {
     /// A malformed or oversized `input` becomes a request whose response is the error.
     pub fn new(input: Result<&[u8], CallError>, transport: Transport, connection: &Connection) -> Self {
@@ -200,12 +219,20 @@ impl Request {
         for Call { id, target } in self.calls {
             time_slice.yield_if_expired().await;
             let result = async {
-                connection.get_quota().charge_request()?;
-                let (route, parameters) = target?;
-                if response.get_size() > MAX_BATCH_RESPONSE_BYTES {
-                    let message =
-                        format!("the results of this batch exceed {MAX_BATCH_RESPONSE_BYTES} bytes");
-                    return Err(ErrorKind::RateLimited.with_message(message).into());
+                let (route, parameters) = match target {
+                    Ok(target) => target,
+                    Err(error) => {
+                        return Err(connection
+                            .get_quota()
+                            .charge_request()
+                            .map_or_else(CallError::from, |()| error));
+                    }
+                };
+                if let Err(error) = admit_call(route, response.get_size(), connection) {
+                    let sequenced =
+                        route.has_sequence.then(|| serde_json::from_str::<Sequenced>(&parameters).ok());
+                    connection.skip_sequence(sequenced.flatten().map(|it| it.sequence)).await;
+                    return Err(error.into());
                 }
                 (route.start_call)(service.clone(), parameters, connection.clone())?.await
             };

@@ -39,6 +39,10 @@ type StartCall =
 pub struct Route {
     pub priority: Priority,
     pub needs_websocket: bool,
+    /// False for a call that only releases resources, since a client cannot be expected to repeat it.
+    pub is_rate_limited: bool,
+    /// Whether the parameters may have a `sequence`.
+    pub has_sequence: bool,
     pub start_call: Box<StartCall>,
 }
 
@@ -79,12 +83,18 @@ impl RouteTable {
         handle: impl Fn(Arc<Service>, P, Arc<Connection>) -> F + Send + Sync + 'static,
     ) -> &mut Route {
         let start_call: Box<StartCall> = Box::new(move |service, text, connection| {
-            let parameters =
-                serde_json::from_str(&text).map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
+            let parameters = serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text))
+                .map_err(|error| ErrorKind::InvalidParams.with_message(error))?;
             let call = handle(service, parameters, connection.clone());
             Ok(call.map(move |output| output.into_result(&connection)).boxed())
         });
-        let route = Route { priority: Priority::Normal, needs_websocket: false, start_call };
+        let route = Route {
+            priority: Priority::Normal,
+            needs_websocket: false,
+            is_rate_limited: true,
+            has_sequence: false,
+            start_call,
+        };
         self.0.entry(name).insert_entry(route).into_mut()
     }
 
@@ -96,12 +106,11 @@ impl RouteTable {
     ) {
         let configure_route = |route: &mut Route| (route.priority, route.needs_websocket) = (priority, true);
         configure_route(self.add_method(methods.subscribe, subscribe));
-        configure_route(self.add_method(
-            methods.unsubscribe,
-            move |_, [id]: [u64; 1], connection| async move {
-                Ok::<_, RpcError>(connection.remove_subscription(Subscription { methods, id }))
-            },
-        ));
+        let route = self.add_method(methods.unsubscribe, move |_, [id]: [u64; 1], connection| async move {
+            Ok::<_, RpcError>(connection.remove_subscription(Subscription { methods, id }))
+        });
+        configure_route(route);
+        route.is_rate_limited = false;
     }
 
     fn add_stream<P: DeserializeOwned + Send + 'static>(
@@ -148,11 +157,10 @@ fn build_table() -> RouteTable {
             service.submissions.send_transaction_and_wait(parameters, connection).await
         })
         .priority = Priority::High;
-    table
-        .add_method(SEND_TRANSACTIONS, async |service, parameters, connection| {
-            service.submissions.send_transactions(parameters, connection).await
-        })
-        .priority = Priority::High;
+    let route = table.add_method(SEND_TRANSACTIONS, async |service, parameters, connection| {
+        service.submissions.send_transactions(parameters, connection).await
+    });
+    (route.priority, route.has_sequence) = (Priority::High, true);
     table
         .add_method(GET_STATUS, async |service, NoParameters {}, _| Ok::<_, RpcError>(service.get_status()))
         .priority = Priority::High;

@@ -45,7 +45,7 @@ pub enum StartError {
 pub struct RpcServer {
     local_address: SocketAddr,
     feed: Feed,
-    /// Accept connections and measure the delay.
+    /// Accept connections, watch the membership and measure the delay.
     tasks: JoinSet<()>,
     index_writer: IndexWriter,
 }
@@ -72,6 +72,7 @@ impl RpcServer {
         let feed = Feed::start_dispatch(&service).map_err(StartError::Dispatch)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(listener, service.clone()));
+        tasks.spawn(service.clone().watch_membership());
         let probed = service.clone();
         tasks.spawn(async move { probed.state.get_shedder().probe_sockets(probe_sockets).await });
         Ok(Self { local_address, feed, tasks, index_writer })

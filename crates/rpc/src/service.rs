@@ -19,6 +19,8 @@ use crate::telemetry::Telemetry;
 use crate::tip::ChainTip;
 use crate::{Backend, RpcConfig};
 
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 pub struct Service {
     pub backend: Arc<dyn Backend>,
     genesis_interval: Duration,
@@ -64,6 +66,16 @@ impl Service {
 
     pub fn get_block_interval(&self) -> Duration {
         self.backend.get_validator_history().get_latest().get_block_interval(self.genesis_interval)
+    }
+
+    /// Ends the subscriptions of a validator that leaves the set, which would otherwise stay silent. Never returns.
+    pub async fn watch_membership(self: Arc<Self>) {
+        loop {
+            if self.tip.detect_removal() {
+                self.submissions.end_all_confirmations();
+            }
+            tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        }
     }
 
     pub fn get_status(&self) -> NodeStatus {

@@ -50,7 +50,6 @@ impl StateReader {
         self.tip.wait_for_height(min_height).await
     }
 
-    /// Holds the state lock only to copy the proofs; they are encoded outside it.
     async fn answer_query<Q: Query>(
         &self,
         query: Q,
@@ -60,6 +59,16 @@ impl StateReader {
     ) -> Result<StateResult<Q::Answer>, RpcError> {
         self.begin_read(min_height, known_heights).await?;
         self.tip.check_recency()?;
+        self.prove_query(query, known_heights, proof_only)
+    }
+
+    /// Holds the state lock only to copy the proofs; they are encoded outside it.
+    fn prove_query<Q: Query>(
+        &self,
+        query: Q,
+        known_heights: &[Height],
+        proof_only: bool,
+    ) -> Result<StateResult<Q::Answer>, RpcError> {
         let mut answer = None;
         self.backend.visit_state(&mut |state, certified| {
             let height = certified.header.height;
@@ -162,16 +171,15 @@ impl StateReader {
         self.shedder.run_unbounded_read(answer).await
     }
 
-    /// Returns the heads of `address` in the committed state, and their proof.
-    pub async fn prove_heads(
+    /// Returns the heads of `address` in the committed state, and their proof. It is never shed, and accepts an old
+    /// state, so that neither an overload nor a catch-up ends a running stream.
+    pub fn prove_heads(
         &self,
         address: Address,
-        min_height: Height,
         known_heights: &[Height],
         proof_only: bool,
     ) -> Result<(ListHeads, StateResult<ListHeads>), RpcError> {
-        let mut result =
-            self.answer_query(ListHeadsQuery { address }, min_height, known_heights, false).await?;
+        let mut result = self.prove_query(ListHeadsQuery { address }, known_heights, false)?;
         let heads = result.value.expect("an answer has its value unless proof_only is set");
         result.value.take_if(|_| proof_only);
         Ok((heads, result))

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::blocks::ActivitySearch;
 use crate::connection::{Connection, Subscription};
 use crate::limits::{MAX_STREAM_LAG_GROWTH, STREAM_BLOCKED_TIMEOUT};
-use crate::memory::Json;
+use crate::memory::{Charge, Json};
 use crate::outbox::Priority;
 use crate::service::Service;
 use crate::topics::{EventFilter, StreamRequest, Topic};
@@ -25,7 +25,8 @@ pub struct Stream {
     connection: Arc<Connection>,
     topic: Topic,
     next_height: Height,
-    snapshot: Option<Json>,
+    /// It is charged to the connection while the rest of its batch runs.
+    snapshot: Option<(Json, Charge)>,
     search: Option<Box<ActivitySearch>>,
     /// The least number of blocks by which the stream has been behind the node.
     min_lag: u64,
@@ -50,7 +51,10 @@ impl Stream {
             let parameters = GetOrderBookParameters { market, depth, proof_only, min_height, known_heights };
             let book = service.state.get_order_book(parameters).await?;
             next_height = book.height + 1;
-            snapshot = Some(connection.encode_json(&Notification::Snapshot(book))?);
+            let (json, mut charge) =
+                (connection.encode_json(&Notification::Snapshot(book))?, connection.memory.create_charge());
+            charge.add_json(&json);
+            snapshot = Some((json, charge));
         }
         Ok(Self {
             service,
@@ -65,14 +69,20 @@ impl Stream {
     }
 
     pub async fn send_notifications(mut self, subscription: Subscription) {
-        if let Err(error) = self.send_heights(subscription).await {
+        let tip = self.service.tip.clone();
+        let result = tokio::select! {
+            biased;
+            result = self.send_heights(subscription) => result,
+            error = tip.wait_for_removal() => Err(error),
+        };
+        if let Err(error) = result {
             self.connection.end_subscription(subscription, error);
         }
     }
 
     /// Returns `Ok` once the connection is closing.
     async fn send_heights(&mut self, subscription: Subscription) -> Result<(), RpcError> {
-        if let Some(snapshot) = self.snapshot.take()
+        if let Some(snapshot) = self.snapshot.take().map(|(json, _)| json)
             && !self.send_message(subscription, snapshot).await
         {
             return Ok(());
@@ -110,8 +120,7 @@ impl Stream {
         else {
             return Ok((None, height + 1));
         };
-        let (heads, result) =
-            service.state.prove_heads(address, height, &[], self.topic.is_proof_only()).await?;
+        let (heads, result) = service.state.prove_heads(address, &[], self.topic.is_proof_only())?;
         let head = heads.get_head(list);
         if head.height < height {
             let next_height = result.height + 1;

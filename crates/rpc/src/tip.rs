@@ -22,6 +22,8 @@ pub struct ChainTip {
     /// The highest height whose certificate a client has got before its dispatch.
     confirmed_height: AtomicU64,
     height_waiters: Semaphore,
+    /// Whether this validator has left the set, and so gets no further blocks.
+    is_removed: watch::Sender<bool>,
 }
 
 /// The block of the committed state. Both members are 0 if that has no certified header.
@@ -39,6 +41,10 @@ fn read_state_tip(backend: &dyn Backend) -> StateTip {
     tip
 }
 
+fn build_nonmember_error() -> RpcError {
+    ErrorKind::NodeBehind.with_message("the key of this node is not in the validator set")
+}
+
 impl ChainTip {
     pub fn new(backend: Arc<dyn Backend>, has_validator_key: bool) -> Self {
         let dispatched_height = watch::Sender::new(read_state_tip(&*backend).height);
@@ -48,6 +54,7 @@ impl ChainTip {
             dispatched_height,
             confirmed_height: 0.into(),
             height_waiters: Semaphore::new(MAX_HEIGHT_WAITERS),
+            is_removed: watch::Sender::new(false),
         }
     }
 
@@ -72,16 +79,30 @@ impl ChainTip {
         self.dispatched_height.subscribe()
     }
 
+    fn is_nonmember(&self) -> bool {
+        self.has_validator_key && self.backend.get_validator_index().is_none()
+    }
+
+    /// Returns whether this validator has left the set since the last call.
+    pub fn detect_removal(&self) -> bool {
+        let is_removed = self.backend.get_phase() == NodePhase::Recovering && self.is_nonmember();
+        let has_changed =
+            self.is_removed.send_if_modified(|it| std::mem::replace(it, is_removed) != is_removed);
+        has_changed && is_removed
+    }
+
+    /// Returns the error that ends a stream or a waiting call, once this validator has left the set.
+    pub async fn wait_for_removal(&self) -> RpcError {
+        _ = self.is_removed.subscribe().wait_for(|is_removed| *is_removed).await;
+        build_nonmember_error()
+    }
+
     /// Waits briefly until the node may answer for `min_height`, and returns the height of its state. No
     /// earlier answer of this node has shown a higher one.
     pub async fn wait_for_height(&self, min_height: Height) -> Result<Height, RpcError> {
         if self.backend.get_phase() == NodePhase::Recovering {
-            let is_nonmember = self.has_validator_key && self.backend.get_validator_index().is_none();
-            return Err(ErrorKind::NodeBehind.with_message(if is_nonmember {
-                "the key of this node is not in the validator set"
-            } else {
-                "this node is recovering after a start"
-            }));
+            let error = ErrorKind::NodeBehind.with_message("this node is recovering after a start");
+            return Err(if self.is_nonmember() { build_nonmember_error() } else { error });
         }
         let min_height = min_height.max(Height(self.confirmed_height.load(Ordering::Acquire).max(1)));
         self.wait_for_dispatch(min_height).await;

@@ -43,7 +43,7 @@ pub struct FeedServer {
     verifier: Arc<Verifier>,
     publisher: Publisher,
     /// The lock is fair, and a connection has one request at it, so followers take turns.
-    sync_budget: Mutex<TokenBucket<Instant>>,
+    sync_budget: Arc<Mutex<TokenBucket<Instant>>>,
     worker: parking_lot::Mutex<ServingWorker>,
     connection_permits: Arc<Semaphore>,
     refused_connection_count: AtomicU64,
@@ -65,7 +65,7 @@ impl FeedServer {
             config,
             verifier,
             publisher,
-            sync_budget: Mutex::new(TokenBucket::new(Instant::now())),
+            sync_budget: Mutex::new(TokenBucket::new(Instant::now())).into(),
             worker: worker.into(),
             refused_connection_count: 0.into(),
             sent_bytes: 0.into(),
@@ -141,16 +141,14 @@ impl FeedServer {
         while let Some(request) = requests.recv().await {
             // Reserved first, so that a follower that does not read never holds the budget.
             let slot = frames.reserve().await?;
-            let mut budget = self.sync_budget.lock().await;
-            if let Some(pause) = budget.get_debt(Instant::now()).checked_sub(SYNC_BURST) {
-                sleep(pause).await;
-            }
             let server = self.clone();
-            let frame = tokio::task::spawn_blocking(move || server.encode_response(request)).await?;
+            let encode_response = move || {
+                let frame = server.encode_response(request);
+                let cost_bytes = server.worker.lock().take_cost_bytes(frame.len());
+                (frame, cost_bytes + RESPONSE_OVERHEAD_BYTES)
+            };
             let rate = self.config.sync_bytes_per_second.get();
-            let cost_bytes = self.worker.lock().take_cost_bytes(frame.len());
-            budget.add_bytes(cost_bytes + RESPONSE_OVERHEAD_BYTES, rate, Instant::now());
-            slot.send(frame);
+            slot.send(run_charged_read(&self.sync_budget, rate, encode_response).await?);
         }
         Ok(())
     }
@@ -190,7 +188,14 @@ impl FeedServer {
                     Ok(item) if matches!(item.subject, Subject::Commit(_)) || pushes_bodies.load(Relaxed) => {
                         item.get_frame()
                     }
-                    _ => continue,
+                    Ok(_) => continue,
+                    // The skipped publications may include the newest certificate, which nothing repeats.
+                    Err(_) => {
+                        let tip;
+                        (tip, publications) = self.publisher.create_receiver();
+                        let Some(tip) = tip else { continue };
+                        encode_value(&Reply::Commit(tip.certificate)).into()
+                    }
                 },
                 Some(frame) = frames.recv() => frame,
                 _ = heartbeats.tick() => encode_value(&Reply::Heartbeat(backend.get_phase())).into(),
@@ -199,6 +204,25 @@ impl FeedServer {
             writer.write_frame(frame).await?;
         }
     }
+}
+
+/// Runs `read`, which may block and also returns its cost in bytes, within the `rate` of `budget`. Once it has
+/// started, it holds and charges the budget even if its connection closes.
+async fn run_charged_read(
+    budget: &Arc<Mutex<TokenBucket<Instant>>>,
+    rate: u64,
+    read: impl FnOnce() -> (Bytes, usize) + Send + 'static,
+) -> Result<Bytes> {
+    let mut budget = budget.clone().lock_owned().await;
+    if let Some(pause) = budget.get_debt(Instant::now()).checked_sub(SYNC_BURST) {
+        sleep(pause).await;
+    }
+    let task = tokio::task::spawn_blocking(move || {
+        let (frame, cost_bytes) = read();
+        budget.add_bytes(cost_bytes, rate, Instant::now());
+        frame
+    });
+    Ok(task.await?)
 }
 
 async fn read_requests(
@@ -237,7 +261,7 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result
     transactions.iter().try_for_each(|item| jonquil_exchange::check_payload(item.get_payload()))?;
     let (reply, receiver) = oneshot::channel();
     match Refusal::from_phase(backend.get_phase()) {
-        None => backend.submit_transactions(transactions, reply),
+        None => backend.submit_forwarded_transactions(transactions, reply),
         Some(refusal) => drop(reply.send(Admission::refuse_all(count, refusal))),
     }
     Ok(receiver)
@@ -254,4 +278,25 @@ async fn answer_submissions(
         frames.send(encode_value(&reply).into()).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_abandoned_read_holds_and_charges_the_budget() {
+        let budget = Arc::new(Mutex::new(TokenBucket::new(Instant::now())));
+        let (end_signal, receiver) = std::sync::mpsc::channel::<()>();
+        let read = move || {
+            _ = receiver.recv();
+            (Bytes::new(), 1_000_000)
+        };
+        assert!(run_charged_read(&budget, 1, read).now_or_never().is_none());
+        assert!(budget.try_lock().is_err());
+        drop(end_signal);
+        assert!(budget.lock().await.get_debt(Instant::now()) > Duration::from_secs(3600));
+    }
 }

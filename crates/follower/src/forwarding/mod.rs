@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal};
 use jonquil_types::metrics::ForwardingMetrics;
-use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction};
+use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction, TransactionId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -27,7 +28,7 @@ use crate::{Publisher, Upstreams};
 const MAX_PENDING_BYTES: usize = 32 << 20;
 /// Charged on top of each transaction's size, so that the byte limits also bound the counts.
 const TRANSACTION_OVERHEAD_BYTES: usize = 256;
-/// No further submission joins a batch of this size.
+/// Limit on a batch of several submissions. A single one is within the limits of the feed by itself.
 const BATCH_BYTES: usize = 256 << 10;
 /// The first submission after an idle period is sent at once.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -41,7 +42,15 @@ pub struct SubmissionQueue {
     resent_count: AtomicU64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SubmissionSource {
+    Client,
+    /// Another follower, which may have the transactions from this one.
+    Feed,
+}
+
 struct Submission {
+    source: SubmissionSource,
     transactions: Vec<Transaction>,
     reply: oneshot::Sender<Admission>,
     permit: OwnedSemaphorePermit,
@@ -54,8 +63,16 @@ struct Batch {
     submissions: Vec<(Submission, Vec<LocalResult>)>,
 }
 
-/// `None` stands for the result of the next transaction of the batch.
-type LocalResult = Option<Result<Inserted, Refusal>>;
+/// The result of a delivery for one transaction, with the height that the upstreams claimed.
+type SharedResult = (Result<Inserted, Refusal>, Height);
+
+enum LocalResult {
+    Decided(Result<Inserted, Refusal>),
+    /// It has the result of the next transaction of the batch.
+    Forwarded,
+    /// It has the result of a delivery that was already open.
+    Duplicate(oneshot::Receiver<SharedResult>),
+}
 
 pub struct Forwarder {
     queue: Arc<SubmissionQueue>,
@@ -65,6 +82,9 @@ pub struct Forwarder {
     dispatcher: Arc<Dispatcher>,
     unconfirmed: UnconfirmedSet,
     deliveries: FuturesUnordered<BoxFuture<'static, (Batch, Delivery)>>,
+    /// Who waits for the result of an open delivery, beside its own submission.
+    duplicates: HashMap<TransactionId, Vec<oneshot::Sender<SharedResult>>>,
+    replies: FuturesUnordered<BoxFuture<'static, ()>>,
     height: Height,
     block_time: Timestamp,
 }
@@ -73,14 +93,59 @@ fn get_charged_size(transaction: &Transaction) -> usize {
     transaction.get_size() + TRANSACTION_OVERHEAD_BYTES
 }
 
+/// Returns `first` with the queued submissions that fit into its batch, and the next one as a batch of its own.
+fn take_batches(first: Submission, queue: &mut mpsc::UnboundedReceiver<Submission>) -> Vec<Vec<Submission>> {
+    let mut byte_count = first.permit.num_permits();
+    let mut submissions = vec![first];
+    while let Ok(submission) = queue.try_recv() {
+        byte_count += submission.permit.num_permits();
+        if byte_count > BATCH_BYTES {
+            return vec![submissions, vec![submission]];
+        }
+        submissions.push(submission);
+    }
+    vec![submissions]
+}
+
+/// `forwarded_results` are those of the `Forwarded` transactions of `results`. `height` is that of this node.
+async fn send_reply(
+    submission: Submission,
+    results: Vec<LocalResult>,
+    forwarded_results: Vec<SharedResult>,
+    height: Height,
+) {
+    let (mut admission, mut forwarded_results) =
+        (Admission { height, results: Vec::with_capacity(results.len()) }, forwarded_results.into_iter());
+    for result in results {
+        let shared = match result {
+            LocalResult::Decided(result) => Some((result, height)),
+            LocalResult::Forwarded => forwarded_results.next(),
+            LocalResult::Duplicate(receiver) => receiver.await.ok(),
+        };
+        // A lost reply tells the submitter that the transactions may execute.
+        let Some((result, claimed_height)) = shared else { return };
+        // The RPC server waits for this height, and then looks whether a refused transaction has committed.
+        if result.is_err() {
+            admission.height = admission.height.max(claimed_height);
+        }
+        admission.results.push(result);
+    }
+    let _ = submission.reply.send(admission);
+}
+
 impl SubmissionQueue {
     /// Refuses all of `transactions` if the queue is full.
-    pub fn queue_submission(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
+    pub fn queue_submission(
+        &self,
+        source: SubmissionSource,
+        transactions: Vec<Transaction>,
+        reply: oneshot::Sender<Admission>,
+    ) {
         let byte_count =
             TRANSACTION_OVERHEAD_BYTES + transactions.iter().map(get_charged_size).sum::<usize>();
         let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         if let Ok(permit) = self.byte_permits.clone().try_acquire_many_owned(byte_count) {
-            let _ = self.sender.send(Submission { transactions, reply, permit });
+            let _ = self.sender.send(Submission { source, transactions, reply, permit });
         } else {
             let _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
         }
@@ -113,6 +178,8 @@ impl Forwarder {
             unconfirmed: UnconfirmedSet::new(upstreams.get_count()),
             dispatcher: Arc::new(Dispatcher::new(upstreams)),
             deliveries: FuturesUnordered::new(),
+            duplicates: HashMap::default(),
+            replies: FuturesUnordered::new(),
             height: Height(0),
             block_time: Timestamp(0),
         }
@@ -138,6 +205,7 @@ impl Forwarder {
             };
             tokio::select! {
                 biased;
+                Some(()) = self.replies.next() => {}
                 Some((batch, delivery)) = self.deliveries.next() => self.complete_batch(batch, delivery),
                 publication = publications.recv() => {
                     if let Ok(Subject::Commit(certified)) = publication.as_ref().map(|item| &item.subject) {
@@ -146,46 +214,45 @@ impl Forwarder {
                 }
                 Some(first) = receive_submission => {
                     let started_at = Instant::now();
-                    let submissions = self.take_submissions(first);
+                    let batches = take_batches(first, &mut self.submissions);
                     if self.submissions.is_empty() {
                         next_batch_at = started_at + MIN_BATCH_INTERVAL;
                     }
-                    self.forward_batch(submissions);
+                    batches.into_iter().for_each(|submissions| self.forward_batch(submissions));
                 }
             }
         }
     }
 
-    fn take_submissions(&mut self, first: Submission) -> Vec<Submission> {
-        let mut byte_count = first.permit.num_permits();
-        let mut submissions = vec![first];
-        while byte_count < BATCH_BYTES
-            && let Ok(submission) = self.submissions.try_recv()
-        {
-            byte_count += submission.permit.num_permits();
-            submissions.push(submission);
-        }
-        submissions
-    }
-
     fn forward_batch(&mut self, submissions: Vec<Submission>) {
         let transactions = submissions.iter().flat_map(|item| item.transactions.iter().cloned()).collect();
         let mut verdicts = self.verifier.verify_transactions(transactions).into_iter();
-        let mut batch = Batch::default();
+        let (mut batch, now) = (Batch::default(), Timestamp::read_system_clock());
         for submission in submissions {
             let results = verdicts.by_ref().take(submission.transactions.len()).map(|verdict| {
-                let Ok(verified) = verdict else { return Some(Err(Refusal::InvalidSignature)) };
+                let Ok(verified) = verdict else {
+                    return LocalResult::Decided(Err(Refusal::InvalidSignature));
+                };
                 // It may be in a deleted block, and an upstream's silence would make it pending, then expired.
                 if verified.get_window().expires_at <= self.block_time {
-                    return Some(Err(AdmissionError::Expired.into()));
+                    return LocalResult::Decided(Err(AdmissionError::Expired.into()));
                 }
-                match self.unconfirmed.begin_delivery(&verified) {
+                match self.unconfirmed.begin_delivery(&verified, now) {
                     Tracking::Started => {
                         batch.transactions.push(verified.into_inner());
-                        None
+                        LocalResult::Forwarded
                     }
-                    Tracking::InDelivery => Some(Ok(Inserted::AlreadyPending)),
-                    Tracking::Full => Some(Err(Refusal::Overloaded)),
+                    Tracking::Full => LocalResult::Decided(Err(Refusal::Overloaded)),
+                    // In a cycle of followers, the open delivery waits for this answer, and must go on to a validator.
+                    _ if submission.source == SubmissionSource::Feed => {
+                        LocalResult::Decided(Err(Refusal::NodeBehind))
+                    }
+                    Tracking::InRedelivery => LocalResult::Decided(Ok(Inserted::AlreadyPending)),
+                    Tracking::InDelivery => {
+                        let (sender, receiver) = oneshot::channel();
+                        self.duplicates.entry(verified.get_id()).or_default().push(sender);
+                        LocalResult::Duplicate(receiver)
+                    }
                 }
             });
             let results = results.collect();
@@ -205,15 +272,16 @@ impl Forwarder {
         let now = Timestamp::read_system_clock();
         for (transaction, result) in batch.transactions.iter().zip(&results) {
             self.unconfirmed.end_delivery(transaction, result.as_ref().ok().copied(), self.height, now);
+            for sender in self.duplicates.remove(&transaction.get_id()).into_iter().flatten() {
+                _ = sender.send((result.map(|_| Inserted::AlreadyPending), claimed_height));
+            }
         }
-        let mut upstream_results = results.into_iter().map(|result| result.map(|_| Inserted::New));
+        let mut shared_results =
+            results.into_iter().map(|result| (result.map(|_| Inserted::New), claimed_height));
         for (submission, results) in batch.submissions {
-            let results: Vec<_> =
-                results.into_iter().filter_map(|result| result.or_else(|| upstream_results.next())).collect();
-            // The RPC server waits for this height, and then looks whether a refused transaction has committed.
-            let height =
-                if results.iter().all(Result::is_ok) { self.height } else { self.height.max(claimed_height) };
-            let _ = submission.reply.send(Admission { height, results });
+            let forwarded_count = results.iter().filter(|it| matches!(it, LocalResult::Forwarded)).count();
+            let forwarded_results = shared_results.by_ref().take(forwarded_count).collect();
+            self.replies.push(Box::pin(send_reply(submission, results, forwarded_results, self.height)));
         }
     }
 
@@ -239,3 +307,6 @@ impl Forwarder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

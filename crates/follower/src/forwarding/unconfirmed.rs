@@ -8,8 +8,10 @@ use jonquil_types::{Backoff, Block, Height, Timestamp, Transaction, TransactionI
 
 use super::get_charged_size;
 
-/// Further transactions are refused.
+/// Current and post-dated transactions each have this limit. Further ones are refused.
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
+/// A later `valid_from` does not postpone a resend further. A silent upstream has not checked it.
+const MAX_RESEND_LEAD: Duration = Duration::from_secs(120);
 /// A transaction is resent once this time has passed, and one block for each `TIME_PER_BLOCK` of it.
 const RESEND_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(800), Duration::MAX);
 const TIME_PER_BLOCK: Duration = Duration::from_millis(200);
@@ -20,18 +22,21 @@ const MAX_OVERDUE_RATIO: f64 = 0.1;
 
 pub(super) enum Tracking {
     Started,
-    /// It is not sent again, which also ends a cycle of followers. It is now kept even if it is refused.
+    /// It is not sent again, and the open delivery has no result yet.
     InDelivery,
+    /// It is being resent, and an upstream has or may have accepted it before.
+    InRedelivery,
     Full,
 }
 
 struct Entry {
     transaction: Transaction,
-    /// The upstream that accepted it last.
+    /// The last upstream that has or may have accepted it.
     upstream: Option<usize>,
     is_in_delivery: bool,
-    /// Whether a client was told that it is pending.
-    is_acknowledged: bool,
+    is_post_dated: bool,
+    /// Whether a block that this set has not seen may include it.
+    may_be_committed: bool,
     resend_count: u32,
     /// Its key in `schedule`.
     deadline: Option<Deadline>,
@@ -52,7 +57,9 @@ pub(super) struct UnconfirmedSet {
     entries: HashMap<TransactionId, Entry>,
     schedule: BTreeMap<Deadline, TransactionId>,
     next_number: u64,
-    byte_count: usize,
+    /// The counts are indexed by `is_post_dated`.
+    byte_counts: [usize; 2],
+    height: Height,
     upstream_count: usize,
 }
 
@@ -62,26 +69,32 @@ impl UnconfirmedSet {
             entries: HashMap::default(),
             schedule: BTreeMap::new(),
             next_number: 0,
-            byte_count: 0,
+            byte_counts: [0; 2],
+            height: Height(0),
             upstream_count,
         }
     }
 
-    pub fn begin_delivery(&mut self, transaction: &Transaction) -> Tracking {
+    pub fn begin_delivery(&mut self, transaction: &Transaction, now: Timestamp) -> Tracking {
         if let Some(entry) = self.entries.get_mut(&transaction.get_id()) {
-            entry.is_acknowledged |= entry.is_in_delivery;
-            let was_in_delivery = std::mem::replace(&mut entry.is_in_delivery, true);
-            return if was_in_delivery { Tracking::InDelivery } else { Tracking::Started };
+            return match (std::mem::replace(&mut entry.is_in_delivery, true), entry.upstream) {
+                (false, _) => Tracking::Started,
+                (true, None) => Tracking::InDelivery,
+                (true, Some(_)) => Tracking::InRedelivery,
+            };
         }
-        if self.byte_count >= MAX_UNCONFIRMED_BYTES {
+        let is_post_dated = transaction.get_window().valid_from > now;
+        let byte_count = &mut self.byte_counts[usize::from(is_post_dated)];
+        if *byte_count >= MAX_UNCONFIRMED_BYTES {
             return Tracking::Full;
         }
-        self.byte_count += get_charged_size(transaction);
+        *byte_count += get_charged_size(transaction);
         let entry = Entry {
             transaction: transaction.clone(),
             upstream: None,
             is_in_delivery: true,
-            is_acknowledged: false,
+            is_post_dated,
+            may_be_committed: false,
             resend_count: 0,
             deadline: None,
             min_resend_height: Height(0),
@@ -101,12 +114,14 @@ impl UnconfirmedSet {
         let id = transaction.get_id();
         let Some(entry) = self.entries.get_mut(&id) else { return };
         (entry.is_in_delivery, entry.upstream) = (false, upstream.or(entry.upstream));
-        entry.is_acknowledged |= upstream.is_some();
-        if !entry.is_acknowledged || entry.resend_count == MAX_RESEND_COUNT {
+        if entry.upstream.is_none() || entry.resend_count == MAX_RESEND_COUNT {
             self.remove_entry(id);
         } else if entry.deadline.is_none() {
             let timeout = RESEND_TIMEOUT.compute_delay(entry.resend_count);
-            let deadline = (now.max(transaction.get_window().valid_from) + timeout, self.next_number);
+            let deadline = (
+                transaction.get_window().valid_from.clamp(now, now + MAX_RESEND_LEAD) + timeout,
+                self.next_number,
+            );
             self.next_number += 1;
             entry.min_resend_height = height + (timeout.as_millis() / TIME_PER_BLOCK.as_millis()) as u64;
             entry.deadline = Some(deadline);
@@ -116,7 +131,7 @@ impl UnconfirmedSet {
 
     fn remove_entry(&mut self, id: TransactionId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
-        self.byte_count -= get_charged_size(&entry.transaction);
+        self.byte_counts[usize::from(entry.is_post_dated)] -= get_charged_size(&entry.transaction);
         entry.deadline.inspect(|deadline| _ = self.schedule.remove(deadline));
         Some(entry)
     }
@@ -124,6 +139,10 @@ impl UnconfirmedSet {
     /// Forgets the transactions of the committed `block`, and begins the delivery of the overdue ones,
     /// which it returns by upstream.
     pub fn record_block(&mut self, block: &Block, now: Timestamp) -> Vec<Overdue> {
+        // A snapshot or a full queue skips blocks.
+        if std::mem::replace(&mut self.height, block.get_height()) + 1 != block.get_height() {
+            self.entries.values_mut().for_each(|entry| entry.may_be_committed = true);
+        }
         let mut committed_counts = vec![0usize; self.upstream_count];
         for transaction in block.get_transactions() {
             if let Some(upstream) = self.remove_entry(transaction.get_id()).and_then(|entry| entry.upstream) {
@@ -148,7 +167,10 @@ impl UnconfirmedSet {
             entry.resend_count += 1;
             overdue[entry.upstream.unwrap_or(0)].transactions.push(entry.transaction.clone());
             // A transaction that a second upstream cannot get committed either says nothing about it.
-            if let Some(upstream) = entry.upstream.filter(|_| entry.resend_count == 1) {
+            let is_dropped = entry.resend_count == 1
+                && !entry.may_be_committed
+                && entry.transaction.get_window().valid_from <= now;
+            if let Some(upstream) = entry.upstream.filter(|_| is_dropped) {
                 first_resend_counts[upstream] += 1;
             }
         }
@@ -192,18 +214,20 @@ mod tests {
             }
             for index in 0..if height.0 < 25 { random.random_range(0..20) } else { 0 } {
                 let transaction = sign_transaction(ChainId::default(), 0, height.0 * 100 + index, time, b"");
-                assert!(matches!(set.begin_delivery(&transaction), Tracking::Started));
+                assert!(matches!(set.begin_delivery(&transaction, time), Tracking::Started));
                 let is_refused = random.random_bool(0.1);
-                // A duplicate during the delivery is acknowledged, and so must commit even after a refusal.
+                // A duplicate during the delivery shares its result, and so must not keep a refused transaction.
                 let is_duplicated = drop_probability > 0.0 && random.random_bool(0.2);
-                assert!(!is_duplicated || matches!(set.begin_delivery(&transaction), Tracking::InDelivery));
+                assert!(
+                    !is_duplicated || matches!(set.begin_delivery(&transaction, time), Tracking::InDelivery)
+                );
                 set.end_delivery(&transaction, (!is_refused).then_some(0), height, time);
-                accepted_count += usize::from(!is_refused || is_duplicated);
+                accepted_count += usize::from(!is_refused);
                 mempool.extend((!is_refused && !random.random_bool(drop_probability)).then_some(transaction));
             }
         }
         assert_eq!(committed_count, accepted_count, "seed {seed}");
-        assert_eq!((set.entries.len(), set.schedule.len(), set.byte_count), (0, 0, 0), "seed {seed}");
+        assert_eq!((set.entries.len(), set.schedule.len(), set.byte_counts), (0, 0, [0; 2]), "seed {seed}");
         (resent_count, is_blamed)
     }
 
@@ -214,5 +238,43 @@ mod tests {
             assert!(matches!(simulate_forwarding(seed, 0.3), (1.., true)));
             assert!(matches!(simulate_forwarding(seed, 1.0), (1.., true)));
         }
+    }
+
+    fn build_empty_block(height: u64, time: Timestamp) -> Block {
+        Block::new(
+            BlockPosition { height: Height(height), time, ..Default::default() },
+            Default::default(),
+            Vec::new(),
+        )
+    }
+
+    #[test]
+    fn post_dated_transactions_have_their_own_limit_and_a_bounded_lifetime() {
+        let (mut set, mut now) = (UnconfirmedSet::new(1), Timestamp(0) + Duration::from_secs(100));
+        let sign_at = |nonce, time| sign_transaction(ChainId::default(), 0, nonce, time, b"");
+        let distant = sign_at(0, now + Duration::from_secs(365 * 24 * 3600));
+        set.begin_delivery(&distant, now);
+        set.end_delivery(&distant, Some(0), Height(0), now);
+        set.byte_counts[1] += MAX_UNCONFIRMED_BYTES;
+        assert!(matches!(set.begin_delivery(&sign_at(1, now + MAX_RESEND_LEAD), now), Tracking::Full));
+        assert!(matches!(set.begin_delivery(&sign_at(2, now), now), Tracking::Started));
+        for height in 1..1000 {
+            now = now + Duration::from_secs(1);
+            let overdue = set.record_block(&build_empty_block(height, now), now).remove(0);
+            assert!(!overdue.is_dropping);
+            overdue.transactions.iter().for_each(|item| set.end_delivery(item, None, Height(height), now));
+        }
+        assert_eq!(set.byte_counts[1], MAX_UNCONFIRMED_BYTES);
+    }
+
+    #[test]
+    fn skipped_blocks_do_not_count_against_an_upstream() {
+        let (mut set, now) = (UnconfirmedSet::new(1), Timestamp(0) + Duration::from_secs(100));
+        let transaction = sign_transaction(ChainId::default(), 0, 0, now, b"");
+        set.begin_delivery(&transaction, now);
+        set.end_delivery(&transaction, Some(0), Height(0), now);
+        let later = now + Duration::from_secs(1);
+        let overdue = set.record_block(&build_empty_block(50, later), later).remove(0);
+        assert_eq!((overdue.transactions, overdue.is_dropping), (vec![transaction], false));
     }
 }

@@ -1,5 +1,6 @@
 //! The connections of a follower to its upstreams, and the choice between them.
 
+mod pushes;
 mod requests;
 mod session;
 mod verification;
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 
 pub use self::verification::check_trusted_checkpoint;
 
-/// Capacity of the queue of events, and of the pushes of one session. A session drops further pushes.
+/// Capacity of the queue of events, and of the pushes of one session.
 const MAX_QUEUED_PUSHES: usize = 3 * MAX_HEIGHT_WINDOW as usize;
 /// How long an upstream that failed is used only as the last resort.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(30);

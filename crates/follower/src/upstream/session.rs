@@ -9,13 +9,14 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use jonquil_dial::HostDialer;
 use jonquil_engine::{Event, FollowerEvent, Message, SyncRequest, SyncResponse};
 use jonquil_rpc::Admission;
+use jonquil_types::ValidatorIndex;
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_MESSAGE_BYTES};
-use jonquil_types::{Block, Certificate, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::{Command, MAX_QUEUED_PUSHES, UpstreamState, Upstreams};
+use super::pushes::{Push, PushQueue};
+use super::{Command, UpstreamState, Upstreams};
 use crate::wire::{FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, open_connection};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,12 +33,6 @@ const MAX_PUSHES_WITHOUT_PROGRESS: usize = 6 * MAX_HEIGHT_WINDOW as usize;
 /// Marks the error of a session whose upstream sent something that no honest node sends.
 #[derive(Debug)]
 struct Rejection;
-
-/// What an upstream sends unasked. It is not verified yet.
-enum Push {
-    Body(Arc<Block>),
-    Commit(Certificate),
-}
 
 /// Who waits for the replies, in the order of the requests.
 #[derive(Default)]
@@ -92,15 +87,15 @@ impl Upstreams {
         let handshake = |stream| open_connection(stream, self.trusted.chain_id, MAX_MESSAGE_BYTES);
         let (reader, writer) = dialer.dial_host(CONNECT_TIMEOUT, handshake).await?;
         let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
-        let (push_sender, pushes) = mpsc::channel(MAX_QUEUED_PUSHES);
+        let pushes = PushQueue::default();
         member.state.lock().commands = Some(command_sender);
         tracing::info!(upstream = member.address, "connected to an upstream");
         self.send_event(Event::PeerConnected(ValidatorIndex(index as u16))).await;
         let open_requests = Mutex::default();
         tokio::select! {
             result = write_requests(writer, commands, &open_requests) => result,
-            result = self.read_replies(index, reader, &open_requests, push_sender) => result,
-            result = self.verify_pushes(index, pushes) => result.context(Rejection),
+            result = self.read_replies(index, reader, &open_requests, &pushes) => result,
+            result = self.verify_pushes(index, &pushes) => result.context(Rejection),
         }
     }
 
@@ -110,7 +105,7 @@ impl Upstreams {
         index: usize,
         mut reader: FrameReader,
         open_requests: &Mutex<OpenRequests>,
-        pushes: mpsc::Sender<Push>,
+        pushes: &PushQueue,
     ) -> Result<()> {
         let build_error = |reason: &'static str| anyhow!(reason).context(Rejection);
         loop {
@@ -119,8 +114,8 @@ impl Upstreams {
                     self.members[index].state.lock().phase = phase;
                     _ = self.events.try_send(FollowerEvent::Heartbeat(ValidatorIndex(index as u16), phase));
                 }
-                Reply::Body(block) => _ = pushes.try_send(Push::Body(block)),
-                Reply::Commit(certificate) => _ = pushes.try_send(Push::Commit(certificate)),
+                Reply::Body(block) => pushes.insert_push(Push::Body(block)),
+                Reply::Commit(certificate) => pushes.insert_push(Push::Commit(certificate)),
                 Reply::Sync(response) => {
                     let waiter = open_requests.lock().sync.pop_front();
                     let _ = waiter.ok_or_else(|| build_error("a response to no request"))?.1.send(response);
@@ -135,10 +130,11 @@ impl Upstreams {
         }
     }
 
-    async fn verify_pushes(&self, index: usize, mut pushes: mpsc::Receiver<Push>) -> Result<()> {
+    async fn verify_pushes(&self, index: usize, pushes: &PushQueue) -> Result<()> {
         let state = &self.members[index].state;
         let mut idle_push_count = 0;
-        while let Some(push) = pushes.recv().await {
+        loop {
+            let push = pushes.take_push().await;
             idle_push_count += 1;
             ensure!(
                 idle_push_count <= MAX_PUSHES_WITHOUT_PROGRESS,
@@ -162,7 +158,6 @@ impl Upstreams {
                 _ => {}
             }
         }
-        Ok(())
     }
 }
 

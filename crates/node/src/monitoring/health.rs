@@ -18,6 +18,8 @@ pub(super) struct Health {
     /// Describes a block time that is far from the system clock.
     pub(super) clock_fault: Option<String>,
     pub(super) is_stopping: bool,
+    /// Whether the transaction index makes this follower refuse every submission.
+    pub(super) lacks_recent_index: bool,
     /// The heights by which the newest own vote of a ready validator may trail its chain.
     pub(super) max_vote_lag: u64,
     pub(super) role: NodeRole,
@@ -75,6 +77,7 @@ impl Health {
             return Err(format!("halted: height {height}, engine.halt_height {halt_height}"));
         }
         let phase = match status.phase {
+            NodePhase::Active if self.lacks_recent_index => "indexing",
             NodePhase::Active => return Ok(status),
             NodePhase::Recovering => "recovering",
             NodePhase::Syncing => "behind",
@@ -130,6 +133,7 @@ mod tests {
                 heartbeat_age: Duration::ZERO,
                 clock_fault: None,
                 is_stopping: false,
+                lacks_recent_index: false,
                 max_vote_lag: 4,
                 role,
             };
@@ -138,6 +142,7 @@ mod tests {
             let health = Health { clock_fault: Some("description".into()), ..health };
             assert_eq!(health.check_readiness(), Err("clock: description".into()));
             assert_eq!(health.check_serving(), Ok(()));
+            assert!(Health { lacks_recent_index: true, ..health }.check_serving().is_err());
         }
     }
 
@@ -148,6 +153,7 @@ mod tests {
             heartbeat_age: Duration::from_secs(seconds),
             clock_fault: None,
             is_stopping: false,
+            lacks_recent_index: false,
             max_vote_lag: 4,
             role: NodeRole::Validator,
         };

@@ -42,6 +42,8 @@ use crate::Home;
 
 /// A further connection closes the oldest, so that idle ones cannot keep a health check out.
 const MAX_CONNECTIONS: usize = 64;
+/// Under a low open-file limit, the connections get only the inverse of this share of the reserved descriptors.
+const DESCRIPTOR_DIVISOR: usize = 8;
 /// Larger request headers get status 431.
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// A connection serves one request, within this time.
@@ -102,6 +104,7 @@ impl Monitor {
             heartbeat_age: self.heartbeat_at.lock().map(|time| time.elapsed()).unwrap_or_default(),
             clock_fault: self.clock_check.lock().get_fault(),
             is_stopping: self.is_stopping.load(Ordering::Relaxed),
+            lacks_recent_index: self.feed.get().is_some_and(Feed::lacks_recent_index),
             max_vote_lag: compute_max_active_lag(self.get_block_interval()),
             role: self.role,
         }
@@ -170,6 +173,7 @@ fn serve_monitor(address: SocketAddr, monitor: &Arc<Monitor>) -> Result<Runtime>
 
 async fn accept_connections(listener: TcpListener, router: Router) {
     let mut tasks: VecDeque<JoinHandle<_>> = VecDeque::new();
+    let max_count = MAX_CONNECTIONS.min(jonquil_rpc::count_reserved_descriptors() / DESCRIPTOR_DIVISOR);
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -181,7 +185,7 @@ async fn accept_connections(listener: TcpListener, router: Router) {
             .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
         tasks.retain(|task| !task.is_finished());
         tasks.push_back(tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, connection)));
-        tasks.drain(..tasks.len().saturating_sub(MAX_CONNECTIONS)).for_each(|task| task.abort());
+        tasks.drain(..tasks.len().saturating_sub(max_count)).for_each(|task| task.abort());
         // A burst of connections must not close one whose request has arrived.
         tokio::task::yield_now().await;
     }

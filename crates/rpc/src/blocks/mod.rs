@@ -118,10 +118,18 @@ impl BlockStore {
         priority: Priority,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let DiskQueue { queued_reads, running_reads } = &self.disk_queues[priority as usize];
-        let _queued = (queued_reads.try_acquire())
+        let queue = &self.disk_queues[priority as usize];
+        let _queued = (queue.queued_reads.try_acquire())
             .map_err(|_| ErrorKind::RateLimited.with_message("too many history reads are in progress"))?;
-        let (running, blocks) = (running_reads.clone().acquire_owned().await, self.clone());
+        self.run_read(queue, read).await
+    }
+
+    async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        queue: &DiskQueue,
+        read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let (running, blocks) = (queue.running_reads.clone().acquire_owned().await, self.clone());
         let task = tokio::task::spawn_blocking(move || {
             let _running = running;
             // It stays low, so the blocking pool of this runtime suits only background work.
@@ -131,13 +139,14 @@ impl BlockStore {
         task.await.map_err(|error| report_disk_error(error.into()))?
     }
 
-    /// As [`Self::read_disk`], for streams. They read one at a time, and so leave room for calls.
+    /// As [`Self::read_disk`], for streams. They read one at a time, and so leave room for calls. A full queue
+    /// does not refuse them, because that would end a stream.
     pub async fn read_replay<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
         let _guard = self.replay_lock.lock().await;
-        self.read_disk(read).await
+        self.run_read(&self.disk_queues[Priority::Normal as usize], read).await
     }
 
     /// Returns the error for a committed height that the block log cannot answer for.

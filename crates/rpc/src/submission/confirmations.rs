@@ -3,8 +3,8 @@
 use std::sync::Weak;
 
 use foldhash::HashMap;
-use jonquil_api::{ConfirmationBatch, ConnectionOptions, ErrorKind};
-use jonquil_types::{CertifiedHeader, Height, Timestamp, Transaction, TransactionId};
+use jonquil_api::{ConfirmationBatch, ConnectionOptions};
+use jonquil_types::{CertifiedHeader, Timestamp, Transaction, TransactionId};
 
 use super::Submissions;
 use super::certificates::ExecutionNumber;
@@ -44,13 +44,16 @@ impl Submissions {
         );
     }
 
-    /// Call it if the heights up to `last_height` get no `send_confirmations`.
-    pub fn report_skipped_heights(&self, last_height: Height) {
-        let error = ErrorKind::NodeBehind.with_message(format!(
-            "this node has skipped blocks up to height {last_height}, which may include transactions of this \
-             connection; subscribe again, and resend them"
-        ));
-        self.tracker.remove_valid_transactions(self.tip.read_state_tip().time, &error);
+    /// Call it if a height up to that of the state gets no `send_confirmations`.
+    pub fn report_skipped_heights(&self) {
+        let reason = "this node has skipped blocks that may include your transactions; reconnect and resend";
+        self.tracker.remove_valid_transactions(self.tip.read_state_tip().time, reason);
+    }
+
+    /// Call it if this node gets no further blocks.
+    pub fn end_all_confirmations(&self) {
+        let reason = "this node has left the validator set; resend to another node";
+        self.tracker.remove_valid_transactions(Timestamp(u64::MAX), reason);
     }
 
     pub fn expire_transactions(&self, block_time: Timestamp) {

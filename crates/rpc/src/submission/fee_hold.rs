@@ -10,9 +10,10 @@ use jonquil_engine::compute_max_active_lag;
 use jonquil_mempool::AdmissionError;
 use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Submissions;
+use super::signer_order::OrderedCall;
 use crate::tip::StateTip;
 
 /// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
@@ -33,12 +34,21 @@ pub struct HoldCapacity(Semaphore);
 pub struct FeeHold<'a> {
     submissions: &'a Submissions,
     started_at: Instant,
+    deadline: Option<Instant>,
     start_time: Timestamp,
     start_height: Height,
     /// When the latest submission began, and the tip that this node had before it.
     submitted_at: Instant,
     submission_tip: StateTip,
     permit: Option<SemaphorePermit<'a>>,
+}
+
+pub fn build_hold_error(kind: ErrorKind, reason: &str) -> RpcError {
+    kind.with_message(format!("{}, and {reason}", AdmissionError::InsufficientFee))
+}
+
+fn build_lag_error() -> RpcError {
+    build_hold_error(ErrorKind::NodeBehind, "this node may lack the latest blocks")
 }
 
 impl Default for HoldCapacity {
@@ -49,11 +59,12 @@ impl Default for HoldCapacity {
 
 impl<'a> FeeHold<'a> {
     /// Call it before the first submission.
-    pub fn new(submissions: &'a Submissions) -> Self {
+    pub fn new(submissions: &'a Submissions, deadline: Option<Instant>) -> Self {
         let (started_at, start_height) = (Instant::now(), submissions.tip.get_dispatched_height());
         Self {
             submissions,
             started_at,
+            deadline,
             start_time: Timestamp::read_system_clock(),
             start_height,
             submitted_at: started_at,
@@ -79,21 +90,35 @@ impl<'a> FeeHold<'a> {
             && self.submission_tip.height > self.start_height + compute_max_active_lag(block_interval)
     }
 
-    /// Holds transactions of `sizes` bytes until the next block, or until only time was missing for `is_complete`.
-    /// An error answers all of them, and allows a retry.
-    pub async fn wait_for_block(&mut self, sizes: &[usize]) -> Result<(), RpcError> {
-        let build_error = |kind: ErrorKind, reason| {
-            kind.with_message(format!("{}, and {reason}", AdmissionError::InsufficientFee))
+    /// Waits until the held transactions of `call` may be submitted. `sizes` has the bytes of those that the latest
+    /// submission could not pay for. An error answers all of them, and allows a retry.
+    pub async fn wait_for_retry(&mut self, sizes: &[usize], call: &OrderedCall<'_>) -> Result<(), RpcError> {
+        let deadline = self.deadline;
+        let wait = async {
+            if !sizes.is_empty() {
+                self.wait_for_block(sizes).await?;
+            }
+            call.wait_for_turn().await;
+            (self.submitted_at, self.submission_tip) =
+                (Instant::now(), self.submissions.tip.read_state_tip());
+            Ok(())
         };
+        match deadline {
+            Some(deadline) => timeout_at(deadline, wait).await.unwrap_or_else(|_| Err(build_lag_error())),
+            None => wait.await,
+        }
+    }
+
+    /// Returns at the next block, or once only time was missing for `is_complete`.
+    async fn wait_for_block(&mut self, sizes: &[usize]) -> Result<(), RpcError> {
         if self.permit.is_none() {
             let byte_count: usize = sizes.iter().map(|size| MIN_CHARGED_BYTES.max(*size)).sum();
             let permit =
                 self.submissions.hold_capacity.0.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
             self.permit = Some(permit.map_err(|_| {
-                build_error(ErrorKind::RateLimited, "too many transactions wait for a payment")
+                build_hold_error(ErrorKind::RateLimited, "too many transactions wait for a payment")
             })?);
         }
-        let build_lag_error = || build_error(ErrorKind::NodeBehind, "this node may lack the latest blocks");
         if self.has_timed_out() {
             return Err(build_lag_error());
         }
@@ -109,7 +134,6 @@ impl<'a> FeeHold<'a> {
                 break;
             }
         }
-        (self.submitted_at, self.submission_tip) = (Instant::now(), self.submissions.tip.read_state_tip());
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod certificates;
 mod confirmations;
 mod fee_hold;
+mod signer_order;
 mod status;
 mod tracker;
 mod verdict;
@@ -19,12 +20,14 @@ use jonquil_api::{
 };
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
-use jonquil_types::{Height, NodePhase, Transaction};
+use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use self::certificates::CertificateSender;
 pub use self::certificates::ExecutionNumber;
-use self::fee_hold::{FeeHold, HoldCapacity};
+use self::fee_hold::{FeeHold, HoldCapacity, build_hold_error};
+pub use self::signer_order::SignerOrder;
 use self::tracker::{Registration, Subscriber, Tracker};
 use self::verdict::{Subject, Verdict};
 use self::waiting::CommitSignals;
@@ -37,6 +40,11 @@ use crate::tip::ChainTip;
 use crate::{Admission, Backend, Refusal};
 
 type ItemResult = Result<TransactionResult, RpcError>;
+
+/// The memory of one transaction of an open call beside its bytes: its result, an error message and its candidate.
+const ITEM_OVERHEAD_BYTES: usize = size_of::<Option<ItemResult>>() + 256;
+/// The clients start a window this long before they sign.
+const TYPICAL_WINDOW_AGE: Duration = Duration::from_secs(5);
 
 pub struct Submissions {
     backend: Arc<dyn Backend>,
@@ -158,7 +166,7 @@ impl Submissions {
         parameters: SendTransactionParameters,
         connection: Arc<Connection>,
     ) -> ItemResult {
-        self.admit_transactions(&[parameters.transaction], None, &connection).await.remove(0)
+        self.admit_transactions(&[parameters.transaction], None, None, &connection).await.remove(0)
     }
 
     pub async fn send_transactions(
@@ -169,21 +177,26 @@ impl Submissions {
         if transactions.len() > MAX_SUBMISSION_COUNT {
             let message =
                 format!("{} transactions exceed the limit of {MAX_SUBMISSION_COUNT}", transactions.len());
+            drop(transactions);
+            connection.skip_sequence(sequence).await;
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        let results = self.admit_transactions(&transactions, sequence, &connection).await.into_iter();
+        let results = self.admit_transactions(&transactions, sequence, None, &connection).await.into_iter();
         Ok(results
             .map(|result| result.map_or_else(SubmissionResult::Error, SubmissionResult::Result))
             .collect())
     }
 
-    /// Returns one result for each of `encoded`.
+    /// Returns one result for each of `encoded`. A hold for the fee ends at `deadline`.
     async fn admit_transactions(
         &self,
         encoded: &[Base64],
         sequence: Option<u64>,
+        deadline: Option<Instant>,
         connection: &Arc<Connection>,
     ) -> Vec<ItemResult> {
+        let mut charge = connection.memory.create_charge();
+        charge.add_bytes(encoded.len() * ITEM_OVERHEAD_BYTES);
         let subscriber = connection.has_confirmation_subscription().then(|| Subscriber::new(connection));
         let mut results: Vec<Option<ItemResult>> = vec![None; encoded.len()];
         let encoded = match connection.get_quota().charge_transactions(encoded.len()) {
@@ -207,7 +220,7 @@ impl Submissions {
                 }
             }
         }
-        self.decide_candidates(candidates, sequence, connection, &mut results).await;
+        self.decide_candidates(candidates, sequence, deadline, connection, &mut results).await;
         if !resends.is_empty() {
             self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
                 .await;
@@ -244,6 +257,16 @@ impl Submissions {
         Ok(Candidate { index, transaction, registration, max_pending_height })
     }
 
+    /// Whether a follower refuses every new transaction, because its index lacks the recent blocks.
+    pub fn lacks_recent_index(&self) -> bool {
+        let valid_from = self.tip.read_state_tip().time - TYPICAL_WINDOW_AGE;
+        self.backend.is_forwarding()
+            && matches!(
+                self.blocks.search_window(&TransactionId([0; 32]), valid_from),
+                WindowSearch::Incomplete
+            )
+    }
+
     fn get_phase_refusal(&self) -> Option<Refusal> {
         match self.backend.get_phase() {
             NodePhase::Active => None,
@@ -257,61 +280,71 @@ impl Submissions {
     async fn decide_candidates(
         &self,
         mut candidates: Vec<Candidate<'_>>,
-        mut sequence: Option<u64>,
+        sequence: Option<u64>,
+        deadline: Option<Instant>,
         connection: &Connection,
         results: &mut [Option<ItemResult>],
     ) {
-        let mut hold = FeeHold::new(self);
+        if let Some(sequence) = sequence {
+            connection.wait_for_sequence(sequence).await;
+        }
+        let (mut hold, mut call) = (FeeHold::new(self, deadline), connection.signer_order.begin_call());
+        let mut held: Vec<_> =
+            candidates.extract_if(.., |item| !call.submit_or_hold(item.transaction.get_signer())).collect();
+        let mut reply = self.request_admission(&candidates);
+        if let Some(sequence) = sequence {
+            connection.complete_sequence(sequence);
+        }
         loop {
-            let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
-            let Some(mut admission) = self.request_admission(transactions, sequence.take(), connection).await
-            else {
+            let Ok(mut admission) = reply.await else {
                 // The transactions may execute, and a client takes any error for a refusal.
                 return connection.abort_calls().await;
             };
             let held_decision = (!hold.is_complete()).then_some(Err(AdmissionError::InsufficientFee.into()));
             let mut verdicts = admission.results.iter().map(|decision| Some(*decision) == held_decision);
-            let held: Vec<_> = candidates.extract_if(.., |_| verdicts.next() == Some(true)).collect();
+            let unpaid: Vec<_> = candidates.extract_if(.., |_| verdicts.next() == Some(true)).collect();
             admission.results.retain(|decision| Some(*decision) != held_decision);
-            self.record_admission(
-                admission,
-                std::mem::replace(&mut candidates, held),
-                results,
-                connection.get_options().has_outcomes,
-            )
-            .await;
-            if candidates.is_empty() {
+            unpaid.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
+            let accepted = candidates.iter().zip(&admission.results).filter(|it| *it.1 == Ok(Inserted::New));
+            call.end_submission(accepted.map(|(item, _)| (item.transaction.get_signer(), item.index)));
+            self.record_admission(admission, candidates, results, connection.get_options().has_outcomes)
+                .await;
+            let sizes: Vec<_> = unpaid.iter().map(|item| item.transaction.get_size()).collect();
+            held.extend(unpaid);
+            if held.is_empty() {
                 return;
             }
-            let sizes: Vec<_> = candidates.iter().map(|item| item.transaction.get_size()).collect();
-            if let Err(error) = hold.wait_for_block(&sizes).await {
-                return candidates.iter().for_each(|item| results[item.index] = Some(Err(error.clone())));
+            if let Err(error) = hold.wait_for_retry(&sizes, &call).await {
+                return held.iter().for_each(|item| results[item.index] = Some(Err(error.clone())));
             }
+            for item in
+                held.extract_if(.., |item| call.is_overtaken(item.transaction.get_signer(), item.index))
+            {
+                let reason = "a later transaction of its signer has been accepted";
+                results[item.index] = Some(Err(build_hold_error(ErrorKind::RateLimited, reason)));
+            }
+            candidates =
+                held.extract_if(.., |item| call.submit_or_hold(item.transaction.get_signer())).collect();
+            reply = self.request_admission(&candidates);
+            call.release_signers();
+            held.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
         }
     }
 
-    /// Returns `None` if the reply of the backend is lost.
-    async fn request_admission(
-        &self,
-        transactions: Vec<Transaction>,
-        sequence: Option<u64>,
-        connection: &Connection,
-    ) -> Option<Admission> {
-        if let Some(sequence) = sequence {
-            connection.wait_for_sequence(sequence).await;
-        }
+    /// The receiver fails if the reply of the backend is lost.
+    fn request_admission(&self, candidates: &[Candidate<'_>]) -> oneshot::Receiver<Admission> {
         let (reply, receiver) = oneshot::channel();
         match self.get_phase_refusal() {
-            None if !transactions.is_empty() => self.backend.submit_transactions(transactions, reply),
+            None if !candidates.is_empty() => {
+                let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
+                self.backend.submit_transactions(transactions, reply);
+            }
             refusal => {
                 let refusal = refusal.unwrap_or(Refusal::ChainStalled);
-                _ = reply.send(Admission::refuse_all(transactions.len(), refusal));
+                _ = reply.send(Admission::refuse_all(candidates.len(), refusal));
             }
         }
-        if let Some(sequence) = sequence {
-            connection.complete_sequence(sequence);
-        }
-        receiver.await.ok()
+        receiver
     }
 
     async fn record_admission(

@@ -8,7 +8,6 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
-use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{Timestamp, Transaction, TransactionId, ValidityWindow};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
@@ -80,9 +79,9 @@ impl Tracked {
         self.subscribers.len().max(1)
     }
 
-    fn end_subscriptions(self, error: &RpcError) {
+    fn end_subscriptions(self, reason: &'static str) {
         let connections = self.subscribers.iter().filter_map(|subscriber| subscriber.connection.upgrade());
-        connections.for_each(|connection| connection.end_confirmations(error));
+        connections.for_each(|connection| connection.end_confirmations(reason));
     }
 }
 
@@ -101,17 +100,13 @@ impl Shard {
             clients.into_values().map(|(weight, entries)| (weight, BinaryHeap::from(entries))).unzip();
         self.weight_bound = weights.iter().sum();
         let mut weights: BinaryHeap<_> = weights.into_iter().zip(0usize..).collect();
-        let error = ErrorKind::RateLimited.with_message(
-            "this address has too many pending transactions for the node to confirm them all; subscribe again, and \
-             resend them",
-        );
         while self.weight_bound > MAX_SHARD_WEIGHT - EVICTED_SHARD_WEIGHT
             && let Some((weight, index)) = weights.pop()
             && let Some(tracked) = queues[index].pop().and_then(|(.., id)| self.pending.remove(&id))
         {
             self.weight_bound -= tracked.get_weight();
             weights.push((weight - tracked.get_weight(), index));
-            tracked.end_subscriptions(&error);
+            tracked.end_subscriptions("this address has too many pending transactions; reconnect and resend");
         }
     }
 }
@@ -204,13 +199,13 @@ impl Tracker {
         self.shards.each_ref().map(Mutex::lock)
     }
 
-    /// Forgets the transactions that a skipped block up to `block_time` may include, and ends their subscriptions
-    /// with `error`.
-    pub fn remove_valid_transactions(&self, block_time: Timestamp, error: &RpcError) {
+    /// Forgets the transactions that a skipped block up to `block_time` may include, and closes the connections of
+    /// their subscribers with `reason`.
+    pub fn remove_valid_transactions(&self, block_time: Timestamp, reason: &'static str) {
         for shard in &self.shards {
             let pending = &mut shard.lock().pending;
             let removed = pending.extract_if(|_, tracked| tracked.window.valid_from <= block_time);
-            removed.for_each(|(_, tracked)| tracked.end_subscriptions(error));
+            removed.for_each(|(_, tracked)| tracked.end_subscriptions(reason));
         }
     }
 
@@ -275,7 +270,7 @@ mod tests {
             let (registration, window) =
                 (tracker.register_transaction(&transaction, 0, None), transaction.get_window());
             if has_gap {
-                tracker.remove_valid_transactions(window.valid_from, &ErrorKind::NodeBehind.with_message(""));
+                tracker.remove_valid_transactions(window.valid_from, "");
             }
             registration.record_decision(true);
             tracker.expire_transactions(window.expires_at);

@@ -6,13 +6,17 @@ use std::time::Duration;
 use foldhash::HashMap;
 use jonquil_api::limits::MAX_WAIT_TIMEOUT_MS;
 use jonquil_api::{ErrorKind, RpcError, SendAndWaitParameters, SendAndWaitResult, TransactionStatus};
-use jonquil_types::{Timestamp, TransactionId};
+use jonquil_types::{Timestamp, Transaction, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Submissions, decode_transaction};
+use super::{ItemResult, Submissions, decode_transaction};
 use crate::connection::Connection;
+
+const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// The caller then gets the error, and can ask another node.
+const LOOKUP_RETRY_DURATION: Duration = Duration::from_secs(3);
 
 /// Dropping the sender of a transaction wakes the calls that wait for its commit.
 #[derive(Default)]
@@ -78,29 +82,51 @@ impl Submissions {
         let (id, expires_at) = (transaction.get_id(), transaction.get_window().expires_at);
         let has_outcomes = connection.get_options().has_outcomes;
         let mut waiter = self.commit_signals.add_waiter(id);
-        let mut result = match self.admit_transactions(&[encoded], None, &connection).await.remove(0) {
-            // A caller that repeats the call after the window must learn that it can sign again.
-            Err(error) if error.kind == ErrorKind::InvalidTransaction && self.has_block_time(expires_at) => {
-                self.look_up_transaction(transaction.clone(), has_outcomes).await
-            }
-            admission => admission,
-        }?;
+        let mut result =
+            match self.admit_transactions(&[encoded], None, Some(deadline), &connection).await.remove(0) {
+                // A caller that repeats the call after the window must learn that it can sign again.
+                Err(error)
+                    if error.kind == ErrorKind::InvalidTransaction && self.has_block_time(expires_at) =>
+                {
+                    self.look_up_transaction(transaction.clone(), has_outcomes).await
+                }
+                admission => admission,
+            }?;
         while result.status == TransactionStatus::Pending {
             let is_woken = tokio::select! {
                 () = waiter.wait_for_commit() => true,
                 result = timeout_at(deadline, self.wait_for_block_time(expires_at)) => result.is_ok(),
+                error = self.tip.wait_for_removal() => return Err(error),
             };
             if !is_woken {
                 break;
             }
             waiter = self.commit_signals.add_waiter(id);
-            result = self.look_up_transaction(transaction.clone(), has_outcomes).await?;
+            result = self.retry_lookup(&transaction, deadline, has_outcomes).await?;
             // The tracker has forgotten the acceptance that this call got.
             if result.status == TransactionStatus::Unknown {
                 result.status = TransactionStatus::Pending;
             }
         }
         Ok(SendAndWaitResult::new(result))
+    }
+
+    /// A node that has just restored a snapshot needs a moment to index it, and to fetch its receipts.
+    async fn retry_lookup(
+        &self,
+        transaction: &Transaction,
+        deadline: Instant,
+        has_outcomes: bool,
+    ) -> ItemResult {
+        let deadline = deadline.min(Instant::now() + LOOKUP_RETRY_DURATION);
+        loop {
+            match self.look_up_transaction(transaction.clone(), has_outcomes).await {
+                Err(_) if Instant::now() + LOOKUP_RETRY_INTERVAL < deadline => {
+                    sleep(LOOKUP_RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
     }
 
     fn has_block_time(&self, time: Timestamp) -> bool {

@@ -18,8 +18,14 @@ use crate::request::{CallError, Request, Transport};
 const MAX_FRAME_HEADER_BYTES: usize = 14;
 /// Memory that is reserved for a payload ahead of its bytes.
 const READ_AHEAD_BYTES: usize = 64 << 10;
-/// A close frame with the status 1000, a normal closure.
-pub const CLOSE_FRAME: [u8; 4] = [0x88, 2, 0x03, 0xe8];
+const NORMAL_CLOSURE_STATUS: u16 = 1000;
+const TRY_AGAIN_STATUS: u16 = 1013;
+
+pub fn encode_close_frame(reason: Option<&str>) -> Vec<u8> {
+    let (status, reason) = reason.map_or((NORMAL_CLOSURE_STATUS, ""), |reason| (TRY_AGAIN_STATUS, reason));
+    let payload = [&status.to_be_bytes(), reason.as_bytes()].concat();
+    [Codec::new().encode_header(Header::new(OpCode::Close).set_payload_len(payload.len())), &payload].concat()
+}
 
 /// Reads one message. Returns `None` for a control frame, which it also answers.
 pub async fn read_request(

@@ -19,7 +19,8 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
-use crate::limits::{MAX_REFUSED_CONNECTIONS, TRANSFER_TIMEOUT};
+use crate::limits::{REFUSED_CONNECTION_DIVISOR, TRANSFER_TIMEOUT};
+use crate::quota::count_reserved_descriptors;
 use crate::request::CallError;
 use crate::service::Service;
 
@@ -72,7 +73,7 @@ async fn refuse_connection(mut stream: TcpStream, error: RpcError, _permit: Owne
 
 /// Never returns. Dropping the future closes every connection.
 pub async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
-    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    let refusal_permits = Arc::new(Semaphore::new(count_reserved_descriptors() / REFUSED_CONNECTION_DIVISOR));
     let stop_signal = CancellationToken::new();
     let _stop_guard = stop_signal.clone().drop_guard();
     loop {

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::LINGER_TIMEOUT;
-use super::frames::{CLOSE_FRAME, read_request, write_frames};
+use super::frames::{encode_close_frame, read_request, write_frames};
 use crate::connection::Connection;
 use crate::limits::{INPUT_WINDOW_BYTES, TRANSFER_TIMEOUT};
 use crate::overload::TimeSlice;
@@ -43,9 +43,9 @@ pub async fn serve_messages(
         connection.clone(),
     )));
     let submissions = stream::poll_fn(move |context| submissions.poll_recv(context));
-    // In this order, one poll carries a call that needs no wait from the socket back to the socket.
+    // Not biased: a socket that always has input would use up the budget of each poll, and the calls would keep the
+    // disk permits that they have been handed.
     tokio::select! {
-        biased;
         _ = receive_requests(reader, &connection, [submission_sender, read_sender]) => {}
         () = run_requests(submissions, service, connection.clone()) => {}
         _ = send_messages(writer, &connection) => {}
@@ -112,7 +112,7 @@ async fn send_messages(mut writer: impl AsyncWrite + Unpin, connection: &Connect
     while let Some(frames) = connection.outbox.take_frames().await {
         write_frames(&mut writer, &frames).await?;
     }
-    writer.write_all(&CLOSE_FRAME).await?;
+    writer.write_all(&encode_close_frame(connection.outbox.get_close_reason())).await?;
     writer.shutdown().await?;
     sleep(LINGER_TIMEOUT).await;
     Ok(())

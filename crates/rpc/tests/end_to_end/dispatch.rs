@@ -1,7 +1,11 @@
 //! Every committed height reaches the confirmations, the streams and the lookups, or they fail.
 
-use jonquil_types::{Height, Transaction};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use jonquil_types::{Height, NodePhase, Transaction};
 use serde_json::{Value, json};
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::mock_chain::*;
 use crate::outdated_nodes::fetch_verdict;
@@ -24,6 +28,15 @@ async fn send_transactions(node: &Node, transactions: &[Transaction]) -> RawConn
 
 async fn receive_notification(connection: &mut RawConnection) -> Value {
     connection.receive_json().await["params"]["result"].take()
+}
+
+async fn receive_close_reason(connection: &mut RawConnection) -> String {
+    match tokio::time::timeout(Duration::from_secs(30), connection.0.next()).await {
+        Ok(Some(Ok(Message::Close(Some(frame))))) if u16::from(frame.code) == 1013 => {
+            frame.reason.to_string()
+        }
+        other => panic!("expected a close frame with status 1013, found {other:?}"),
+    }
 }
 
 #[tokio::test]
@@ -70,7 +83,7 @@ async fn a_restore_ends_the_confirmations_and_the_waits_that_it_may_skip() {
     node.restore_snapshot();
     node.server.get_feed().publish_restore(snapshot_height);
 
-    assert_eq!(receive_notification(&mut subscriber).await["error"]["data"]["name"], "NodeBehind");
+    assert!(receive_close_reason(&mut subscriber).await.contains("skipped blocks"));
     let response = call.await.unwrap();
     let error_name = &response["error"]["data"]["name"];
     assert!(error_name == "NodeBehind" || error_name == "HistoryPruned", "{response}");
@@ -114,4 +127,31 @@ async fn every_connection_that_sent_a_transaction_gets_its_confirmation() {
     for connection in &mut connections {
         assert_eq!(receive_notification(connection).await["transactions"][0]["id"], json!(payment.get_id()));
     }
+}
+
+#[tokio::test]
+async fn a_removed_validator_ends_its_streams_and_confirmations() {
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    let mut subscriber = send_transactions(&node, &[chain.sign_transfer(1)]).await;
+    let mut stream = RawConnection::connect_to(&node.get_endpoint()).await;
+    stream.call_method("subscribeAccount", json!({"address": get_address(1)})).await;
+    node.backend.behavior.lock().is_nonmember = true;
+    node.backend.behavior.lock().phase = NodePhase::Recovering;
+    assert_eq!(receive_notification(&mut stream).await["error"]["data"]["name"], "NodeBehind");
+    assert!(receive_close_reason(&mut subscriber).await.contains("left the validator set"));
+}
+
+#[tokio::test]
+async fn an_idle_account_stream_continues_while_its_node_catches_up() {
+    let chain = Chain::new(1);
+    chain.set_block_time(Some(jonquil_types::Timestamp(1)));
+    chain.commit_block(Vec::new());
+    let node = chain.start_node().await;
+    node.backend.behavior.lock().phase = NodePhase::Syncing;
+    let mut stream = RawConnection::connect_to(&node.get_endpoint()).await;
+    stream.call_method("subscribeAccount", json!({"address": get_address(1), "fromHeight": 1})).await;
+    let notification = receive_notification(&mut stream).await;
+    assert_eq!(notification["idle"]["height"], 1, "{notification}");
 }

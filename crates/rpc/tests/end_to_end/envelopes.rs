@@ -118,3 +118,13 @@ async fn a_submission_and_its_confirmation_pass_the_reads_of_their_connection() 
     }
     assert!(earlier_count < READ_COUNT / 2, "{earlier_count} responses preceded the confirmation");
 }
+
+#[tokio::test]
+async fn invalid_params_names_the_member_with_a_bad_value() {
+    let node = Chain::new(1).start_node().await;
+    let mut connection = crate::proxy::RawConnection::connect_to(&node.get_endpoint()).await;
+    for (name, value) in [("depth", json!(-1)), ("minHeight", json!("7")), ("proofOnly", json!(1))] {
+        let response = connection.call_method("getOrderBook", json!({"market": 0, name: value})).await;
+        assert!(response["error"]["message"].as_str().unwrap().starts_with(name), "{response}");
+    }
+}

@@ -89,3 +89,75 @@ async fn unfinished_headers_bodies_and_frames_time_out_and_an_idle_websocket_doe
     assert!(response.starts_with("HTTP/1.1 408"), "{response}");
     assert_eq!(idle.call_method("getStatus", json!({})).await["result"]["phase"], "active");
 }
+
+#[tokio::test]
+async fn the_results_of_an_open_submission_are_charged() {
+    let chain = Chain::new(4);
+    chain.limits.lock().client_buffered_bytes = NonZeroUsize::new(100 << 10).unwrap();
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    // With no block, the node holds this transaction, and so the results of the others.
+    node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::InsufficientFee.into());
+    let mut transactions = vec![json!(""); 1023];
+    transactions.push(crate::protocol::encode_transaction(&chain.sign_transfer(1)));
+    let parameters = json!({"transactions": transactions});
+    connection
+        .send_json(json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactions", "params": parameters}))
+        .await;
+    wait_until(async || get_counter(&node, "rpc_evicted_connections") == 1).await;
+}
+
+#[tokio::test]
+async fn an_unsent_book_snapshot_is_charged_to_its_connection() {
+    let chain = Chain::new(1);
+    let sign_order =
+        |price| crate::streams::sign_order(&chain, 0, price, jonquil_exchange::Side::Sell, price);
+    chain.commit_block((1..=1000).map(sign_order).collect());
+    chain.limits.lock().client_buffered_bytes = NonZeroUsize::new(1 << 20).unwrap();
+    let node = chain.start_node().await;
+    // With no further block, the node holds this transaction, and so the snapshots of its batch.
+    node.backend.behavior.lock().refusal = Some(jonquil_mempool::AdmissionError::InsufficientFee.into());
+    let parameters = json!({"transaction": crate::protocol::encode_transaction(&chain.sign_transfer(1))});
+    let mut calls =
+        vec![json!({"jsonrpc": "2.0", "id": 1, "method": "subscribeBook", "params": {"market": 0}}); 100];
+    calls.push(json!({"jsonrpc": "2.0", "id": 2, "method": "sendTransaction", "params": parameters}));
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    connection.send_json(calls.into()).await;
+    wait_until(async || get_counter(&node, "rpc_evicted_connections") == 1).await;
+}
+
+#[tokio::test]
+async fn cached_notifications_leave_room_within_a_low_total_limit() {
+    const MAX_BYTES: usize = 1 << 20;
+    let chain = Chain::new(1);
+    chain.commit_block(Vec::new());
+    chain.limits.lock().max_buffered_bytes = NonZeroUsize::new(MAX_BYTES).unwrap();
+    let node = chain.start_node().await;
+    let mut stream = RawConnection::connect_to(&node.get_endpoint()).await;
+    stream.call_method("subscribeAccount", json!({"address": get_address(1)})).await;
+    for _ in 0..20 {
+        chain.commit_block((0..100).map(|_| chain.sign_transfer(1)).collect());
+        stream.receive_matching(|message| message["params"]["result"]["account"].is_object()).await;
+    }
+    wait_until(async || get_counter(&node, "rpc_buffered_bytes") < MAX_BYTES as u64 / 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn continuous_input_does_not_starve_the_calls_of_its_connection() {
+    let node = Chain::new(1).start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let (mut reader, mut writer) = tokio::io::split(connection.0.get_mut());
+    let call = br#"{"jsonrpc":"2.0","id":1,"method":"getStatus"}"#;
+    let (call_frame, pong_frames) =
+        ([&[0x81, call.len() as u8], &call[..]].concat(), [0x8a, 0].repeat(1 << 19));
+    let send_input = async {
+        writer.write_all(&[&pong_frames[..], &call_frame, &pong_frames].concat()).await.unwrap();
+        loop {
+            writer.write_all(&pong_frames).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = send_input => {}
+        result = timeout(Duration::from_secs(60), reader.read_u8()) => assert_eq!(result.unwrap().unwrap(), 0x81),
+    }
+}

@@ -82,6 +82,7 @@ pub struct Behavior {
     /// Reports even a withheld transaction as new.
     pub is_origin: bool,
     pub skips_signatures: bool,
+    pub is_nonmember: bool,
     /// Acts as a follower whose upstream accepts even a committed transaction.
     pub has_stale_upstream: bool,
     pub evidence: Vec<Evidence>,
@@ -483,7 +484,7 @@ impl Backend for MockBackend {
     }
 
     fn get_validator_index(&self) -> Option<ValidatorIndex> {
-        Some(ValidatorIndex(2))
+        (!self.behavior.lock().is_nonmember).then_some(ValidatorIndex(2))
     }
 
     fn submit_validator_change(&self, signed: Arc<SignedChange>) {

@@ -83,3 +83,48 @@ async fn connections_and_subscriptions_are_limited_until_one_ends() {
     wait_until(async || first.call_method("subscribeBlocks", json!({})).await.get("result").is_some()).await;
     wait_until(async || chain.build_client(std::slice::from_ref(&endpoint)).get_status().await.is_ok()).await;
 }
+
+/// Returns the response to a call that follows enough others in its batch to use up the request rate.
+async fn call_past_rate_limit(connection: &mut RawConnection, method: &str, parameters: Value) -> Value {
+    let mut calls = vec![json!({"jsonrpc": "2.0", "id": 1, "method": "getStatus"}); 10];
+    calls.push(json!({"jsonrpc": "2.0", "id": 2, "method": method, "params": parameters}));
+    connection.send_json(calls.into()).await;
+    connection.receive_json().await[10].take()
+}
+
+#[tokio::test]
+async fn an_unsubscribe_is_not_rate_limited() {
+    let (_chain, node) =
+        start_limited_node(|limits| limits.client_requests_per_second = NonZeroU32::new(1)).await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let subscription = connection.call_method("subscribeBlocks", json!({})).await["result"].take();
+    let response = call_past_rate_limit(&mut connection, "unsubscribeBlocks", json!([subscription])).await;
+    assert_eq!(response["result"], true, "{response}");
+}
+
+#[tokio::test]
+async fn a_rate_limited_submission_does_not_delay_its_successor() {
+    let (chain, node) =
+        start_limited_node(|limits| limits.client_requests_per_second = NonZeroU32::new(2)).await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    let build_parameters = |sequence: u64| json!({"transactions": [encode_transaction(&chain.sign_transfer(1))], "sequence": sequence});
+    let mut sequence = 0;
+    // A pause of the machine can refill the limit within the batch.
+    while call_past_rate_limit(&mut connection, "sendTransactions", build_parameters(sequence)).await["error"]
+        .is_null()
+    {
+        sequence += 1;
+    }
+    // The limit then admits two calls. If the first had to wait for its predecessor, the second would pass it.
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    node.backend.submitted_ids.lock().clear();
+    let (successor, unordered) = (build_parameters(sequence + 1), chain.sign_transfer(1));
+    let unordered_parameters = json!({"transactions": [encode_transaction(&unordered)]});
+    for parameters in [successor, unordered_parameters] {
+        connection
+            .send_json(json!({"jsonrpc": "2.0", "id": 1, "method": "sendTransactions", "params": parameters}))
+            .await;
+    }
+    wait_until(async || node.backend.submitted_ids.lock().len() == 2).await;
+    assert_eq!(node.backend.submitted_ids.lock()[1], unordered.get_id());
+}
