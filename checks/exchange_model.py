@@ -7,6 +7,7 @@ because the own books stay small.
 import struct
 from collections import Counter
 from collections.abc import Iterable
+from contextlib import nullcontext, suppress
 from copy import copy
 from dataclasses import dataclass, field, replace
 
@@ -39,6 +40,7 @@ REASONS = {
     "invalid_quantity": 19,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
+MAX_ALIASED_ORDERS = 8
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
 
@@ -81,6 +83,15 @@ def matches_order(item: Json, market: int, order_id: int) -> bool:
 
 
 @dataclass(frozen=True)
+class Alias:
+    """The new ID of a failed replacement, which names the old order for the same signer."""
+
+    grant_id: int | None
+    order_id: int
+    valid_from_range: range
+
+
+@dataclass(frozen=True)
 class Order:
     owner: str
     order_id: int
@@ -90,6 +101,7 @@ class Order:
     quantity: int
     time_in_force: str
     origin: Origin = Origin()
+    alias: Alias | None = None
 
     def get_hold(self) -> tuple[int, int]:
         """Returns the asset and the amount."""
@@ -219,6 +231,52 @@ class State:
     def remove_order(self, owner: str, operation: Json) -> Order:
         return self.orders.pop((owner, self.find_order(owner, operation).order_id))
 
+    def list_aliases(self, owner: str, order_id: int) -> list[tuple[Order, Alias]]:
+        return [
+            (order, order.alias)
+            for order in self.orders.values()
+            if order.owner == owner and order.alias
+            if (order.alias.grant_id, order.alias.order_id) == (self.origin.grant_id, order_id)
+        ]
+
+    def find_aliased_order(self, owner: str, operation: Json) -> Order | None:
+        aliases = self.list_aliases(owner, operation["orderId"])
+        current = [item for item in aliases if self.origin.valid_from in item[1].valid_from_range]
+        order = max(current, key=lambda item: item[1].valid_from_range.start)[0] if current else None
+        return order if order and order.market == operation["market"] else None
+
+    def cancel_order(self, owner: str, operation: Json) -> None:
+        if aliased := self.find_aliased_order(owner, operation):
+            del self.orders[owner, aliased.order_id]
+        with suppress(OperationError) if aliased else nullcontext():
+            self.remove_order(owner, operation)
+
+    def update_aliases(self, owner: str, item: Json, has_failed: bool) -> None:
+        if item["op"] not in ("place", "replace"):
+            return
+        new_order_id, valid_from = item.get("newOrderId", item["orderId"]), self.origin.valid_from
+        remaining = self.find_aliased_order(owner, item) if item["op"] == "replace" else None
+        if item["op"] == "replace" and has_failed and not remaining:
+            with suppress(OperationError):
+                order = self.find_order(owner, item)
+                remaining = None if order.origin.is_later_than(self.origin) else order
+        for order, alias in self.list_aliases(owner, new_order_id):
+            if valid_from in alias.valid_from_range:
+                ended = replace(alias, valid_from_range=range(alias.valid_from_range.start, valid_from))
+                self.orders[owner, order.order_id] = replace(order, alias=ended)
+        if remaining:
+            self.alias_order(remaining, new_order_id)
+
+    def alias_order(self, order: Order, new_order_id: int) -> None:
+        key, needs_alias = (order.owner, order.order_id), order.order_id != new_order_id
+        self.orders[key] = replace(order, alias=None)
+        is_full = len(self.list_aliases(order.owner, new_order_id)) == MAX_ALIASED_ORDERS
+        if self.is_voided(replace(order, order_id=new_order_id)) or (needs_alias and is_full):
+            del self.orders[key]
+        elif needs_alias:
+            alias = Alias(self.origin.grant_id, new_order_id, range(self.origin.valid_from, 2**64))
+            self.orders[key] = replace(order, alias=alias)
+
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
         buyer, seller = (taker.owner, maker.owner) if taker.side == "buy" else (maker.owner, taker.owner)
@@ -268,7 +326,9 @@ class State:
                 remaining -= quantity
         resting = 0 if order.time_in_force == "ioc" else remaining
         if resting:
-            self.orders[order.owner, order.order_id] = replace(order, quantity=resting, origin=self.origin)
+            self.orders[order.owner, order.order_id] = replace(
+                order, quantity=resting, origin=self.origin, alias=None
+            )
         return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
 
     def replace_order(self, owner: str, operation: Json) -> bytes:
@@ -295,6 +355,8 @@ class State:
             receipts.append(receipt := self.execute_operation(account, item))
             if mode == "all_or_nothing" and receipt[0] == FAILURE_TAG:
                 vars(self).update(vars(before))
+                for undone in items:
+                    self.update_aliases(account, undone, has_failed=True)
                 return struct.pack("<BIB", BATCH_ABORTED_TAG, index, receipt[1])
         return bytes([BATCH_TAG]) + encode_list(receipts)
 
@@ -313,7 +375,7 @@ class State:
             case {"op": "replace"}:
                 return self.replace_order(account, operation)
             case {"op": "cancel"}:
-                self.remove_order(account, operation)
+                self.cancel_order(account, operation)
             case {"op": "cancel_all", "market": market, "fromOrderId": from_order_id}:
                 return self.cancel_orders(account, market, from_order_id)
             case {"op": "schedule_cancel", "deadline": deadline}:
@@ -335,10 +397,12 @@ class State:
         """Returns the receipt. An operation that fails changes nothing."""
         before = self.copy_state()
         try:
-            return self.apply_operation(account, operation)
+            receipt = self.apply_operation(account, operation)
         except OperationError as error:
             vars(self).update(vars(before))
-            return encode_failure(error.args[0])
+            receipt = encode_failure(error.args[0])
+        self.update_aliases(account, operation, has_failed=receipt[0] == FAILURE_TAG)
+        return receipt
 
     def charge_fee(self, payer: str) -> bool:
         """Returns whether the free balance of `payer` covered the fee. Otherwise nothing is charged."""

@@ -198,10 +198,16 @@ impl Ledger<'_, '_> {
             _ => item.get_target(),
         };
         let mut targets = items.iter().enumerate().filter_map(get_target).peekable();
-        if targets.peek().is_none() || !self.can_have_account(self.account) {
+        if targets.peek().is_none() {
             return;
         }
         let valid_from = self.order_origin.valid_from;
+        if !self.can_have_account(self.account) {
+            return self.raise_cancel_floor(valid_from);
+        }
+        if let Some(floor) = self.find_cancel_floor(self.account) {
+            self.create_head_page(self.account, floor);
+        }
         let key = build_head_page_key(self.account, self.order_origin.grant_id);
         let stored_page = self.overlay.get_value(&key).map(decode_page);
         self.cancel_log.head_count += u64::from(stored_page.is_none());
@@ -224,6 +230,21 @@ impl Ledger<'_, '_> {
             header.max_valid_from = header.max_valid_from.max(valid_from);
         }
         self.put_page(&key, header, &records);
+    }
+
+    /// Gives the own key of `account` a head page, unless it has one, whose cancels up to `valid_from` count as evicted.
+    pub(crate) fn create_head_page(&mut self, account: Address, valid_from: Timestamp) {
+        let key = build_head_page_key(account, 0);
+        if self.overlay.get_value(&key).is_none() {
+            self.cancel_log.head_count += 1;
+            self.cancel_log.new_page_count += 1;
+            let header = PageHeader {
+                max_valid_from: valid_from,
+                previous_valid_from: valid_from,
+                previous_page_number: u64::MAX,
+            };
+            self.put_page(&key, header, &[]);
+        }
     }
 
     /// Returns the header of the empty page that follows.

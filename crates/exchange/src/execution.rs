@@ -15,7 +15,7 @@ use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{LevelId, Order, OrderOrigin, PARAMETERS_KEY, STATE_LIMITS_KEY, build_order_key};
 use crate::{
     AssetId, FailureReason, MarketId, Operation, OrderId, Parameters, PayloadView, Receipt, StateLimits,
-    TimeInForce, decode_payload,
+    TimeInForce, decode_payload, iter_named_accounts,
 };
 
 pub struct Exchange;
@@ -62,19 +62,22 @@ impl Application for Exchange {
         while let Some(batch) = batches.next() {
             let parameters = parameters.as_ref().expect("the genesis state has the exchange parameters");
             batches.peek().into_iter().copied().flatten().for_each(Transaction::prefetch_header);
-            let requests: Vec<Request> = if ledger.is_version_1 {
+            let requests: Vec<Request> = if ledger.is_version_1() {
                 batch.iter().map(Request::from_version_1).collect()
             } else {
                 batch.iter().map(Request::new).collect()
             };
             ledger.prefetch_requests(&requests);
-            for request in &requests {
+            for (request, transaction) in requests.iter().zip(batch) {
+                let list_addresses = || iter_named_accounts(transaction).chain([parameters.fee_account]);
+                let missing_accounts = ledger.list_missing_accounts(list_addresses);
                 let receipt = execute_request(&mut ledger, parameters, request).unwrap_or_else(Receipt::from);
                 receipts.push_receipt(&mut ledger, request, receipt, parameters.fee > 0);
+                ledger.inherit_cancel_floors(missing_accounts);
                 ledger.transaction_index += 1;
             }
         }
-        if !ledger.is_version_1 {
+        if !ledger.is_version_1() {
             ledger.close_cancel_log();
             if let Some(change) = block.get_metadata().get_parameter_change() {
                 ledger.change_parameters(change);
@@ -92,11 +95,12 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
         batch.iter().for_each(Transaction::prefetch_header);
         block_cost += batch.iter().map(|item| crate::compute_cost(item.get_payload())).sum::<u32>();
     }
-    ledger.is_version_1 = false;
+    ledger.rules_version = block.get_rules_version();
     ledger.budget = WorkBudget::new(Some(block_cost));
     ledger.limits = ledger.get_entry(STATE_LIMITS_KEY).unwrap_or(StateLimits::DEFAULT);
     ledger.block_time = block.get_header().time;
     ledger.open_cancel_log(ledger.block_time);
+    ledger.open_cancel_floor();
     ledger.initialize_order_counts();
     ledger.initialize_supplies();
     ledger.cancel_expired_orders();
@@ -138,12 +142,15 @@ fn execute_request(
     let is_fee_paid = ledger.charge_fee(owner, parameters);
     require_condition(is_authorized, FailureReason::UnauthorizedKey)?;
     let is_removal = || request.payload.as_ref().is_ok_and(|payload| payload.operation.is_removal());
-    require_condition(is_fee_paid || (!ledger.is_version_1 && is_removal()), FailureReason::InsufficientFee)?;
+    require_condition(
+        is_fee_paid || (!ledger.is_version_1() && is_removal()),
+        FailureReason::InsufficientFee,
+    )?;
     let PayloadView { delegation, operation, .. } = request.payload.as_ref().map_err(|reason| *reason)?;
     ledger.account = owner;
     ledger.budget.begin_transaction(owner, operation.count_guaranteed_steps());
     let mut voided_orders = VoidedOrders::default();
-    if !ledger.is_version_1 {
+    if !ledger.is_version_1() {
         let grant_id = delegation.map_or(0, |delegation| delegation.grant_id);
         ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
         voided_orders = ledger.find_voided_orders(operation.get_items());
@@ -158,7 +165,7 @@ fn execute_request(
         // The released holds pay the fee if they can. Otherwise the fee of the order or grant has covered its removal.
         ledger.charge_fee(owner, parameters);
     }
-    if !ledger.is_version_1 {
+    if !ledger.is_version_1() {
         ledger.record_cancels(operation.get_items(), result.as_ref().map_or(&[], Receipt::get_results));
     }
     result
@@ -169,7 +176,7 @@ pub(crate) struct TransactionContext<'a, 'overlay, 'state> {
     pub parameters: &'a Parameters,
     /// The account that the transaction acts for.
     owner: Address,
-    voided_orders: VoidedOrders,
+    pub voided_orders: VoidedOrders,
 }
 
 pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Result<(), FailureReason> {
@@ -178,6 +185,12 @@ pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Resul
 
 impl TransactionContext<'_, '_, '_> {
     pub fn execute_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
+        let result = self.apply_operation(operation);
+        self.update_aliases(operation, result.is_err());
+        result
+    }
+
+    fn apply_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
         let owner = self.owner;
         let is_market_known =
             |market| market < self.parameters.market_count && self.ledger.load_market(market);
@@ -216,8 +229,12 @@ impl TransactionContext<'_, '_, '_> {
                 self.replace_order((order_id, old_order), order, post_only)
             }
             Operation::Cancel { market, order_id } => {
-                let order = self.get_open_order(market, order_id)?;
-                self.ledger.cancel_order(owner, order_id, order);
+                let aliased = self.find_aliased_order(market, order_id);
+                let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
+                require_condition(named.or(aliased).is_some(), FailureReason::OrderNotFound)?;
+                for (order_id, order) in named.into_iter().chain(aliased) {
+                    self.ledger.cancel_order(owner, order_id, order);
+                }
                 Ok(Receipt::EMPTY_SUCCESS)
             }
             Operation::CancelAll { market, from_order_id } => {
@@ -282,7 +299,7 @@ impl TransactionContext<'_, '_, '_> {
         Ok(if is_voided { Receipt::EMPTY_SUCCESS } else { self.ledger.execute_order(order) })
     }
 
-    fn get_open_order(&self, market: MarketId, order_id: OrderId) -> Result<Order, FailureReason> {
+    pub fn get_open_order(&self, market: MarketId, order_id: OrderId) -> Result<Order, FailureReason> {
         let order: Option<Order> = self.ledger.get_entry(&build_order_key(self.owner, order_id));
         order.filter(|order| order.level.market == market).ok_or(FailureReason::OrderNotFound)
     }

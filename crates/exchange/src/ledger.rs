@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jonquil_state::OverlayBuilder;
-use jonquil_types::{Address, PublicKey, Timestamp};
+use jonquil_types::{Address, PublicKey, RulesVersion, Timestamp};
 
 use crate::budget::WorkBudget;
 use crate::cancel_log::CancelLog;
@@ -26,10 +26,10 @@ pub struct Ledger<'a, 'state> {
     pub transaction_index: u32,
     pub trades: Vec<(MarketId, Trade)>,
     pub budget: WorkBudget,
-    /// Rules version 1 has no cancel log, order counts, order origins or prepaid removals.
-    pub is_version_1: bool,
+    pub rules_version: RulesVersion,
     pub limits: StateLimits,
     pub cancel_log: CancelLog,
+    pub cancel_floor: Option<Timestamp>,
     pub block_time: Timestamp,
     pub deadlines: DeadlineSummary,
     /// The account that the current transaction acts for.
@@ -51,9 +51,10 @@ impl<'a, 'state> Ledger<'a, 'state> {
             transaction_index: 0,
             trades: Vec::new(),
             budget: WorkBudget::new(None),
-            is_version_1: true,
+            rules_version: RulesVersion::V1,
             limits: StateLimits::UNLIMITED,
             cancel_log: CancelLog::EMPTY,
+            cancel_floor: None,
             block_time: Timestamp(0),
             deadlines: DeadlineSummary::default(),
             account: PublicKey([0; 32]),
@@ -61,6 +62,16 @@ impl<'a, 'state> Ledger<'a, 'state> {
             order_count_change: 0,
             was_state_full: false,
         }
+    }
+
+    /// Rules version 1 has no cancel log, order counts, order origins or prepaid removals.
+    pub fn is_version_1(&self) -> bool {
+        self.rules_version < RulesVersion::V2
+    }
+
+    /// Earlier rules have no aliases and no cancel floor.
+    pub fn has_version_3(&self) -> bool {
+        self.rules_version >= RulesVersion::V3
     }
 
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {

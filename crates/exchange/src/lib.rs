@@ -3,10 +3,12 @@
 //! Every operation runs all of its checks before its first write, so it applies whole or fails whole,
 //! and a failure costs a constant number of reads. Only an all-or-nothing batch needs a rollback.
 
+mod aliases;
 mod batch;
 mod book;
 mod budget;
 mod cancel_all;
+mod cancel_floor;
 mod cancel_log;
 mod cost;
 mod deadlines;
@@ -29,6 +31,7 @@ mod state_limits;
 mod supply;
 mod trade_keys;
 
+pub use aliases::MAX_ALIASED_ORDERS;
 pub use batch::MAX_BATCH_ITEMS;
 pub use budget::*;
 pub use cancel_log::*;

@@ -73,7 +73,7 @@ impl Ledger<'_, '_> {
             keys.extend(payload.delegation.map(|_| build_grant_key(owner, *signer)));
             keys.push(build_balance_key(owner, QUOTE_ASSET));
             let items = payload.operation.get_items();
-            if !self.is_version_1 {
+            if !self.is_version_1() {
                 let grant_id = payload.delegation.map_or(0, |delegation| delegation.grant_id);
                 keys.extend(items[0].is_order_operation().then(|| build_head_page_key(owner, grant_id)));
                 keys.extend(items.iter().any(uses_order_count).then(|| build_order_count_key(owner)));
@@ -117,7 +117,7 @@ impl Ledger<'_, '_> {
             ]
         }));
         // A single fill usually leaves its order open.
-        if count > 1 && !self.is_version_1 {
+        if count > 1 && !self.is_version_1() {
             self.overlay.prefetch_keys(entries.iter().map(|entry| build_order_count_key(entry.owner)));
         }
         entries

@@ -6,7 +6,7 @@
 //! | `1 ‖ address ‖ asset` | [`Balance`], and for asset 0 the [`ListHeads`](crate::ListHeads) |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
-//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], and the [`OrderOrigin`] without trailing zeros |
+//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], [`OrderOrigin`] and an optional [`AliasId`], without trailing zeros |
 //! | `5 ‖ address ‖ trade key` | [`GrantId`] |
 //! | `6 ‖ address` | [`GrantCounters`] |
 //! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
@@ -21,9 +21,11 @@
 //! | `16 ‖ asset` | The supply as a `u128` |
 //! | `17 ‖ market` | [`Market`](crate::Market), from the first parameter change on |
 //! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
+//! | `19 ‖ address ‖ grant ID ‖ order_id` | The orders that have this alias |
+//! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
-//! from `7` on.
+//! from `7` on. Version 2 writes no alias, and no key from `19` on.
 
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,6 +54,8 @@ pub const ASSET_TAG: u8 = 15;
 pub const SUPPLY_TAG: u8 = 16;
 pub const MARKET_TAG: u8 = 17;
 pub const BLOCK_INTERVAL_KEY: &[u8] = &[18];
+const ALIAS_TAG: u8 = 19;
+pub const CANCEL_FLOOR_KEY: &[u8] = &[20];
 
 /// A key or an encoded value, on the stack.
 pub type InlineBytes = ArrayVec<u8, MAX_KEY_BYTES>;
@@ -91,7 +95,7 @@ pub struct Level {
     pub min_sequence: u64,
 }
 
-/// Refers to an [`Order`]. It is never rewritten.
+/// Refers to an [`Order`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QueueEntry {
     pub owner: Address,
@@ -104,6 +108,13 @@ pub struct OrderOrigin {
     pub valid_from: Timestamp,
     /// 0 for the account's own key.
     pub grant_id: GrantId,
+}
+
+/// The ID by which one signer of an account also refers to an order.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct AliasId {
+    pub grant_id: GrantId,
+    pub order_id: OrderId,
 }
 
 /// The counters are never deleted, so that an account does not reuse a grant ID.
@@ -186,6 +197,10 @@ pub fn build_head_page_key(account: Address, grant_id: GrantId) -> InlineBytes {
     concatenate_parts(&[&[HEAD_PAGE_TAG], &account.0, &grant_id.to_be_bytes()])
 }
 
+pub fn build_alias_key(owner: Address, AliasId { grant_id, order_id }: AliasId) -> InlineBytes {
+    concatenate_parts(&[&[ALIAS_TAG], &owner.0, &grant_id.to_be_bytes(), &order_id.to_be_bytes()])
+}
+
 pub fn build_deadline_key(owner: Address) -> InlineBytes {
     concatenate_parts(&[&[DEADLINE_TAG], &owner.0])
 }
@@ -241,13 +256,17 @@ impl LevelId {
 }
 
 impl QueueEntry {
-    pub fn encode_value(self, origin: OrderOrigin) -> InlineBytes {
-        concatenate_parts(&[&self.owner.0, &self.order_id.to_le_bytes(), &encode_trimmed(&origin)])
+    pub fn encode_value(self, origin: OrderOrigin, alias: Option<AliasId>) -> InlineBytes {
+        let suffix = encode_trimmed(&(origin, alias));
+        concatenate_parts(&[&self.owner.0, &self.order_id.to_le_bytes(), &suffix])
     }
 
     /// Decodes a value of the node's own state.
-    pub fn decode_stored(bytes: &[u8]) -> (Self, OrderOrigin) {
-        decode_trimmed::<_, { size_of::<(Self, OrderOrigin)>() }>(bytes).expect(SCHEMA_INVARIANT)
+    pub fn decode_stored(bytes: &[u8]) -> (Self, OrderOrigin, Option<AliasId>) {
+        const LENGTH: usize = size_of::<(QueueEntry, OrderOrigin, AliasId)>() + size_of::<bool>();
+        let (entry, origin, has_alias, alias): (_, _, bool, _) =
+            decode_trimmed::<_, LENGTH>(bytes).expect(SCHEMA_INVARIANT);
+        (entry, origin, has_alias.then_some(alias))
     }
 }
 

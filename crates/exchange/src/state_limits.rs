@@ -64,7 +64,7 @@ impl Ledger<'_, '_> {
         self.count_entries() >= self.limits.max_state_entries
     }
 
-    fn has_account(&mut self, address: Address) -> bool {
+    pub(crate) fn has_account(&mut self, address: Address) -> bool {
         let prefix = build_balance_prefix(address);
         self.overlay.get_value(&build_balance_key(address, QUOTE_ASSET)).is_some()
             || self.overlay.iter_prefix(&prefix, &prefix).next().is_some()
@@ -75,11 +75,14 @@ impl Ledger<'_, '_> {
         !self.was_state_full || self.has_account(address)
     }
 
+    pub(crate) fn is_within_reserve(&self) -> bool {
+        let limit = self.limits.max_state_entries;
+        self.count_entries().saturating_sub(limit) <= limit / BALANCE_RESERVE_DIVISOR
+    }
+
     /// Whether `address` has a balance of `asset`, or the current transaction may create one.
     pub(crate) fn can_have_balance(&mut self, address: Address, asset: AssetId) -> bool {
-        let limit = self.limits.max_state_entries;
-        let is_within_reserve = self.count_entries().saturating_sub(limit) <= limit / BALANCE_RESERVE_DIVISOR;
-        (is_within_reserve && self.can_have_account(address))
+        (self.is_within_reserve() && self.can_have_account(address))
             || self.overlay.get_value(&build_balance_key(address, asset)).is_some()
     }
 
@@ -109,7 +112,7 @@ impl Ledger<'_, '_> {
     }
 
     fn write_order_count_change(&mut self, owner: Address, change: i32) {
-        if change == 0 || self.is_version_1 {
+        if change == 0 || self.is_version_1() {
             return;
         }
         self.overlay.update_value(&build_order_count_key(owner), |bytes| {

@@ -20,6 +20,17 @@ const TIME_STEP: u64 = 200_000;
 
 /// The delegation and the `valid_from` of a transaction.
 type Origin = (Option<Delegation>, u64);
+/// The fee, the allocations, the blocks, the height of rules version 2 and the limit on an account's orders.
+type Case = (u64, Vec<u64>, Vec<(Vec<(u64, u64, Payload)>, Option<Vec<Setting>>)>, (u64, u32));
+
+#[derive(Clone)]
+struct Alias {
+    owner: Address,
+    order_id: OrderId,
+    /// The delegation of the signer, and the ID that it uses.
+    name: (Option<Delegation>, OrderId),
+    valid_from_range: std::ops::Range<u64>,
+}
 
 #[derive(Clone, Default)]
 struct Model {
@@ -35,6 +46,9 @@ struct Model {
     /// Every entry of every list, oldest first.
     entries: Vec<(AccountList, Address, Position)>,
     is_version_2: bool,
+    is_version_3: bool,
+    /// Oldest first. An element counts only while its order is open.
+    aliases: Vec<Alias>,
     max_account_orders: u32,
     /// The origin of the current transaction.
     origin: Origin,
@@ -309,11 +323,58 @@ impl Model {
 
     fn execute_atomically(&mut self, owner: Address, operation: Operation) -> Receipt {
         let checkpoint = self.clone();
-        let receipt = self.execute_operation(owner, operation).unwrap_or_else(Receipt::from);
+        let receipt = self.execute_operation(owner, operation.clone()).unwrap_or_else(Receipt::from);
         if receipt.get_failure_reason().is_some() {
             *self = checkpoint;
         }
+        if self.is_version_3
+            && (receipt.get_failure_reason().is_some() || !matches!(operation, Operation::Batch { .. }))
+        {
+            operation.get_items().iter().for_each(|item| self.follow_item(owner, item, &receipt));
+        }
         receipt
+    }
+
+    /// Returns the ID of the open order of `market` that has the alias `id`.
+    fn resolve_alias(&self, owner: Address, market: MarketId, id: OrderId) -> Option<OrderId> {
+        let is_open =
+            |alias: &&Alias| self.orders.iter().any(|it| (it.0, it.1.order_id) == (owner, alias.order_id));
+        let named = self.aliases.iter().filter(|it| (it.owner, it.name) == (owner, (self.origin.0, id)));
+        let current = named.filter(is_open).filter(|it| it.valid_from_range.contains(&self.origin.1));
+        let order_id = current.max_by_key(|it| it.valid_from_range.start)?.order_id;
+        self.find_order(owner, market, order_id).ok().map(|_| order_id)
+    }
+
+    fn follow_item(&mut self, owner: Address, item: &Operation, receipt: &Receipt) {
+        let (delegation, valid_from) = self.origin;
+        let (market, new_id, remaining_id) = match *item {
+            Operation::Place { market, order_id, .. } => (market, order_id, None),
+            Operation::Replace { market, order_id, new_order_id, .. } => {
+                let is_left = receipt.get_failure_reason().is_some()
+                    && self.find_order(owner, market, order_id).is_ok()
+                    && !self.order_origins.get(&(owner, order_id)).is_some_and(|it| self.is_later(*it));
+                (
+                    market,
+                    new_order_id,
+                    self.resolve_alias(owner, market, order_id).or(is_left.then_some(order_id)),
+                )
+            }
+            _ => return,
+        };
+        for alias in self.aliases.iter_mut().filter(|it| (it.owner, it.name) == (owner, (delegation, new_id)))
+        {
+            if alias.valid_from_range.contains(&valid_from) {
+                alias.valid_from_range.end = valid_from;
+            }
+        }
+        let Some(order_id) = remaining_id else { return };
+        self.aliases.retain(|it| (it.owner, it.order_id) != (owner, order_id));
+        if self.is_voided(owner, market, new_id) {
+            self.remove_order(owner, market, order_id).unwrap();
+        } else if order_id != new_id {
+            let valid_from_range = valid_from..u64::MAX;
+            self.aliases.push(Alias { owner, order_id, name: (delegation, new_id), valid_from_range });
+        }
     }
 
     fn execute_batch(&mut self, owner: Address, mode: BatchMode, items: Vec<Operation>) -> Receipt {
@@ -407,7 +468,10 @@ impl Model {
                 )
             }
             Operation::Cancel { market, order_id } => {
-                self.remove_order(signer, market, order_id).map(|_| Receipt::EMPTY_SUCCESS)
+                let aliased_id = self.resolve_alias(signer, market, order_id);
+                let aliased =
+                    aliased_id.map_or(Err(OrderNotFound), |id| self.remove_order(signer, market, id));
+                self.remove_order(signer, market, order_id).or(aliased).map(|_| Receipt::EMPTY_SUCCESS)
             }
             Operation::CancelAll { market, from_order_id } => {
                 let cancelled = self.orders.extract_if(.., |(owner, order)| {
@@ -543,6 +607,7 @@ impl Model {
         }
         let resting_quantity = if order.time_in_force == TimeInForce::Ioc { 0 } else { order.quantity };
         self.orders.extend((resting_quantity > 0).then_some((signer, order)));
+        self.aliases.retain(|it| (it.owner, it.order_id) != (signer, order.order_id));
         self.order_origins.extend(self.is_version_2.then_some(((signer, order.order_id), self.origin)));
         Ok(Receipt::Success { fills, self_trade_order_ids, resting_quantity })
     }
@@ -723,7 +788,8 @@ fn receipts_and_state_match_the_reference_model() {
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
+    // Each case runs under rules version 2 alone, and with an upgrade to version 3.
+    let check_case = |case: Case, version_2_block_count: u64| {
         let (mut fee, amounts, blocks, rules) = case;
         let (upgrade_height, max_account_orders) = rules;
         let allocations = (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
@@ -747,7 +813,10 @@ fn receipts_and_state_match_the_reference_model() {
             chain.time = Timestamp(positions.start * TIME_STEP);
             model.time = chain.time;
             model.is_version_2 = model.height.0 >= upgrade_height;
-            chain.rules_version = if model.is_version_2 { RulesVersion::V2 } else { RulesVersion::V1 };
+            model.is_version_3 =
+                model.is_version_2 && model.height.0 - upgrade_height >= version_2_block_count;
+            chain.rules_version =
+                RulesVersion(1 + u16::from(model.is_version_2) + u16::from(model.is_version_3));
             (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
             let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
             model.apply_deadlines();
@@ -771,6 +840,10 @@ fn receipts_and_state_match_the_reference_model() {
             }
             model.assert_equal_parameters(&chain);
         }
+    };
+    let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
+        check_case(case.clone(), u64::MAX);
+        check_case(case.clone(), case.0);
         Ok(())
     });
     result.unwrap();

@@ -4,10 +4,12 @@ mod support;
 
 use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
-use jonquil_types::RulesVersion;
+use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use jonquil_types::{RulesVersion, Timestamp};
 use support::{Chain, build_cancel, build_order, build_replacement, get_address};
 
 const FEE: u64 = 10;
+const CANCEL_ALL: Operation = Operation::CancelAll { market: None, from_order_id: 0 };
 
 fn build_transfer(recipient: u64, asset: AssetId) -> Operation {
     Operation::Transfer { to: get_address(recipient), asset, amount: 1 }
@@ -32,8 +34,42 @@ fn full_state_creates_no_order_key_or_account() {
     let operations =
         [(2, build_order(0, Side::Buy, 1, 1)), (2, grant.clone()), (2, build_transfer(99, 0)), (99, grant)];
     assert_eq!(chain.commit_operations(operations), vec![TooManyKeys.into(); 4]);
-    chain.commit_timed(99, 1, Operation::CancelAll { market: None, from_order_id: 0 });
     assert_eq!(chain.state.get_entry_count(), entry_count);
+    // One entry stands for the cancels of all signers without an account, until they expire.
+    chain.commit_block(&chain.build_timed_block((99..200).map(|account| (account, 1, CANCEL_ALL))));
+    assert_eq!(chain.state.get_entry_count(), entry_count + 1);
+    chain.time = Timestamp(1) + MAX_VALIDITY_WINDOW;
+    chain.commit_operations([(99, build_transfer(2, 0))]);
+    assert_eq!(chain.state.get_entry_count(), entry_count);
+}
+
+#[test]
+fn cancel_of_a_signer_without_an_account_voids_its_order_in_a_full_state() {
+    // The account is created by a deposit, by another transaction of its own, or by another cancel.
+    for first_operation in [None, Some(build_transfer(2, 0)), Some(build_cancel(5))] {
+        let mut chain = build_full_chain();
+        chain.commit_timed(99, 10, build_cancel(1));
+        chain.commit_timed(1, 0, CANCEL_ALL);
+        chain.commit_operations(first_operation.map(|operation| (99, operation)));
+        chain.commit_operations(vec![(1, build_transfer(99, 0)); 2]);
+        let bid = build_order(1, Side::Buy, 1, 1);
+        assert_eq!(chain.commit_timed(99, 9, bid.clone()), WorkLimit.into());
+        assert_eq!(chain.commit_timed(99, 11, bid.clone()).get_failure_reason(), None);
+        assert_eq!(
+            chain.commit_timed(2, 9, bid).get_failure_reason(),
+            None,
+            "an older account is unaffected"
+        );
+    }
+}
+
+#[test]
+fn failed_replacement_cancels_its_order_beyond_the_reserve() {
+    let mut chain = build_full_chain();
+    chain.commit_timed(1, 1, build_replacement(1, 100, 0));
+    chain.commit_operations((2..=40).map(|recipient| (1, build_transfer(recipient, 1))));
+    chain.commit_timed(1, 2, build_replacement(2, 101, 0));
+    assert_eq!(chain.list_order_ids(1)[..3], [0, 1, 3]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Blocks of rules version 1 must keep the results that the release with only those rules computed.
+//! Blocks of earlier rules versions must keep the results that the releases with those rules computed.
 
 mod support;
 
@@ -9,6 +9,8 @@ use support::{Chain, build_order, get_address};
 const ACCOUNT_COUNT: u64 = 8;
 /// The hash of all state roots, receipts and events. Never update it.
 const EXPECTED_DIGEST: &str = "e06d743056aafebc6daeb843b5cf8381e53168205a468e8102a7ac672e6f7b8c";
+/// The same for rules version 2.
+const EXPECTED_VERSION_2_DIGEST: &str = "87157bb5766326d020549d52840580b252853c48979ff59961f75a55ed7b070d";
 
 /// Depends on no library's algorithm, so that the digest outlives updates.
 fn draw_number(counter: &mut u64, bound: u64) -> u64 {
@@ -63,15 +65,14 @@ fn build_large_blocks() -> [Vec<(u64, u64, Payload)>; 2] {
     ]
 }
 
-#[test]
-fn results_of_rules_version_1_are_pinned() {
+fn compute_digest(rules_version: RulesVersion) -> String {
     let (mut counter, mut digest) = (0, Hash::default());
     for fee in [0, 3] {
         let get_amount = |account| if account < 3 { 1 << 40 } else { 500 };
         let allocations = (0..ACCOUNT_COUNT)
             .flat_map(|account| (0..3).map(move |asset| (account, asset, get_amount(account))));
         let mut chain = Chain::new(fee, allocations);
-        chain.rules_version = RulesVersion::V1;
+        chain.rules_version = rules_version;
         let mut blocks =
             Vec::from_iter((0..40).map(|_| (0..100).map(|_| draw_transaction(&mut counter)).collect()));
         blocks.extend((fee > 0).then(build_large_blocks).into_iter().flatten());
@@ -82,5 +83,15 @@ fn results_of_rules_version_1_are_pinned() {
                 hash_value("digest", &(digest, chain.state.get_root(), chain.list_linked_receipts(), events));
         }
     }
-    assert_eq!(digest.to_string(), EXPECTED_DIGEST);
+    digest.to_string()
+}
+
+#[test]
+fn results_of_rules_version_1_are_pinned() {
+    assert_eq!(compute_digest(RulesVersion::V1), EXPECTED_DIGEST);
+}
+
+#[test]
+fn results_of_rules_version_2_are_pinned() {
+    assert_eq!(compute_digest(RulesVersion::V2), EXPECTED_VERSION_2_DIGEST);
 }

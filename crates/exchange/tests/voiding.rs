@@ -60,6 +60,83 @@ fn sequence_that_ends_with_a_cancel_leaves_no_order_in_any_execution_order() {
     }
 }
 
+/// Returns each way to send `item`: alone, in a batch that aborts, and with a price that fails if it is a replacement.
+fn list_variants(item: Operation) -> Vec<Operation> {
+    let Operation::Replace { order_id, new_order_id, .. } = item else { return vec![item] };
+    let aborted = build_batch(BatchMode::AllOrNothing, &[item.clone(), build_cancel(99)]);
+    vec![item, aborted, build_replacement(order_id, new_order_id, 0)]
+}
+
+/// Each of `chains` has the successive IDs of one order. They are signed one after the other.
+fn assert_chains_leave_no_order(chains: &[&[OrderId]]) {
+    let items = chains.iter().flat_map(|ids| {
+        let replacements = ids.windows(2).map(|pair| build_replacement(pair[0], pair[1], 1));
+        [build_bid(ids[0])].into_iter().chain(replacements).chain([build_cancel(ids[ids.len() - 1])])
+    });
+    let sequences = items.fold(vec![Vec::new()], |sequences: Vec<Vec<Operation>>, item| {
+        let extend =
+            |variant: Operation| sequences.iter().map(move |it| [&it[..], &[variant.clone()]].concat());
+        list_variants(item).into_iter().flat_map(extend).collect()
+    });
+    let mut chain = build_chain();
+    chain.commit_operations([(1, build_bid(1)), (1, build_cancel(1))]);
+    let expected_entry_count = count_state_entries(&chain.state);
+    for operations in sequences {
+        for indexes in list_permutations(operations.len()) {
+            let mut chain = build_chain();
+            let transactions = indexes.iter().map(|&index| (1, index as u64, operations[index].clone()));
+            chain.commit_block(&chain.build_timed_block(transactions));
+            assert_eq!(chain.list_order_ids(1), [0; 0], "{indexes:?} of {operations:?}");
+            assert_eq!(count_state_entries(&chain.state), expected_entry_count);
+        }
+    }
+}
+
+#[test]
+fn chain_with_failed_links_leaves_no_order_in_any_execution_order() {
+    for second in 1..=2 {
+        for third in 1..=3 {
+            (1..=4).for_each(|fourth| assert_chains_leave_no_order(&[&[1, second, third, fourth]]));
+        }
+    }
+}
+
+#[test]
+fn chains_that_share_ids_leave_no_order_in_any_execution_order() {
+    for [first, second] in [[1, 2], [2, 1], [3, 2], [3, 1], [2, 3], [1, 3], [2, 2], [1, 1]] {
+        assert_chains_leave_no_order(&[&[1, 2], &[first, second]]);
+    }
+}
+
+#[test]
+fn new_id_of_a_failed_replacement_names_the_old_order_only_for_its_signer_and_until_it_is_reused() {
+    let mut chain = build_chain();
+    let delegation = Some(Delegation { account: get_address(1), grant_id: 1 });
+    chain.commit_timed(1, 0, Operation::GrantKey { key: get_address(2) });
+    chain.commit_timed(1, 1, build_bid(1));
+    assert_eq!(chain.commit_timed(1, 10, build_replacement(1, 2, 0)), ZeroAmount.into());
+    assert_eq!(
+        chain.commit_timed(2, 11, Payload { delegation, ..build_cancel(2).into() }),
+        OrderNotFound.into()
+    );
+    assert_eq!(chain.commit_timed(1, 11, Operation::Cancel { market: 1, order_id: 2 }), OrderNotFound.into());
+    assert_eq!(chain.commit_timed(1, 9, build_cancel(2)), OrderNotFound.into());
+    chain.commit_timed(1, 20, build_bid(2));
+    chain.commit_timed(1, 21, build_cancel(2));
+    assert_eq!(chain.list_order_ids(1), [1]);
+    assert_eq!(chain.commit_timed(1, 19, build_cancel(2)), Receipt::EMPTY_SUCCESS);
+    assert_eq!(chain.list_order_ids(1), [0; 0]);
+}
+
+#[test]
+fn failed_replacement_cancels_an_order_whose_alias_exceeds_the_limit() {
+    let mut chain = build_chain();
+    let order_ids = 0..=MAX_ALIASED_ORDERS as u64;
+    chain.commit_operations(order_ids.clone().map(|order_id| (1, build_bid(order_id))));
+    chain.commit_operations(order_ids.map(|order_id| (1, build_replacement(order_id, 100, 0))));
+    assert_eq!(chain.list_order_ids(1), Vec::from_iter(0..MAX_ALIASED_ORDERS as u64));
+}
+
 #[test]
 fn only_a_matching_order_of_the_same_signer_with_a_smaller_valid_from_is_voided() {
     let mut chain = build_chain();

@@ -51,8 +51,9 @@ pub struct BlockMetadata {
 impl RulesVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// The version of every new block, and the highest that this build can execute.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Version 1 has no entry.
     fn to_entry(self) -> Option<ReputationEntry> {

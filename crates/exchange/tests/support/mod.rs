@@ -76,7 +76,7 @@ impl Chain {
         });
         let state =
             build_limited_genesis_state(build_parameters(fee), limits, allocations.collect()).unwrap();
-        let (rules_version, time) = (RulesVersion::V2, Timestamp(0));
+        let (rules_version, time) = (RulesVersion::LATEST, Timestamp(0));
         Self { state, rules_version, time, settings: None, block_id: BlockId::default(), last_output: None }
     }
 
