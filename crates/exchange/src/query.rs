@@ -19,7 +19,7 @@ use crate::{AssetId, DecodeError, MAX_ASSET_COUNT, MarketId, OrderId, Parameters
 /// A larger `depth` or `limit` is reduced to this, and the answer shows that there is more.
 pub const MAX_QUERY_LIMIT: u32 = 1000;
 
-/// The first `limit` entries of `range`.
+/// The first `limit` entries of `range`. They have one proof for each `MAX_RANGE_ENTRIES`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RangeRequest {
     pub range: KeyRange,
@@ -36,6 +36,22 @@ pub enum QueryError {
     Decode(#[from] DecodeError),
 }
 
+impl RangeRequest {
+    /// Returns the request for the entries that follow a full proof, which ends with `last_key`.
+    fn build_rest(&self, last_key: &[u8]) -> Self {
+        let range = KeyRange { start: [last_key, &[0]].concat(), end: self.range.end.clone() };
+        Self { range, limit: self.limit - MAX_RANGE_ENTRIES }
+    }
+
+    /// Returns the request for the entries of `state` that the first proof omits, if there are any.
+    fn find_rest(&self, state: &State) -> Option<Self> {
+        let entries = (self.limit > MAX_RANGE_ENTRIES).then(|| state.iter_from(&self.range.start))?;
+        let mut keys = entries.map(|(key, _)| key).take_while(|key| self.range.contains_key(key));
+        let last_key = keys.nth(MAX_RANGE_ENTRIES - 1)?;
+        keys.next().map(|_| self.build_rest(last_key))
+    }
+}
+
 pub trait Query {
     type Answer;
 
@@ -48,7 +64,7 @@ pub trait Query {
     fn read_state(&self, state: &State) -> Result<Self::Answer, DecodeError> {
         let read_range = |RangeRequest { range, limit }| {
             let mut matches = state.iter_from(&range.start).take_while(|(key, _)| range.contains_key(key));
-            let selected = matches.by_ref().take(usize::min(limit, MAX_RANGE_ENTRIES));
+            let selected = matches.by_ref().take(limit);
             let entries: Vec<_> = selected.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
             VerifiedRange { entries, is_complete: matches.next().is_none() }
         };
@@ -56,19 +72,39 @@ pub trait Query {
     }
 
     fn prove_answer(&self, state: &State) -> Vec<RangeProof> {
-        self.get_ranges().iter().map(|request| state.prove_range(&request.range, request.limit)).collect()
+        let list_parts =
+            |request| std::iter::successors(Some(request), |part: &RangeRequest| part.find_rest(state));
+        let parts = self.get_ranges().into_iter().flat_map(list_parts);
+        parts.map(|part| state.prove_range(&part.range, part.limit)).collect()
     }
 
     /// Returns the answer in the state with `state_root`. `proofs` is untrusted.
     fn verify_answer(&self, state_root: Hash, proofs: &[RangeProof]) -> Result<Self::Answer, QueryError> {
-        let requests = self.get_ranges();
-        if proofs.len() != requests.len() {
-            return Err(QueryError::ProofCount { expected: requests.len(), found: proofs.len() });
+        let (mut proof_count, found) = (0, proofs.len());
+        let mut verify_part = |RangeRequest { range, limit }: &RangeRequest| {
+            proof_count += 1;
+            let proof =
+                proofs.get(proof_count - 1).ok_or(QueryError::ProofCount { expected: proof_count, found })?;
+            Ok::<_, QueryError>(verify_range_proof(state_root, range, *limit, proof)?)
+        };
+        let mut ranges = Vec::new();
+        for mut request in self.get_ranges() {
+            let mut range = verify_part(&request)?;
+            while !range.is_complete
+                && request.limit > MAX_RANGE_ENTRIES
+                && let Some((last_key, _)) = range.entries.last()
+            {
+                request = request.build_rest(last_key);
+                let VerifiedRange { entries, is_complete } = verify_part(&request)?;
+                range.entries.extend(entries);
+                range.is_complete = is_complete;
+            }
+            ranges.push(range);
         }
-        let pairs = requests.iter().zip(proofs);
-        let ranges = pairs
-            .map(|(request, proof)| verify_range_proof(state_root, &request.range, request.limit, proof));
-        Ok(self.decode_ranges(&ranges.collect::<Result<Vec<_>, _>>()?)?)
+        if proof_count != found {
+            return Err(QueryError::ProofCount { expected: proof_count, found });
+        }
+        Ok(self.decode_ranges(&ranges)?)
     }
 }
 
@@ -99,7 +135,7 @@ pub struct OpenOrdersQuery {
     pub limit: u32,
 }
 
-/// [`OpenOrdersQuery`] without its limit. One proof gives the list of one height, which pages cannot.
+/// [`OpenOrdersQuery`] without its limit. One answer gives the list of one height, which pages cannot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AllOpenOrdersQuery(pub OpenOrdersQuery);
 

@@ -174,3 +174,27 @@ fn a_signer_that_cannot_pay_the_fee_adds_nothing_to_the_state() {
     assert_eq!(chain.commit_operations([(1, cancel)]), [FailureReason::InsufficientFee.into()]);
     assert!(chain.list_linked_receipts()[0].sender_link.is_some());
 }
+
+#[test]
+fn all_open_orders_are_proven_beyond_the_entries_of_one_range_proof() {
+    const PART_LENGTH: u64 = jonquil_state::MAX_RANGE_ENTRIES as u64;
+    let mut chain = Chain::new(0, [(1, 0, u64::MAX)]);
+    for part in 0..2 {
+        let order_ids = part * PART_LENGTH..(part + 1) * PART_LENGTH + part;
+        chain.commit_operations(order_ids.map(|order_id| (1, build_order(order_id, Side::Buy, 1, 1))));
+    }
+    for (after_order_id, proof_count) in [(None, 3), (Some(0), 2), (Some(PART_LENGTH), 1)] {
+        let query = AllOpenOrdersQuery(OpenOrdersQuery { address: get_address(1), after_order_id, limit: 1 });
+        let OpenOrders { orders, has_more } = chain.run_query(query);
+        let expected_ids = after_order_id.map_or(0, |order_id| order_id + 1)..=2 * PART_LENGTH;
+        assert!(!has_more && orders.iter().map(|order| order.order_id).eq(expected_ids));
+        let proofs = query.prove_answer(&chain.state);
+        assert_eq!(proofs.len(), proof_count);
+        for index in 0..proof_count {
+            let (before, after) = proofs.split_at(index);
+            for altered in [[before, &after[1..]].concat(), [before, &after[..1], after].concat()] {
+                assert!(query.verify_answer(chain.state.get_root(), &altered).is_err());
+            }
+        }
+    }
+}
