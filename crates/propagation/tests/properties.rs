@@ -45,7 +45,7 @@ fn is_faulty(node: usize) -> bool {
 }
 
 /// Drops and reorders messages, and flips one bit in each message of a faulty validator. Its
-/// announcement requests also arrive intact, because it could otherwise never obtain the block.
+/// requests also arrive intact, because it could otherwise obtain the block only by chance.
 fn build_filter(seed: u64, loss_percent: u64) -> LinkFilter {
     let mut message_count = 0;
     Box::new(move |from, _, message| {
@@ -59,7 +59,10 @@ fn build_filter(seed: u64, loss_percent: u64) -> LinkFilter {
         // The engine drops a message whose proposal has an invalid signature.
         let is_admissible = |copy: &PropagationMessage| copy.get_proposal() == message.get_proposal();
         let copy = borsh::from_slice(&bytes).ok().filter(is_admissible);
-        let is_request = matches!(message, PropagationMessage::AnnouncementRequest { .. });
+        let is_request = matches!(
+            message,
+            PropagationMessage::AnnouncementRequest { .. } | PropagationMessage::RepairRequest { .. }
+        );
         let intact_request = (is_faulty(from) && is_request).then_some(message);
         let copies = copy.into_iter().chain(intact_request).filter(|_| draw_value(2) >= loss_percent);
         copies.map(|copy| (Duration::from_micros(100 * draw_value(3)), copy)).collect()
