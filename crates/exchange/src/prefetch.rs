@@ -102,11 +102,12 @@ impl Ledger<'_, '_> {
     /// Returns the first 1 to `count` entries of a level with orders, and prefetches what filling them reads.
     pub fn read_queue(&mut self, level_id: LevelId, level: Level, count: usize) -> Vec<QueueEntry> {
         let mut entries = self.probe_queue(level_id, level, count);
-        if entries.is_empty() {
+        // With cancelled positions, a probe may find a single entry, and each match would cost `count` lookups.
+        if 2 * entries.len() < count {
             let start_key = level_id.build_queue_key(level.min_sequence);
             let prefix = &start_key[..start_key.len() - size_of_val(&level.min_sequence)];
             let values = self.overlay.iter_prefix(prefix, &start_key).take(count);
-            entries.extend(values.map(|(_, value)| QueueEntry::decode_stored(value).0));
+            entries = values.map(|(_, value)| QueueEntry::decode_stored(value).0).collect();
         }
         self.overlay.prefetch_keys(entries.iter().flat_map(|entry| {
             let build_key = |asset| build_balance_key(entry.owner, asset);
@@ -131,5 +132,29 @@ impl Ledger<'_, '_> {
         keys.iter()
             .filter_map(|key| Some(QueueEntry::decode_stored(self.overlay.get_value(key)?).0))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_state::{OverlayBuilder, State};
+
+    use super::*;
+    use crate::Side;
+
+    #[test]
+    fn read_of_a_sparse_queue_returns_an_entry_for_every_two_probes() {
+        let (level_id, order_count) = (LevelId { market: 0, side: Side::Buy, price: 1 }, 100);
+        for stride in [1, 2, 3, 64] {
+            let build_entry = |order_id| {
+                let entry = QueueEntry { owner: jonquil_types::PublicKey([0; 32]), order_id };
+                (level_id.build_queue_key(order_id * stride), entry.encode_value(Default::default(), None))
+            };
+            let state = State::from_entries((0..order_count).map(build_entry)).unwrap();
+            let level = Level { next_sequence: order_count * stride, ..Level::default() };
+            let entries = Ledger::new(&mut OverlayBuilder::new(&state)).read_queue(level_id, level, 64);
+            assert!((32..=64).contains(&entries.len()), "{} entries at stride {stride}", entries.len());
+            assert!(entries.iter().map(|entry| entry.order_id).eq(0..entries.len() as u64));
+        }
     }
 }
