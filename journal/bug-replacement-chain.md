@@ -19,7 +19,7 @@ the reserve of 125% bounds it further. Where an alias cannot be stored the order
 
 A cancel inside an aborted batch still removes no resting order. Its receipt says so, and doing otherwise would end the atomicity of `all_or_nothing`.
 
-**Cost.** One more lookup for a place or a cancel, and two for a replacement. COSTFIGURE
+**Cost.** One more lookup for a place or a cancel, and two for a replacement.
 
 **Tests.** `chain_with_failed_links_leaves_no_order_in_any_execution_order` and `chains_that_share_ids_leave_no_order_in_any_execution_order` in
 `crates/exchange/tests/voiding.rs` try every order and every combination of failures. The reference model runs each case under both rules, and

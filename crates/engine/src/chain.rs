@@ -77,8 +77,9 @@ impl Chain {
         self.recent_blocks.last().map(|certified| &*certified.block)
     }
 
-    pub(crate) fn clone_tip(&self) -> Option<Arc<Block>> {
-        self.recent_blocks.last().map(|certified| certified.block.clone())
+    /// Yields the last window of committed blocks, ascending.
+    pub(crate) fn iter_recent_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.recent_blocks.iter().map(|certified| &certified.block)
     }
 
     pub(crate) fn get_tip_id(&self) -> BlockId {

@@ -49,6 +49,10 @@ impl Application for Exchange {
         crate::funding::find_unpaid(state, ancestors, block)
     }
 
+    fn find_uncertain(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        crate::funding::find_uncertain(state, ancestors, block)
+    }
+
     /// # Panics
     /// If the block has a transaction and the state does not descend from [`crate::build_genesis_state`].
     fn execute_block(block: &Block, overlay: &mut OverlayBuilder<'_>) -> Receipts {

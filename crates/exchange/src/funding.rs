@@ -132,14 +132,27 @@ pub(crate) fn read_funding(
     items
 }
 
+fn is_fee_current(ancestors: &[(&Block, &BlockDebits)]) -> bool {
+    ancestors.iter().all(|(item, _)| item.get_metadata().get_parameter_change().is_none())
+}
+
+pub(crate) fn find_uncertain(
+    state: &State,
+    ancestors: &[(&Block, &BlockDebits)],
+    block: &Block,
+) -> Vec<bool> {
+    let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
+    let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
+    let is_fee_current = is_fee_current(ancestors);
+    verdicts.into_iter().map(|is_covered| !(is_covered && is_fee_current)).collect()
+}
+
 /// The bounds settle nearly every block with one read per payer. If they leave a fee in doubt, the blocks are
 /// executed, because only that shows what a cancel releases or a trade credits.
 pub(crate) fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
     let mut overlay = OverlayBuilder::with_capacity(state, block.get_transactions().len());
     let verdicts = check_bounds(&mut Ledger::new(&mut overlay), ancestors, block, get_fee(state));
-    let is_fee_current =
-        ancestors.iter().all(|(item, _)| item.get_metadata().get_parameter_change().is_none());
-    if is_fee_current && !verdicts.contains(&false) {
+    if is_fee_current(ancestors) && !verdicts.contains(&false) {
         return vec![false; verdicts.len()];
     }
     ancestors.iter().for_each(|(ancestor, _)| drop(Exchange::execute_block(ancestor, &mut overlay)));

@@ -131,3 +131,21 @@ fn every_transaction_that_a_proposer_keeps_pays_or_removes_an_entry() {
     }
     assert!(dropped_count > 100 && prepaid_count > 10, "{dropped_count} dropped, {prepaid_count} prepaid");
 }
+
+#[test]
+fn transaction_that_is_not_uncertain_pays_whichever_others_are_removed() {
+    let mut kept_count = 0;
+    for seed in 0..2000 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = Chain::new(FEE, (1..4).flat_map(|account| [(account, 0, 120), (account, 1, 100)]));
+        chain.commit_operations(Vec::from_iter((0..5).map(|_| draw_request(rng))));
+        let draft = chain.build_block(Vec::from_iter((0..10).map(|_| draw_request(rng))));
+        let pairs = draft.get_transactions().iter().zip(Exchange::find_uncertain(&chain.state, &[], &draft));
+        let kept = pairs.filter(|(_, is_uncertain)| !is_uncertain && rng.random_ratio(3, 4));
+        let block = chain.build_raw_block(kept.map(|(item, _)| item.clone()).collect());
+        assert!(!Exchange::find_unpaid(&chain.state, &[], &block).contains(&true), "seed {seed}");
+        assert!(!chain.commit_block(&block).contains(&FailureReason::InsufficientFee.into()), "seed {seed}");
+        kept_count += block.get_transactions().len();
+    }
+    assert!(kept_count > 2000, "only {kept_count} transactions were kept");
+}

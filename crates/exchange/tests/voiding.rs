@@ -74,8 +74,9 @@ fn assert_chains_leave_no_order(chains: &[&[OrderId]]) {
         [build_bid(ids[0])].into_iter().chain(replacements).chain([build_cancel(ids[ids.len() - 1])])
     });
     let sequences = items.fold(vec![Vec::new()], |sequences: Vec<Vec<Operation>>, item| {
-        let extend =
-            |variant: Operation| sequences.iter().map(move |it| [&it[..], &[variant.clone()]].concat());
+        let extend = |variant: Operation| {
+            sequences.iter().map(move |it| [&it[..], std::slice::from_ref(&variant)].concat())
+        };
         list_variants(item).into_iter().flat_map(extend).collect()
     });
     let mut chain = build_chain();

@@ -59,6 +59,12 @@ pub trait Application {
     fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<bool> {
         Vec::new()
     }
+
+    /// Like [`Self::find_unpaid`], but also marks each transaction whose fee may depend on the outcome of others. The
+    /// rest pay, whichever transactions are removed.
+    fn find_uncertain(_state: &State, _ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        vec![true; block.get_transactions().len()]
+    }
 }
 
 /// The effect of one undecided block. Its entries cannot be read: it is either dropped, or passed

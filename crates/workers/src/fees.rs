@@ -1,6 +1,7 @@
 //! The worker for `Action::CheckFees`. It only reads the committed state.
 
 use std::collections::HashMap;
+use std::iter::repeat;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -10,6 +11,9 @@ use jonquil_state::{Application, BlockDebits, State};
 use jonquil_types::{Block, BlockId, Height};
 
 use crate::SharedState;
+
+/// Each check of a draft may execute it and its ancestors, while commits wait.
+const MAX_CHECK_COUNT: usize = 2;
 
 pub struct FeeWorker<A> {
     committed: SharedState,
@@ -75,22 +79,33 @@ impl<A: Application> FeeWorker<A> {
         let ancestors = ancestors.iter().filter(|block| block.get_height() > state.get_height());
         let ancestors =
             Vec::from_iter(ancestors.map(|block| (&**block, &self.debits[&(block.get_id(), fee)])));
-        let (draft_id, mut transactions, mut unpaid_ids) = (draft.get_id(), Vec::new(), Vec::new());
+        let (draft_id, mut block, mut unpaid_ids) = (draft.get_id(), draft, Vec::new());
         // The state does not precede the draft while a snapshot replaces it. The block is then empty.
-        if state.get_height() + ancestors.len() as u64 + 1 == draft.get_height() {
-            let verdicts = A::find_unpaid(state, &ancestors, &draft);
-            if !verdicts.contains(&true) {
-                return FeeReport::Proposal { draft_id, block: draft, unpaid_ids };
-            }
-            for (transaction, is_unpaid) in draft.get_transactions().iter().zip(verdicts) {
-                if is_unpaid {
-                    unpaid_ids.push(transaction.get_id());
-                } else {
-                    transactions.push(transaction.clone());
-                }
-            }
+        if state.get_height() + ancestors.len() as u64 + 1 != block.get_height() {
+            return FeeReport::Proposal {
+                draft_id,
+                block: remove_transactions(&block, repeat(true)),
+                unpaid_ids,
+            };
         }
-        let block = Block::new(draft.get_header().get_position(), draft.get_metadata().clone(), transactions);
-        FeeReport::Proposal { draft_id, block: Arc::new(block), unpaid_ids }
+        // A verdict holds only for the exact block, because a removal changes what the later transactions find.
+        for _ in 0..MAX_CHECK_COUNT {
+            let verdicts = A::find_unpaid(state, &ancestors, &block);
+            if !verdicts.contains(&true) {
+                return FeeReport::Proposal { draft_id, block, unpaid_ids };
+            }
+            let pairs = block.get_transactions().iter().zip(&verdicts);
+            unpaid_ids.extend(pairs.filter(|(_, is_unpaid)| **is_unpaid).map(|(item, _)| item.get_id()));
+            block = remove_transactions(&block, verdicts);
+        }
+        // The uncertain transactions stay in the pool for a later block.
+        let block = remove_transactions(&block, A::find_uncertain(state, &ancestors, &block));
+        FeeReport::Proposal { draft_id, block, unpaid_ids }
     }
+}
+
+fn remove_transactions(block: &Block, is_removed: impl IntoIterator<Item = bool>) -> Arc<Block> {
+    let pairs = block.get_transactions().iter().zip(is_removed);
+    let transactions = pairs.filter(|(_, is_removed)| !is_removed).map(|(item, _)| item.clone()).collect();
+    Arc::new(Block::new(block.get_header().get_position(), block.get_metadata().clone(), transactions))
 }

@@ -47,9 +47,9 @@ fn compute_due_time(slot: &ProposalSlot, Parts { context, pipeline, .. }: &Parts
     latest.min(context.now.monotonic + (parent.get_header().time + context.block_interval - context.now.wall))
 }
 
-/// Includes the tip, which the execution worker may not have applied yet.
+/// Includes the last window of committed blocks, which the execution worker may have executed but not yet applied.
 fn list_fee_ancestors(branch: &[Arc<Block>], pipeline: &BlockPipeline) -> Vec<Arc<Block>> {
-    pipeline.get_chain().clone_tip().into_iter().chain(branch.iter().cloned()).collect()
+    pipeline.get_chain().iter_recent_blocks().chain(branch).cloned().collect()
 }
 
 impl Consensus {

@@ -1,10 +1,14 @@
 //! The fee worker's check of a draft.
 
+use std::sync::Arc;
+
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport};
 use jonquil_storage::SimulatedDisk;
+use jonquil_types::testing::sign_transaction;
+use jonquil_types::{Block, ChainId, Timestamp};
 
-use crate::harness::Chain;
+use crate::harness::{Chain, DEPENDENT_PAYLOAD};
 
 #[test]
 fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
@@ -24,5 +28,29 @@ fn draft_is_checked_against_its_own_parent_whichever_block_was_prepared() {
                 (expected_count, 1 - expected_count)
             );
         }
+    }
+}
+
+#[test]
+fn block_has_no_transaction_that_the_removal_of_another_has_left_unpaid() {
+    let chain = Chain::new(1, 1);
+    let mut worker = chain.boot_node(&SimulatedDisk::new()).workers.fees;
+    let template = chain.build_block(1, &[0]);
+    for dependent_count in 1..6 {
+        let sign_dependent =
+            |nonce| sign_transaction(ChainId::default(), 0, nonce, Timestamp(0), DEPENDENT_PAYLOAD);
+        let transactions =
+            (0..dependent_count).map(sign_dependent).chain(template.get_transactions().to_vec());
+        let draft =
+            Block::new(template.get_header().get_position(), Default::default(), transactions.collect());
+        let job = FeeJob::Proposal { ancestors: Vec::new(), draft: Arc::new(draft) };
+        let Event::FeesChecked(FeeReport::Proposal { block, .. }) = worker.handle_job(job) else {
+            panic!("expected FeeReport::Proposal");
+        };
+        assert_eq!(
+            block.get_transactions(),
+            template.get_transactions(),
+            "{dependent_count} dependent transactions"
+        );
     }
 }

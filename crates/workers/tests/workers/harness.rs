@@ -16,6 +16,8 @@ use jonquil_workers::*;
 /// The validity window spans six blocks.
 const BLOCK_SPACING: Duration = Duration::from_secs(20);
 
+pub const DEPENDENT_PAYLOAD: &[u8] = b"dependent";
+
 pub type TestResult<T = ()> = Result<T, WorkerError>;
 
 /// Stores the height under each payload.
@@ -42,11 +44,18 @@ impl Application for TestApplication {
         debits
     }
 
-    /// Every balance is 10.
+    /// Every balance is 10. A dependent transaction pays only after another one, and its removal may leave the next first.
     fn find_unpaid(_state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
         let sum_debits =
             |signer| ancestors.iter().map(|(_, debits)| debits.get_amount(&signer)).sum::<u128>();
-        block.get_transactions().iter().map(|item| sum_debits(item.get_signer()) >= 10).collect()
+        let is_unpaid = |(index, item): (usize, &Transaction)| {
+            sum_debits(item.get_signer()) >= 10 || index == 0 && item.get_payload() == DEPENDENT_PAYLOAD
+        };
+        block.get_transactions().iter().enumerate().map(is_unpaid).collect()
+    }
+
+    fn find_uncertain(_state: &State, _ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        block.get_transactions().iter().map(|item| item.get_payload() == DEPENDENT_PAYLOAD).collect()
     }
 }
 
