@@ -74,7 +74,7 @@ ones, a commit above 128 MiB ended the backfill, and damage needed an operator.
 | Readiness when no connected peer has a height | Ready | Loses the block if its only holder is rebooting and is wiped next |
 | | Ready once a quorum has denied it | The same: the holder can be outside the quorum |
 | | Ready once every validator has denied it | One dead or Byzantine validator keeps all others unready for ever |
-| | **That, or all but `f` after 10 minutes** | The two cases differ only in their duration, so a timeout is unavoidable |
+| | That, or all but `f` after 10 minutes | Built first. It [lost blocks](bug-ready-after-holder-joins.md), and an operator's explicit exclusion replaced it |
 | Load balancers | Keep using `/readyz` | A backfilling node serves current requests well, and one lost height would remove every node at once |
 | | **`/healthz` keeps the earlier verdict** | A follower without `archive` is nobody's last copy, so its `/readyz` is unchanged too |
 | Passing an unavailable range | One request per height | A pruned range has millions |
@@ -124,8 +124,4 @@ segment, which a start scans only up to its first bad record. The writer now sea
 
 ## Open
 
-- Validators fetch only from validators, so an archive follower cannot refill them.
-- The index grows downward only as far as the first height that no peer has. Lower blocks can be read by height, but a lookup by
-  transaction ID answers `HistoryPruned`.
-- A block whose receipts no peer has is not copied.
 - A damaged segment stays on the disk beside its replacement until retention removes it.

@@ -94,6 +94,7 @@ impl BackfillWorker {
             BackfillJob::Scrub => self.scrubber.run_step(&self.blocks),
             BackfillJob::Seek(height) => {
                 self.log_skipped_target();
+                self.blocks.rebuild_indexes()?;
                 self.seek_target(height)?;
             }
             BackfillJob::SeekBlocks => {

@@ -136,7 +136,11 @@ impl ChainCursor {
 
     /// Returns `None` if the next block is missing, damaged or not a child of the previous one.
     fn read_next_block(&mut self, blocks: &BlockReader) -> StorageResult<Option<CertifiedBlock>> {
-        let stored = skip_file_fault(blocks.read_block(self.next_height))?.flatten();
+        let mut result = blocks.read_block(self.next_height);
+        if result.is_err() && blocks.rebuild_indexes()? {
+            result = blocks.read_block(self.next_height);
+        }
+        let stored = skip_file_fault(result)?.flatten();
         let Some(certified) = stored.filter(|certified| {
             self.is_next_header(certified.block.get_header())
                 && certified.certificate.commits_header(certified.block.get_header())
@@ -242,8 +246,8 @@ pub fn boot_workers<A: Application>(
     ))
 }
 
-/// Runs both at once. A restart is bound by one core otherwise. Both only read the disk, so the results do
-/// not depend on the schedule.
+/// Runs both at once. A restart is bound by one core otherwise. Only one writes to the disk, and the other
+/// reads no file of the block log, so the results do not depend on the schedule.
 fn run_concurrently<L, R: Send>(left: impl FnOnce() -> L, right: impl FnOnce() -> R + Send) -> (L, R) {
     thread::scope(|scope| {
         let handle = scope.spawn(right);

@@ -241,7 +241,7 @@ fn damaged_block_is_fetched_again() {
         let repair_height = network.operators[index].read_metric("height").unwrap();
         network.operators[index].wait_for_metric("height", repair_height + 2.0);
 
-        // A start discards the blocks after a damaged one.
+        // A start replays no block after a damaged one.
         network.operators[index].stop_node();
         network.start_nodes([index]);
         network.operators[index].wait_for_readiness("ok");

@@ -8,6 +8,7 @@ mod availability;
 mod backfill;
 mod extents;
 mod reader;
+mod reindex;
 mod scan;
 mod segment;
 

@@ -1,6 +1,7 @@
 //! Lookup by height and deletion of old segments, from any thread.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -33,6 +34,8 @@ pub(super) struct Catalog {
     pub block_heights: RangeSet<Height>,
     /// Whether a read has failed at a height of the active segment.
     pub is_active_damaged: bool,
+    /// For each sequence whose index has failed a read, whether that index has been rebuilt.
+    pub failed_indexes: BTreeMap<u64, bool>,
 }
 
 /// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
@@ -236,7 +239,7 @@ impl BlockReader {
     fn locate_copies(&self, height: Height) -> Vec<(SegmentRange, Option<u64>)> {
         let catalog = self.catalog.read();
         let active = &catalog.active;
-        let get_offset = || active.commit_offsets[(height.0 - active.first_height.0) as usize];
+        let get_offset = || active.get_commit_offset(height);
         let ranges = catalog.iter_ranges().filter(|range| range.contains_height(height));
         ranges.map(|range| (range, (range.sequence == active.sequence).then(get_offset))).collect()
     }
@@ -247,7 +250,7 @@ impl BlockReader {
         known_offset: Option<u64>,
         height: Height,
     ) -> StorageResult<(FrameReader, StoredCommit)> {
-        let offset = known_offset.map_or_else(|| range.read_commit_offset(&*self.disk, height), Ok)?;
+        let offset = known_offset.map_or_else(|| self.read_commit_offset(range, height), Ok)?;
         let log = open_log(&*self.disk, range.sequence)?;
         let commit: StoredCommit = read_record(&log, offset)?;
         if commit.header.height != height {

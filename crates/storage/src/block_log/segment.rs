@@ -148,6 +148,15 @@ impl SegmentRange {
         index.read_value(entry_offset.saturating_add(HEADER_BYTES))
     }
 
+    /// Atomically and durably writes the commit offsets from the first height on.
+    pub fn write_index(&self, disk: &dyn Disk, offsets: impl Iterator<Item = u64>) -> StorageResult<()> {
+        let mut index = FrameWriter::create_temporary(disk, &self.format_index_path(), INDEX_FORMAT)?;
+        for offset in offsets {
+            index.append_value(&offset)?;
+        }
+        index.publish_file(disk)
+    }
+
     pub fn remove_files(&self, disk: &dyn Disk) -> StorageResult<()> {
         remove_file(disk, &format_log_path(self.sequence))?;
         remove_file(disk, &self.format_index_path())
@@ -177,6 +186,12 @@ impl UnsealedSegment {
             false => height.0.checked_sub(range.last_height.0),
         };
         distance?.checked_sub(1)
+    }
+
+    /// Returns `LOST_COMMIT_OFFSET` if the segment has no commit at `height`.
+    pub fn get_commit_offset(&self, height: Height) -> u64 {
+        let index = height.0.checked_sub(self.first_height.0);
+        index.and_then(|index| self.commit_offsets.get(index as usize)).copied().unwrap_or(LOST_COMMIT_OFFSET)
     }
 
     pub fn iter_lost_heights(&self) -> impl Iterator<Item = Height> {
@@ -220,11 +235,7 @@ impl UnsealedSegment {
         let Some(range) = self.get_range() else {
             return remove_file(disk, &format_log_path(self.sequence)).map(|()| None);
         };
-        let mut index = FrameWriter::create_temporary(disk, &range.format_index_path(), INDEX_FORMAT)?;
-        for offset in &self.commit_offsets {
-            index.append_value(offset)?;
-        }
-        index.publish_file(disk)?;
+        range.write_index(disk, self.commit_offsets.iter().copied())?;
         Ok(Some(range))
     }
 }

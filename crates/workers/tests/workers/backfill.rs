@@ -218,6 +218,23 @@ fn damaged_or_missing_file_is_found_and_repaired() {
 }
 
 #[test]
+fn damaged_index_is_rebuilt_without_a_peer() {
+    let mut chain = Chain::new(LAST_HEIGHT, 10);
+    chain.config.segment_bytes = 8000;
+    let intact_disk = chain.build_disk(LAST_HEIGHT);
+    let peer = chain.boot_node(&intact_disk.take_snapshot());
+    for (path, _) in intact_disk.list_file_sizes().iter().filter(|(path, _)| path.ends_with(".index")) {
+        let disk = intact_disk.take_snapshot();
+        damage_file(&disk, path);
+        let mut node = chain.boot_node(&disk);
+        assert_eq!(node.get_checked_height(), LAST_HEIGHT, "{path}");
+        scrub_log(&mut node);
+        assert_eq!((start_pass(&mut node).unwrap(), scrub_log(&mut node)), (0, 0), "{path}");
+        assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
+    }
+}
+
+#[test]
 fn unreadable_segment_is_fetched_again_and_kept() {
     let chain = Chain::new(LAST_HEIGHT, 10);
     let intact_disk = chain.build_disk(LAST_HEIGHT);

@@ -1,0 +1,17 @@
+# One flipped bit erased the rest of a segment without an index
+
+**Found by:** A model's reading of the code; a model tester confirmed it on the unchanged programs.
+
+**Symptom:** After one flipped bit in an old empty block, a start shortened the active segment of an archive follower from 2.2 MB to 8 KB. The
+documented deletion of a damaged index did the same.
+
+**Cause:** A start took the first invalid frame for a torn tail. A damaged file header deleted the whole file.
+
+**Fix:** The start copies every byte. The scan continues at the next valid frame header and indexes each complete commit, and reads ignore a damaged
+file header. The node rebuilds a damaged index itself.
+
+**Test:** `damage_in_a_segment_without_an_index_costs_one_commit_and_no_byte` and `body_of_a_torn_commit_stays_undecided_below_an_intact_commit` in
+`crates/storage/tests`; `damaged_index_is_rebuilt_without_a_peer` in `crates/workers/tests`.
+
+**Cost:** A torn tail stays in its file. If the 12 bytes of a frame header are damaged, the scan searches that payload, in which a user could have placed
+a frame for that exact file offset. Peers and clients would reject its certificate, but a replay verifies no signature.

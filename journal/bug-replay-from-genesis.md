@@ -1,0 +1,14 @@
+# One damaged recent block caused a replay from the genesis
+
+**Found by:** A model's reading of the code and the journal.
+
+**Symptom:** With damage in the history of both checkpoints, a start replayed the chain up to that block. The documented shortcut, deleting the blocks and
+checkpoints, could erase the only copy.
+
+**Cause:** The start replayed as far as it could, although it needs its peers to pass the damaged block either way.
+
+**Fix:** It omits that replay above 8 checkpoint intervals, keeps the blocks, and restores a snapshot. An archive follower restores none, so it still replays.
+
+**Test:** `long_replay_that_must_end_at_a_gap_is_omitted_unless_the_node_restores_no_snapshot` in `crates/workers/tests`.
+
+**Cost:** If every validator has such damage at once, none has a state to offer. `recover blocks` then repairs each log from another.

@@ -1,0 +1,14 @@
+# A segment that could not be opened was never repaired
+
+**Found by:** A model tester, on the unchanged programs.
+
+**Symptom:** With `EIO` on each `open` of one old segment, `/readyz` stayed 200, its blocks were unreadable, and every later start exited.
+
+**Cause:** Only a failed read made a height missing. Any other error changed nothing in a scrub, and stopped the scan after a start.
+
+**Fix:** Every error of an open or a read that concerns the file makes its heights missing, and the backfill fetches them. A lack of memory or file
+descriptors does not.
+
+**Test:** `unreadable_segment_is_fetched_again_and_kept` in `crates/workers/tests`.
+
+**Cost:** None.
