@@ -63,7 +63,8 @@ def pay_invoice(
         if (transaction.signer, transaction.operation) != (candidate.signer, candidate.operation):
             raise ValueError(f"invoice {invoice!r} is already stored with another payer, payee or amount")
         try:
-            return client.submit_transaction(transaction)
+            # A concurrent process may have read the stored bytes and sent them.
+            return client.resubmit_transaction(transaction)
         except jonquil.SubmissionError as error:
             if time.monotonic() >= deadline:
                 raise

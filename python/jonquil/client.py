@@ -106,6 +106,7 @@ class Client(BaseClient):
     """Its methods block without the GIL, and any number of threads can share it."""
 
     submit_transaction = make_blocking(NativeClient.submit_transaction)
+    resubmit_transaction = make_blocking(NativeClient.resubmit_transaction)
     submit_transactions = make_blocking(NativeClient.submit_transactions)
     resolve_transaction = make_blocking(NativeClient.resolve_transaction)
     get_transaction = make_blocking(NativeClient.get_transaction)
@@ -139,6 +140,7 @@ class AsyncClient(BaseClient):
     """Its methods are coroutines that can be cancelled, on any number of event loops."""
 
     submit_transaction = make_awaitable(NativeClient.submit_transaction)
+    resubmit_transaction = make_awaitable(NativeClient.resubmit_transaction)
     submit_transactions = make_awaitable(NativeClient.submit_transactions)
     resolve_transaction = make_awaitable(NativeClient.resolve_transaction)
     get_transaction = make_awaitable(NativeClient.get_transaction)

@@ -46,14 +46,14 @@ class Success:
 
 @dataclass(frozen=True, slots=True)
 class Failure:
-    """The operation changed nothing. docs/exchange.md lists the reasons."""
+    """The operation changed no order or balance but for the fee. docs/exchange.md lists the reasons."""
 
     reason: str
 
 
 @dataclass(frozen=True, slots=True)
 class Truncated:
-    """The order reached the block's limit on matches. Its fills stand, and its remainder was dropped."""
+    """The order reached a work limit or a state limit. Its fills stand, and its remainder was dropped."""
 
     fills: tuple[Fill, ...]
     self_trade_order_ids: tuple[int, ...]
@@ -74,7 +74,7 @@ class BatchResults:
 
 @dataclass(frozen=True, slots=True)
 class BatchAborted:
-    """An item of an all-or-nothing batch failed, so the batch changed nothing."""
+    """An item of an all-or-nothing batch failed, so no order or balance changed but for the fee."""
 
     item_index: int
     reason: str

@@ -5,6 +5,8 @@ import json
 import pickle
 import re
 import socket
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -195,3 +197,43 @@ def test_both_clients_have_every_native_method() -> None:
     assert methods == list_methods(Client)
     assert list_methods(jonquil._native.NativeClient) - methods == {"get_chain_id", "get_highest_height"}
     assert inspect.iscoroutinefunction(jonquil.AsyncClient.get_account)
+
+
+def test_only_the_first_submission_is_refused(localnet: Localnet, signer: Signer, recipient: str) -> None:
+    transfer, now_us = Transfer(to=recipient, amount=1), time.time_ns() // 1000
+    stored = signer.sign_operation(transfer, valid_from_us=now_us, lifetime=120)
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        with Client(localnet.genesis, f"127.0.0.1:{closed_port.getsockname()[1]}") as client:
+            first, second = (signer.sign_operation(transfer, lifetime=100) for _ in range(2))
+            with pytest.raises(jonquil.TransactionRefusedError):
+                client.submit_transaction(first)
+            for transaction in (first, stored):
+                with pytest.raises(jonquil.OutcomeUnknownError):
+                    client.submit_transaction(transaction)
+            with pytest.raises(jonquil.OutcomeUnknownError):
+                client.resubmit_transaction(second)
+
+
+def test_key_file_is_refused_as_any_other_file(localnet: Localnet, tmp_path: Path) -> None:
+    key, key_path, change_path = (
+        jonquil.SigningKey.from_bytes(b"\x12" * 32),
+        tmp_path / "a.key",
+        tmp_path / "change.json",
+    )
+    key.write_file(key_path)
+    with localnet.create_client() as client:
+        client.propose_parameter_change(change_path, max_account_orders=1000)
+        calls: list[Callable[[], object]] = [
+            lambda: key.sign_change(change_path, key_path),
+            lambda: client.propose_parameter_change(key_path, max_account_orders=1000),
+            lambda: key.sign_change(key_path, tmp_path / "a.approval"),
+            lambda: jonquil.describe_change(key_path),
+            lambda: client.submit_change(change_path, [key_path]),
+            lambda: jonquil.Client(key_path, localnet.endpoints),
+            lambda: jonquil.Client(localnet.genesis, localnet.endpoints, trusted_checkpoint=key_path),
+        ]
+        for call in calls:
+            with pytest.raises((ValueError, OSError), match="holds a secret key"):
+                call()
+    assert jonquil.SigningKey.read_file(key_path).address == key.address

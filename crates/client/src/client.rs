@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use jonquil_exchange::MarketId;
-use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, Timestamp, hash_value};
+use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, hash_value};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -18,6 +18,7 @@ use crate::expiry::ExpiryQueue;
 use crate::id_lists::IdListCache;
 use crate::recency::TipPolls;
 use crate::routing::{EndpointIndex, RouteId, Router};
+use crate::unsent::get_signing_count;
 use crate::{ClientConfig, ClientError, Verifier};
 
 /// Clones and views share connections, endpoint health and the highest verified height. Every
@@ -31,6 +32,8 @@ pub struct Client {
     /// Selects the connections of reads.
     pub(crate) purpose: Purpose,
     min_height: Option<Height>,
+    /// Reads require it in addition to `min_height` or the highest verified height.
+    required_height: Height,
 }
 
 pub(crate) struct Context {
@@ -41,7 +44,8 @@ pub(crate) struct Context {
     pub endpoints: Vec<EndpointState>,
     pub driver: Driver,
     pub unproven: Mutex<UnprovenStore>,
-    pub created_at: Timestamp,
+    /// Transactions with a lower signing number predate this client.
+    pub first_signing_number: u64,
     highest_height: AtomicU64,
 }
 
@@ -137,11 +141,18 @@ impl Client {
             genesis_interval: genesis.block_interval,
             chain: get_chain_cache(trusted),
             unproven: Mutex::default(),
-            created_at: Timestamp::read_system_clock(),
+            first_signing_number: get_signing_count(),
             highest_height: 0.into(),
         });
         let route = Route::new(&context.driver, (0..names.len()).collect());
-        Ok(Self { context, route, first_endpoint: None, purpose: Purpose::Interactive, min_height: None })
+        Ok(Self {
+            context,
+            route,
+            first_endpoint: None,
+            purpose: Purpose::Interactive,
+            min_height: None,
+            required_height: Height(0),
+        })
     }
 
     /// Returns a view that uses only the endpoints at `indexes` in the list given to [`Client::new`],
@@ -166,7 +177,11 @@ impl Client {
 
     /// Returns a view whose reads require `min_height` instead of the highest verified height.
     pub fn with_min_height(&self, min_height: Height) -> Self {
-        Self { min_height: Some(min_height), ..self.clone() }
+        Self { min_height: Some(min_height), required_height: Height(0), ..self.clone() }
+    }
+
+    pub(crate) fn with_required_height(&self, height: Height) -> Self {
+        Self { required_height: self.required_height.max(height), ..self.clone() }
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -195,6 +210,8 @@ impl Client {
     /// A change proof is a verified height too.
     pub(crate) fn get_min_height(&self) -> Height {
         let get_decided_height = || self.get_verifier().get_history().get_decided_height();
-        self.min_height.unwrap_or_else(|| self.get_highest_height().max(get_decided_height()))
+        self.min_height
+            .unwrap_or_else(|| self.get_highest_height().max(get_decided_height()))
+            .max(self.required_height)
     }
 }

@@ -4,7 +4,7 @@
 //! connection delivers the certificate of that height.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use jonquil_api::ConfirmationBatch;
 use jonquil_types::Height;
@@ -15,8 +15,8 @@ use crate::client::Context;
 use crate::connection::Connection;
 use crate::endpoint::Endpoint;
 use crate::routing::{EndpointIndex, Event};
-use crate::verification::UnprovenReceipts;
-use crate::{ClientError, Confirmation, Delivery, VerificationError};
+use crate::verification::{UnprovenReceipts, prove_batch};
+use crate::{ClientError, Confirmation, Delivery, VerificationError, VerifiedHeader};
 
 /// Limit on the unproven receipts of one endpoint. Exceeding it closes its connection, which resends its transactions.
 const MAX_UNPROVEN_BYTES: usize = 64 << 20;
@@ -70,27 +70,28 @@ impl Endpoint {
                     self.context.unproven.lock().insert_receipts(self.index, height, receipts)
                 })
                 .map_err(|error| self.reject_answer(error))?;
-            self.prove_receipts(height, delivery);
+            if let Some(header) = self.context.chain.verifier.get_cached_header(height) {
+                self.prove_receipts(&header, delivery);
+            }
             return Ok(());
         }
-        if batch.transactions.is_empty() {
+        let header =
             self.verify_answer(|verifier| verifier.resolve_header(height, &batch.certified_header)).await?;
-        } else {
-            let confirmations = self.verify_answer(|verifier| verifier.verify_confirmations(batch)).await?;
+        if !batch.transactions.is_empty() {
+            let confirmations = prove_batch(batch, &header).map_err(|error| self.reject_answer(error))?;
             self.report_confirmations(confirmations, delivery);
         }
-        self.prove_receipts(height, delivery);
+        self.prove_receipts(&header, delivery);
         self.report_height(height);
         Ok(())
     }
 
-    /// Reports the receipts that any endpoint has sent for `height`, if its certificate is verified.
-    fn prove_receipts(&self, height: Height, delivery: Delivery) {
-        let Some(header) = self.context.chain.verifier.get_cached_header(height) else { return };
-        let taken = self.context.unproven.lock().take_receipts(height);
+    /// Reports the receipts that any endpoint has sent for the height of `header`.
+    fn prove_receipts(&self, header: &Arc<VerifiedHeader>, delivery: Delivery) {
+        let taken = self.context.unproven.lock().take_receipts(header.get_height());
         for (source, receipts) in taken {
             // An honest node also executes blocks that lose their round.
-            if let Ok(confirmations) = receipts.prove_with(&header) {
+            if let Ok(confirmations) = receipts.prove_with(header) {
                 self.context.get_endpoint(source).report_confirmations(confirmations, delivery);
             }
         }

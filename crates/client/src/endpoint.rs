@@ -20,6 +20,7 @@ use crate::connection::{Connection, Purpose};
 use crate::connector::Connector;
 use crate::method_pauses::MethodPauses;
 use crate::routing::{EndpointIndex, Event, Fault, LINGER_FACTOR, Reply};
+use crate::verification::HeaderMap;
 use crate::{ClientError, TransactionLookup, VerificationError, VerifiedHeader};
 
 /// Further reads wait in the client, so that a submission never queues behind more of them.
@@ -188,9 +189,9 @@ impl Endpoint {
         if results.len() != transactions.len() {
             return Err(self.reject_answer(VerificationError::WrongSubject("another number of results")));
         }
-        let mut replies = Vec::with_capacity(results.len());
+        let (mut replies, mut headers) = (Vec::with_capacity(results.len()), HeaderMap::new());
         for (transaction, result) in transactions.iter().zip(results) {
-            replies.push(self.verify_reply(transaction, result).await?);
+            replies.push(self.verify_reply(transaction, result, &mut headers).await?);
         }
         Ok(replies)
     }
@@ -199,6 +200,7 @@ impl Endpoint {
         &self,
         transaction: &Transaction,
         result: SubmissionResult,
+        headers: &mut HeaderMap,
     ) -> Result<Reply, ClientError> {
         let result = match result {
             SubmissionResult::Error(error) => {
@@ -207,9 +209,15 @@ impl Endpoint {
             SubmissionResult::Result(result) => result,
         };
         let lookup =
-            self.verify_answer(|verifier| verifier.verify_transaction(transaction.get_id(), &result));
-        Ok(match lookup.await? {
+            self.verify_answer(|verifier| verifier.verify_list_item(transaction.get_id(), &result, headers));
+        // The failure of a call for change proofs must not pass for a refusal of the transaction.
+        let convert_error = |error| match error {
+            ClientError::Verification { .. } => error,
+            _ => ClientError::NoResponse { endpoint: self.get_name(), reason: error.to_string() },
+        };
+        Ok(match lookup.await.map_err(convert_error)? {
             TransactionLookup::Confirmed(confirmation) => {
+                headers.insert(confirmation.get_height(), confirmation.header.clone());
                 self.context.raise_highest_height(confirmation.get_height());
                 Reply::Confirmed(confirmation.get_height(), confirmation)
             }

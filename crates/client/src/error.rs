@@ -1,6 +1,6 @@
 //! Why a call or a submission failed.
 
-use jonquil_api::RpcError;
+use jonquil_api::{ErrorKind, RpcError};
 use jonquil_exchange::MarketId;
 
 use crate::VerificationError;
@@ -36,6 +36,11 @@ pub enum ClientError {
     ForeignCheckpoint,
     #[error("a confirmation is outside the validity window of its transaction, so its signers are faulty")]
     OutsideWindow,
+    /// The absence of such bytes from this chain does not show that the original payment has expired.
+    #[error(
+        "the signature is invalid on the chain of the genesis file: the bytes are damaged or of another chain"
+    )]
+    InvalidSignature,
 }
 
 impl ClientError {
@@ -58,7 +63,12 @@ impl ClientError {
             Self::Unreachable { .. } | Self::QueueFull { .. } => 0,
             Self::NoResponse { .. } => 1,
             Self::Verification { .. } => 2,
-            _ => 3,
+            Self::Rpc { error, .. }
+                if matches!(error.kind, ErrorKind::NodeBehind | ErrorKind::ChainStalled) =>
+            {
+                3
+            }
+            _ => 4,
         };
         earlier.filter(|earlier| get_rank(earlier) >= get_rank(&self)).unwrap_or(self)
     }

@@ -2,11 +2,12 @@
 //! all of them together, so the reads do not grow with their number.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use jonquil_api::BlockDetail;
-use jonquil_types::{Height, Timestamp, Transaction, ValidityWindow};
+use jonquil_types::{Epoch, Height, Timestamp, Transaction, ValidityWindow};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -43,7 +44,12 @@ impl Request {
 impl Client {
     /// Waits for the end of the validity window of `transaction`, and then verifies whether it was
     /// included. Sends it nowhere. The outcome is `Confirmed`, `Expired` or `Unknown`.
+    ///
+    /// Every `Expired` of the library comes from here.
     pub async fn resolve_transaction(&self, transaction: &Transaction) -> Outcome {
+        if !self.is_authentic(transaction) {
+            return Outcome::Unknown(ClientError::InvalidSignature);
+        }
         let remaining_time = transaction.get_window().expires_at - Timestamp::read_system_clock();
         if !remaining_time.is_zero() {
             sleep(remaining_time).await;
@@ -96,8 +102,8 @@ impl Client {
         // A node that is cut off must not hide the blocks that another has shown.
         let shown_height =
             self.context.driver.query_router(|router| router.get_highest_height(self.route.id));
-        let latest = match self.with_min_height(shown_height).get_block(None, BlockDetail::Header).await {
-            Ok(block) => block.header,
+        let (epoch, latest) = match self.with_min_height(shown_height).fetch_latest_header().await {
+            Ok(latest) => latest,
             Err(error) => {
                 return requests.iter_mut().for_each(|it| it.outcome = Outcome::Unknown(error.clone()));
             }
@@ -108,11 +114,22 @@ impl Client {
             groups.entry(u128::from(valid_from.0) / GROUP_DURATION.as_micros()).or_default().push(request);
         }
         for group in groups.into_values() {
-            self.scan_group(group, &latest).await;
+            self.scan_group(group, epoch, &latest).await;
         }
     }
 
-    async fn scan_group(&self, mut group: Vec<&mut Request>, latest: &VerifiedHeader) {
+    /// Also returns the latest epoch that was known throughout the verification of the header.
+    async fn fetch_latest_header(&self) -> Result<(Epoch, Arc<VerifiedHeader>), ClientError> {
+        loop {
+            let epoch = self.get_verifier().get_epoch();
+            let header = self.get_block(None, BlockDetail::Header).await?.header;
+            if self.get_verifier().get_epoch() == epoch {
+                return Ok((epoch, header));
+            }
+        }
+    }
+
+    async fn scan_group(&self, mut group: Vec<&mut Request>, epoch: Epoch, latest: &VerifiedHeader) {
         let (verifier, prefixes) =
             (self.get_verifier(), group.iter().map(|it| get_prefix(&it.transaction.get_id())).collect());
         let window =
@@ -120,12 +137,10 @@ impl Client {
                 valid_from: left.valid_from.min(right.valid_from),
                 expires_at: left.expires_at.max(right.expires_at),
             });
-        let (epoch, mut lookups) = (verifier.get_epoch(), Vec::new());
+        let mut lookups = Vec::new();
         match self.find_listings(&prefixes, window.expect("no group is empty"), latest.get_height()).await {
             // A change proof may have voided `latest` or a list.
-            Ok(_)
-                if verifier.get_epoch() != epoch
-                    || verifier.get_cached_header(latest.get_height()).as_deref() != Some(latest) => {}
+            Ok(_) if verifier.get_epoch() != epoch => {}
             Ok(listings) => {
                 for request in group {
                     match listings.get(&get_prefix(&request.transaction.get_id())) {

@@ -3,6 +3,7 @@
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use jonquil_api::ErrorKind;
+use jonquil_types::Height;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -69,6 +70,17 @@ impl Client {
         parameters: impl Serialize + Send + Sync,
         verify: impl Fn(R) -> Result<Option<T>, VerificationError>,
     ) -> Result<T, ClientError> {
+        self.try_current_endpoints(method, |_| &parameters, |_, result| verify(result)).await
+    }
+
+    /// [`Self::try_endpoints`] for a read with a minimum height, which `build_parameters` takes. Each call requires
+    /// what the client has verified by its start, which after a failover may be more than at the start of the read.
+    pub(crate) async fn try_current_endpoints<P: Serialize + Send + Sync, R: DeserializeOwned, T>(
+        &self,
+        method: &str,
+        build_parameters: impl Fn(Height) -> P,
+        verify: impl Fn(Height, R) -> Result<Option<T>, VerificationError>,
+    ) -> Result<T, ClientError> {
         let (_guard, mut activations) =
             (self.context.start_wait(self.route.id), self.route.watch_activations());
         let mut attempts = ReadAttempts {
@@ -79,7 +91,7 @@ impl Client {
             fault_count: 0,
             error: None,
         };
-        let start_call = |index| self.ask_endpoint(index, method, &parameters, &verify);
+        let start_call = |index| self.ask_endpoint(index, method, &build_parameters, &verify);
         let mut calls = FuturesUnordered::new();
         loop {
             let is_active_tried = attempts.tried.contains(&activations.borrow_and_update());
@@ -100,17 +112,18 @@ impl Client {
         }
     }
 
-    async fn ask_endpoint<R: DeserializeOwned, T>(
+    async fn ask_endpoint<P: Serialize + Send + Sync, R: DeserializeOwned, T>(
         &self,
         index: EndpointIndex,
         method: &str,
-        parameters: &(impl Serialize + Sync),
-        verify: &impl Fn(R) -> Result<T, VerificationError>,
+        build_parameters: &impl Fn(Height) -> P,
+        verify: &impl Fn(Height, R) -> Result<T, VerificationError>,
     ) -> Result<T, ClientError> {
         let endpoint = self.context.get_endpoint(index);
         loop {
-            let epoch = self.get_verifier().get_epoch();
-            let error = match verify(endpoint.call_method(self.purpose, method, parameters).await?) {
+            let (epoch, min_height) = (self.get_verifier().get_epoch(), self.get_min_height());
+            let result = endpoint.call_method(self.purpose, method, build_parameters(min_height)).await?;
+            let error = match verify(min_height, result) {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
             };

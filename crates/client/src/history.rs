@@ -118,18 +118,19 @@ impl Client {
         limit: u32,
     ) -> Result<Verified<HistoryPage>, ClientError> {
         let read = |client: Self| async move {
-            let (verifier, min_height) = (client.get_verifier(), client.get_min_height());
-            let known_heights = verifier.get_known_heights();
-            let request = GetAccountHistoryParameters {
+            let verifier = client.get_verifier();
+            let build_request = |min_height| GetAccountHistoryParameters {
                 address,
                 cursor,
                 limit,
                 proof_only: true,
                 min_height,
-                known_heights,
+                known_heights: verifier.get_known_heights(),
             };
-            let verify = |result: HistoryResult| verifier.verify_history(&request, &result).map(Some);
-            client.try_endpoints(methods::GET_ACCOUNT_HISTORY, &request, verify).await
+            let verify = |min_height, result: HistoryResult| {
+                verifier.verify_history(&build_request(min_height), &result).map(Some)
+            };
+            client.try_current_endpoints(methods::GET_ACCOUNT_HISTORY, build_request, verify).await
         };
         let page = match cursor {
             Some(_) => read(self.clone()).await?,

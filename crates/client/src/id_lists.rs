@@ -90,21 +90,26 @@ impl Client {
     }
 
     /// Returns the first height below `upper` whose block time is at least `time`, or else `upper`. The steps
-    /// double backwards, so that old history, which may be pruned, is not read.
+    /// double backwards, so that little old history is read. They may still pass the oldest readable header, so the
+    /// search continues above an unreadable one, and fails only if the result depends on it.
     async fn find_first_height(&self, time: Timestamp, mut upper: Height) -> Result<Height, ClientError> {
-        let (mut lower, mut step) = (Height(0), 1u64);
+        let first_height = self.get_verifier().get_history().get_committees()[0].first_height;
+        let (mut lower, mut step, mut lower_error) = (Height(0), 1u64, None);
         while lower + 1 < upper {
             let height = upper - step.min((upper.0 - lower.0) / 2);
+            // A header below a trusted checkpoint fails verification, which would suspend each endpoint.
+            let height = height.max(first_height.min(upper - 1));
             let header = match self.get_verifier().get_cached_header(height) {
-                Some(header) => header,
-                None => self.get_block(Some(height), BlockDetail::Header).await?.header,
+                Some(header) => Ok(header),
+                None => self.get_block(Some(height), BlockDetail::Header).await.map(|block| block.header),
             };
-            if header.header.time >= time {
-                (upper, step) = (height, step.saturating_mul(2));
-            } else {
-                lower = height;
+            match header {
+                Ok(header) if header.header.time >= time => (upper, step) = (height, step.saturating_mul(2)),
+                Ok(_) => (lower, lower_error) = (height, None),
+                Err(error @ ClientError::Rpc { .. }) => (lower, lower_error) = (height, Some(error)),
+                Err(error) => return Err(error),
             }
         }
-        Ok(upper)
+        lower_error.map_or(Ok(upper), Err)
     }
 }

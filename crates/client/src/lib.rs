@@ -27,6 +27,7 @@ mod signing;
 mod stream;
 mod submission;
 mod topics;
+mod unsent;
 mod validators;
 pub mod verification;
 
@@ -40,6 +41,7 @@ pub use signing::{SigningError, TransactionSigner, build_default_window, build_n
 pub use stream::Stream;
 pub use submission::{Delivery, Outcome, SubmissionTrace};
 pub use topics::AccountFill;
+pub use unsent::record_signing;
 pub use verification::{
     Confirmation, TransactionLookup, VerificationError, Verified, VerifiedBlock, VerifiedHeader, Verifier,
 };

@@ -1,9 +1,9 @@
 //! Verified reads with failover, and the unverified telemetry calls.
 
 use jonquil_api::{
-    BlockDetail, ErrorKind, EvidenceResult, GetAccountParameters, GetBlockParameters,
-    GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
-    NodeStatus, StateResult, TransactionResult, methods,
+    BlockDetail, EvidenceResult, GetAccountParameters, GetBlockParameters, GetBlockTimelinesParameters,
+    GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters, NodeStatus, StateResult,
+    TransactionResult, methods,
 };
 use jonquil_exchange::{
     Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, MAX_QUERY_LIMIT,
@@ -28,13 +28,12 @@ impl Client {
         build_parameters: impl Fn(Height, Vec<Height>) -> P,
     ) -> Result<Verified<Q::Answer>, ClientError> {
         let (verifier, query) = (self.get_verifier(), &query);
-        let read = |client: Self| {
-            let min_height = client.get_min_height();
-            let parameters = build_parameters(min_height, verifier.get_known_heights());
-            let verify = move |result: StateResult<IgnoredAny>| {
-                verifier.verify_state(query, min_height, &result).map(Some)
-            };
-            async move { client.try_endpoints(method, parameters, verify).await }
+        let build_parameters = &|min_height| build_parameters(min_height, verifier.get_known_heights());
+        let verify = |min_height, result: StateResult<IgnoredAny>| {
+            verifier.verify_state(query, min_height, &result).map(Some)
+        };
+        let read = |client: Self| async move {
+            client.try_current_endpoints(method, build_parameters, verify).await
         };
         let verified = self.read_recent(read, |verified| &verified.header).await?;
         self.raise_highest_height(verified.get_height());
@@ -90,14 +89,17 @@ impl Client {
         let result = self
             .read_state(methods::GET_ORDER_BOOK, OrderBookQuery { market, depth }, build_parameters)
             .await;
-        let may_be_unknown = match &result {
-            Ok(book) => book.value.bids.is_empty() && book.value.asks.is_empty(),
-            Err(error) => error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::InvalidParams),
-        };
-        if may_be_unknown {
-            Box::pin(self.check_market(market)).await?;
+        match result {
+            Ok(book) if book.value.bids.is_empty() && book.value.asks.is_empty() => {
+                Box::pin(self.check_market(market)).await.map(|()| book)
+            }
+            // The error may be that of one faulty endpoint, whatever the others answered.
+            Err(error @ ClientError::Rpc { .. }) => match Box::pin(self.check_market(market)).await {
+                Err(unknown @ ClientError::UnknownMarket { .. }) => Err(unknown),
+                _ => Err(error),
+            },
+            result => result,
         }
-        result
     }
 
     /// Returns up to `limit` open orders with IDs above `after_order_id`, in ascending order, all of one
@@ -124,7 +126,7 @@ impl Client {
         if !page.value.has_more || limit <= MAX_QUERY_LIMIT {
             return Ok(page);
         }
-        let client = self.with_min_height(page.get_height()).with_purpose(Purpose::Bulk);
+        let client = self.with_required_height(page.get_height()).with_purpose(Purpose::Bulk);
         let mut answer = client.read_state(method, AllOpenOrdersQuery(query), build_parameters(true)).await?;
         answer.value.has_more = answer.value.orders.len() > limit as usize;
         answer.value.orders.truncate(limit as usize);
@@ -142,7 +144,7 @@ impl Client {
         match Box::pin(self.get_block(None, BlockDetail::Header)).await.map(|block| block.header.get_height())
         {
             Ok(latest_height) if latest_height > height => {
-                Ok(self.with_min_height(latest_height).look_up_transaction(id, false).await?.0)
+                Ok(self.with_required_height(latest_height).look_up_transaction(id, false).await?.0)
             }
             _ => Ok(lookup),
         }
@@ -155,15 +157,15 @@ impl Client {
         id: TransactionId,
         is_listed: bool,
     ) -> Result<(TransactionLookup, Height), ClientError> {
-        let (verifier, min_height) = (self.get_verifier(), self.get_min_height());
-        let parameters = GetTransactionParameters {
+        let verifier = self.get_verifier();
+        let build_parameters = |min_height| GetTransactionParameters {
             id,
             valid_from: Timestamp(0),
             min_height,
             known_heights: verifier.get_known_heights(),
         };
         let claims = Mutex::new(Vec::new());
-        let verify = |result: TransactionResult| match verifier.verify_transaction(id, &result)? {
+        let verify = |min_height, result: TransactionResult| match verifier.verify_transaction(id, &result)? {
             TransactionLookup::Confirmed(confirmation) => Ok(Some(confirmation)),
             _ if is_listed => Err(VerificationError::MissingMember("confirmation")),
             lookup => {
@@ -172,12 +174,13 @@ impl Client {
                 Ok(None)
             }
         };
-        match self.try_endpoints(methods::GET_TRANSACTION, parameters, verify).await {
+        match self.try_current_endpoints(methods::GET_TRANSACTION, build_parameters, verify).await {
             Ok(confirmation) => {
                 let height = confirmation.get_height();
                 self.raise_highest_height(height);
                 Ok((TransactionLookup::Confirmed(confirmation), height))
             }
+            Err(error) if error.is_fork() => Err(error),
             Err(error) => {
                 let (lookups, heights): (Vec<_>, Vec<_>) = claims.into_inner().into_iter().unzip();
                 let lookup = lookups.into_iter().find(|lookup| *lookup != TransactionLookup::Unknown);
@@ -211,12 +214,15 @@ impl Client {
         detail: BlockDetail,
     ) -> Result<VerifiedBlock, ClientError> {
         // A block never changes, so a node that is behind may serve any that it has.
-        let min_height = height.unwrap_or_else(|| self.get_min_height());
-        let parameters = GetBlockParameters { height, detail, min_height, known_heights: Vec::new() };
-        let verify = |result| self.get_verifier().verify_block(height, min_height, detail, result).map(Some);
-        self.with_block_detail(detail)
-            .with_min_height(min_height)
-            .try_endpoints(methods::GET_BLOCK, parameters, verify)
+        let client = height.map_or_else(|| self.clone(), |height| self.with_min_height(height));
+        let build_parameters =
+            |min_height| GetBlockParameters { height, detail, min_height, known_heights: Vec::new() };
+        let verify = |min_height, result| {
+            self.get_verifier().verify_block(height, min_height, detail, result).map(Some)
+        };
+        client
+            .with_block_detail(detail)
+            .try_current_endpoints(methods::GET_BLOCK, build_parameters, verify)
             .await
     }
 

@@ -47,7 +47,7 @@ impl Client {
         let Some(tip) = poll.await?.filter(|tip| self.is_superseded(header, &tip.header)) else {
             return Ok(answer);
         };
-        read(self.with_min_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
+        read(self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
     }
 
     /// Whether a much newer block than `header` is known to exist. It does not wait for the poll that it may start.

@@ -7,6 +7,8 @@ use jonquil_exchange::{CLOCK_SKEW_ALLOWANCE, Delegation, Operation, Payload, Pay
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Address, ChainId, SigningKey, Timestamp, Transaction, TransactionError, ValidityWindow};
 
+use crate::record_signing;
+
 const DEFAULT_WINDOW_LENGTH: Duration = Duration::from_secs(30);
 
 /// Shared by all signers of the process, so that two signers of one key agree on the order.
@@ -95,6 +97,7 @@ impl TransactionSigner {
             rand::random(),
             window,
         )
+        .inspect(record_signing)
     }
 
     pub fn sign_payload(

@@ -6,7 +6,8 @@ use futures_util::FutureExt;
 use jonquil_types::{Timestamp, Transaction, verify_transactions};
 
 use crate::routing::Resolution;
-use crate::{Client, ClientError, Confirmation, ErrorKind, build_default_window};
+use crate::unsent::take_signing_number;
+use crate::{Client, ClientError, Confirmation, ErrorKind};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -15,7 +16,8 @@ pub enum Outcome {
     /// Every node that got the transaction refused it. This is no proof of non-inclusion, because a
     /// faulty node can refuse it and still gossip it: [`Client::resolve_transaction`] gives one.
     Refused(ClientError),
-    /// Verified: no block of the validity window includes the transaction, so it can never execute.
+    /// Verified: the signature is valid on this chain, and no block of the validity window includes the transaction,
+    /// so it can never execute.
     Expired,
     /// The transaction may or may not have executed, or may still.
     Unknown(ClientError),
@@ -62,8 +64,8 @@ impl Client {
     }
 
     /// [`Self::submit_transaction`] for bytes that a node may have accepted before. A refusal says nothing about
-    /// that earlier submission, so it gives `Unknown`. A transaction that was signed before this client was created
-    /// is always treated so.
+    /// that earlier submission, so it gives `Unknown`. Every submission is treated so, except the first of a
+    /// transaction that this process signed after it created this client: see [`crate::record_signing`].
     pub fn resubmit_transaction(
         &self,
         transaction: Transaction,
@@ -85,16 +87,17 @@ impl Client {
         &self,
         transaction: Transaction,
     ) -> impl Future<Output = (Outcome, SubmissionTrace)> + Send + use<> {
-        let predates_client =
-            transaction.get_window().valid_from < build_default_window(self.context.created_at).valid_from;
-        self.start_submission(transaction, predates_client)
+        self.start_submission(transaction, false)
     }
 
     fn start_submission(
         &self,
         transaction: Transaction,
-        may_be_repeated: bool,
+        is_resubmission: bool,
     ) -> impl Future<Output = (Outcome, SubmissionTrace)> + Send + use<> {
+        let may_be_repeated = take_signing_number(transaction.get_id())
+            < Some(self.context.first_signing_number)
+            || is_resubmission;
         let (client, completion) =
             (self.clone(), self.context.start_submission(self.route.id, transaction.clone()));
         async move {
@@ -111,6 +114,11 @@ impl Client {
         }
     }
 
+    /// Whether the signature of `transaction` is valid on the chain of this client.
+    pub(crate) fn is_authentic(&self, transaction: &Transaction) -> bool {
+        verify_transactions(self.get_chain_id(), vec![transaction.clone()])[0].is_ok()
+    }
+
     /// A caller reads `Refused` as "it did not execute", which a refusal cannot show for an earlier submission.
     async fn review_refusal(
         &self,
@@ -119,7 +127,7 @@ impl Client {
         may_be_repeated: bool,
     ) -> Outcome {
         let has_ended = transaction.get_window().expires_at <= Timestamp::read_system_clock();
-        let is_authentic = || verify_transactions(self.get_chain_id(), vec![transaction.clone()])[0].is_ok();
+        let is_authentic = || self.is_authentic(transaction);
         // A signature check for each refusal of an overload would deepen it.
         let is_invalid =
             error.get_rpc_error().is_some_and(|error| error.kind == ErrorKind::InvalidTransaction);

@@ -61,8 +61,10 @@ impl Endpoint {
         if !matches!(error, VerificationError::Certificate(_) | VerificationError::InvalidEvidence) {
             return Err(self.reject_answer(error));
         }
+        // A node whose proofs could not be fetched has not been shown to be faulty.
         if !has_advanced()
-            && let Err(error @ ClientError::Verification { .. }) = self.fetch_changes().await
+            && let Err(error) = self.fetch_changes().await
+            && (matches!(error, ClientError::Verification { .. }) || !has_advanced())
         {
             return Err(error);
         }

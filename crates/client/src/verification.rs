@@ -25,12 +25,14 @@ const VERIFICATION_LOCK_COUNT: usize = 8;
 /// The memory of a stored receipt beside its bytes, which is highest if it is the only one of its height.
 const RECEIPT_OVERHEAD_BYTES: usize = 256;
 
+pub(crate) type HeaderMap = BTreeMap<Height, Arc<VerifiedHeader>>;
+
 /// Verifies each certificate once, however many threads and connections present it.
 pub struct Verifier {
     chain_id: ChainId,
     /// Read-locked while a header is verified and cached, so that a change evicts all that it must.
     history: RwLock<Arc<ValidatorHistory>>,
-    headers: RwLock<BTreeMap<Height, Arc<VerifiedHeader>>>,
+    headers: RwLock<HeaderMap>,
     /// Selected by height, so that the second caller waits for the result of the first.
     verification_locks: [Mutex<()>; VERIFICATION_LOCK_COUNT],
 }
@@ -300,8 +302,7 @@ impl Verifier {
         &self,
         batch: &ConfirmationBatch,
     ) -> Result<Vec<Confirmation>, VerificationError> {
-        let header = self.resolve_header(batch.height, &batch.certified_header)?;
-        UnprovenReceipts::from_batch(batch, header.get_receipts_commitment())?.prove_with(&header)
+        prove_batch(batch, &self.resolve_header(batch.height, &batch.certified_header)?)
     }
 
     /// Checks the answer to a request about transaction `id`.
@@ -310,6 +311,17 @@ impl Verifier {
         id: TransactionId,
         result: &TransactionResult,
     ) -> Result<TransactionLookup, VerificationError> {
+        self.verify_list_item(id, result, &HeaderMap::new())
+    }
+
+    /// [`Self::verify_transaction`] for one result of a list. A list has the header of each height only once, and a
+    /// full cache keeps no old header, so the caller retains those of the earlier results in `earlier_headers`.
+    pub(crate) fn verify_list_item(
+        &self,
+        id: TransactionId,
+        result: &TransactionResult,
+        earlier_headers: &HeaderMap,
+    ) -> Result<TransactionLookup, VerificationError> {
         Ok(match result.status {
             TransactionStatus::Unknown => TransactionLookup::Unknown,
             TransactionStatus::Pending => TransactionLookup::Pending,
@@ -317,8 +329,11 @@ impl Verifier {
             TransactionStatus::Confirmed => {
                 let batch =
                     result.confirmation.as_ref().ok_or(VerificationError::MissingMember("confirmation"))?;
-                let found =
-                    self.verify_confirmations(batch)?.into_iter().find(|item| item.transaction_id == id);
+                let confirmations = match earlier_headers.get(&batch.height) {
+                    Some(header) => prove_batch(batch, header),
+                    None => self.verify_confirmations(batch),
+                };
+                let found = confirmations?.into_iter().find(|item| item.transaction_id == id);
                 TransactionLookup::Confirmed(found.ok_or(VerificationError::WrongTransaction)?)
             }
         })
@@ -393,6 +408,13 @@ impl Verifier {
             Err(VerificationError::InvalidEvidence)
         }
     }
+}
+
+pub(crate) fn prove_batch(
+    batch: &ConfirmationBatch,
+    header: &Arc<VerifiedHeader>,
+) -> Result<Vec<Confirmation>, VerificationError> {
+    UnprovenReceipts::from_batch(batch, header.get_receipts_commitment())?.prove_with(header)
 }
 
 pub(crate) fn check_min_height(height: Height, min_height: Height) -> Result<(), VerificationError> {

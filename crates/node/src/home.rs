@@ -172,11 +172,3 @@ pub fn replace_file(path: &Path, text: &str) -> Result<()> {
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }
-
-pub fn write_json_file(path: &Path, value: &impl serde::Serialize) -> Result<()> {
-    write_text_file(path, &(serde_json::to_string_pretty(value)? + "\n"))
-}
-
-pub fn write_text_file(path: &Path, text: &str) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
-}

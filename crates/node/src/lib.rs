@@ -42,6 +42,7 @@ pub use config::*;
 pub use home::*;
 pub use jonquil_follower::{FeedConfig, FollowerConfig};
 pub use jonquil_types::key_file::*;
+pub use jonquil_types::{write_json_file, write_text_file};
 pub use node::Node;
 pub use process::*;
 pub use protocol::{Protocol, ResponseFilter};

@@ -1,8 +1,7 @@
 //! The settings and the files of a parameter change.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use jonquil_client::changes;
 use jonquil_exchange::{AssetDefinition, Market, Setting, encode_settings};
 use jonquil_types::ParameterChange;
@@ -62,11 +61,6 @@ pub fn build_change(arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Parameter
     // Settings apply in order, and a market needs its asset.
     settings.sort_by_key(|setting| !matches!(setting, Setting::Asset(..)));
     Ok(ParameterChange { block_interval_us, settings: encode_settings(&settings) })
-}
-
-pub fn write_json_file(path: &Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
-    std::fs::write(path, serde_json::to_string_pretty(value)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Return the hash, the epoch and the settings of the file `change` as text, for a review before signing.

@@ -4,14 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use jonquil_client::changes::describe_change;
-use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError};
-use jonquil_types::{Committee, Genesis, Height, read_json_file};
+use jonquil_client::{BlockDetail, Client, ClientConfig, ClientError, Outcome};
+use jonquil_types::{Committee, Genesis, Height, read_json_file, write_json_file};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
 use crate::call::Call;
-use crate::changes::{build_change, write_json_file};
+use crate::changes::build_change;
 use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
 use crate::errors::{Returned, Submitted, convert_error};
 use crate::executor::Executor;
@@ -74,11 +74,12 @@ impl NativeClient {
     }
 }
 
-fn submit_transaction(
+fn start_submission<F: Future<Output = Outcome>>(
     client: &Client,
     Transaction(transaction): Transaction,
-) -> impl Future<Output = Submitted> + use<> {
-    let (id, outcome) = (transaction.get_id(), client.submit_transaction(transaction));
+    submit: fn(&Client, jonquil_types::Transaction) -> F,
+) -> impl Future<Output = Submitted> + use<F> {
+    let (id, outcome) = (transaction.get_id(), submit(client, transaction));
     async move { Submitted(id, outcome.await) }
 }
 
@@ -115,17 +116,26 @@ impl NativeClient {
         self.executor.shut_down();
     }
 
-    /// Send `transaction`, with failover, and return its verified confirmation or raise a `Refusal`.
+    /// Send `transaction`, with failover, and return its verified confirmation or raise a `SubmissionError`.
     ///
     /// A failed operation is confirmed too: check `failure_reason`. Interrupting the call recalls nothing.
     fn submit_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
-        self.start_call(py, |client| submit_transaction(&client, transaction))
+        self.start_call(py, |client| start_submission(&client, transaction, Client::submit_transaction))
+    }
+
+    /// `submit_transaction` for a transaction that another process or another channel may have sent.
+    ///
+    /// A refusal says nothing about that submission, so it raises `OutcomeUnknownError`.
+    fn resubmit_transaction(&self, py: Python<'_>, transaction: Transaction) -> PyResult<Call> {
+        self.start_call(py, |client| start_submission(&client, transaction, Client::resubmit_transaction))
     }
 
     /// Send all of `transactions` at once, in order, and return a confirmation or an exception for each.
     fn submit_transactions(&self, py: Python<'_>, transactions: Vec<Transaction>) -> PyResult<Call> {
         self.start_call(py, |client| {
-            let submissions = transactions.into_iter().map(|item| submit_transaction(&client, item));
+            let submissions = transactions
+                .into_iter()
+                .map(|item| start_submission(&client, item, Client::submit_transaction));
             let outcomes = futures_util::future::join_all(submissions);
             async { outcomes.await.into_iter().map(Returned).collect::<Vec<_>>() }
         })

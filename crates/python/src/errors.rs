@@ -8,10 +8,10 @@ use crate::conversion::{PythonResult, ToPython, build_value_error};
 
 const MODULE_NAME: &str = "jonquil.errors";
 
-/// Converts to a `Confirmation`, or raises a `Refusal`.
+/// Converts to a `Confirmation`, or raises a `SubmissionError`.
 pub struct Submitted(pub TransactionId, pub Outcome);
 
-/// Converts to a `Confirmation` or to a `Refusal`, without raising it.
+/// Converts to a `Confirmation` or to a `SubmissionError`, without raising it.
 pub struct Returned(pub Submitted);
 
 fn build_exception<'py>(py: Python<'py>, class_name: &str, message: &str) -> PythonResult<'py> {
@@ -43,7 +43,9 @@ impl ToPython for ClientError {
             Self::ExpiryTimeout | Self::ChangeTimeout => {
                 return build_exception(py, "ExpiryTimeoutError", &message);
             }
-            Self::OutsideWindow => return build_exception(py, "VerificationError", &message),
+            Self::OutsideWindow | Self::InvalidSignature => {
+                return build_exception(py, "VerificationError", &message);
+            }
             Self::Unreachable { endpoint, .. } => ("UnreachableError", endpoint),
             Self::QueueFull { endpoint } => ("QueueFullError", endpoint),
             Self::NoResponse { endpoint, .. } => ("NoResponseError", endpoint),

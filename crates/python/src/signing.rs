@@ -6,15 +6,14 @@
 use std::path::PathBuf;
 
 use jonquil_client::changes::{approve_change, describe_change, read_json_file};
-use jonquil_client::{TransactionSigner, build_default_window, reserve_window};
+use jonquil_client::{TransactionSigner, build_default_window, record_signing, reserve_window};
 use jonquil_exchange::{Delegation, Operation, Payload};
 use jonquil_types::key_file::{read_key_file, write_key_file};
 use jonquil_types::testing::derive_account_key;
-use jonquil_types::{Timestamp, ValidityWindow};
+use jonquil_types::{Timestamp, ValidityWindow, write_json_file};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
-use crate::changes::write_json_file;
 use crate::conversion::{
     Bytes, FromPython, PythonResult, ToPython, build_value_error, convert_argument, convert_memo,
     convert_seconds,
@@ -143,8 +142,14 @@ impl Signer {
                 None => default_window.expires_at,
             },
         };
-        let nonce = nonce.map_or_else(|| read_random_bytes().map(u64::from_le_bytes), Ok)?;
-        self.signer.sign_payload(&payload, nonce, window).map(Transaction).map_err(build_value_error)
+        let chosen_nonce = nonce.map_or_else(|| read_random_bytes().map(u64::from_le_bytes), Ok)?;
+        let transaction =
+            self.signer.sign_payload(&payload, chosen_nonce, window).map_err(build_value_error)?;
+        // The caller's nonce and `valid_from_us` may reproduce bytes that were sent before.
+        if nonce.is_none() || valid_from_us.is_none() {
+            record_signing(&transaction);
+        }
+        Ok(Transaction(transaction))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Secret key files: 64 hexadecimal digits, accessible to the owner only. `#` starts a comment line.
 
 use std::fs::{File, OpenOptions};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -46,6 +46,14 @@ impl KeyFile {
 /// Whether `path` is a regular file that holds a key, whatever its mode. A pipe is not read.
 pub fn is_key_file(path: &Path) -> bool {
     path.is_file() && File::open(path).is_ok_and(|file| KeyFile::decode_file(file).is_ok())
+}
+
+/// Fails for a key file. A write would destroy the key, and a parser could quote it in an error.
+pub(crate) fn refuse_key_file(path: &Path) -> std::io::Result<()> {
+    if is_key_file(path) {
+        return Err(std::io::Error::new(ErrorKind::InvalidInput, "it holds a secret key; name another file"));
+    }
+    Ok(())
 }
 
 /// Creates `path` with mode 0600. An existing file is an error, because a key cannot be recovered.

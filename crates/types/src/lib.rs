@@ -77,5 +77,16 @@ pub fn strip_byte_order_mark(text: &str) -> &str {
 
 /// Reads a JSON file that a user may have edited. The error does not name `path`.
 pub fn read_json_file<T: serde::de::DeserializeOwned>(path: &std::path::Path) -> std::io::Result<T> {
+    key_file::refuse_key_file(path)?;
     Ok(serde_json::from_str(strip_byte_order_mark(&std::fs::read_to_string(path)?))?)
+}
+
+pub fn write_json_file(path: &std::path::Path, value: &impl serde::Serialize) -> anyhow::Result<()> {
+    write_text_file(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+/// Creates or overwrites `path`, unless it is a key file.
+pub fn write_text_file(path: &std::path::Path, text: &str) -> anyhow::Result<()> {
+    let result = key_file::refuse_key_file(path).and_then(|()| std::fs::write(path, text));
+    anyhow::Context::with_context(result, || format!("cannot write {}", path.display()))
 }

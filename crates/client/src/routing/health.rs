@@ -13,6 +13,9 @@ const SUSPENSION: Backoff = Backoff::new(Duration::from_millis(500), Duration::f
 const DROP_SUSPENSION: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_secs(3600));
 /// A node on a contended host lags again and again, and the standby serves as well meanwhile.
 const LAG_SUSPENSION: Backoff = Backoff::new(Duration::from_secs(8), Duration::from_secs(128));
+/// How long a fault of a reachable node counts as current. A route that has no available endpoint probes more often,
+/// so a stall does not send each transaction to every node.
+const MAX_EVIDENCE_AGE: Duration = Duration::from_secs(3);
 
 /// Why an endpoint is suspended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,6 +185,18 @@ impl Health {
     /// Whether the next current probe ends the suspension.
     pub fn is_about_to_return(&self) -> bool {
         self.suspension.is_some_and(|suspension| suspension.was_current)
+    }
+
+    /// Whether the endpoint is suspended only by old evidence, and so may accept a transaction of `submitted_at`.
+    pub fn may_have_recovered(&self, submitted_at: MonotonicTime) -> bool {
+        self.suspension.is_some_and(|suspension| {
+            let answered_at = self.answered_probe.map_or(MonotonicTime(0), |probe| probe.answered_at);
+            let max_age = match suspension.fault {
+                Fault::Disconnected | Fault::Unresponsive => Duration::ZERO,
+                _ => MAX_EVIDENCE_AGE,
+            };
+            suspension.failed_at.max(answered_at) + max_age < submitted_at
+        })
     }
 
     pub fn is_suspended_for_lag(&self) -> bool {

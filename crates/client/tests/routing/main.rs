@@ -319,3 +319,22 @@ fn equal_inputs_give_equal_decisions() {
     };
     assert!(run_failover() == run_failover());
 }
+
+#[test]
+fn idle_client_asks_each_suspended_endpoint_before_it_reports_a_refusal() {
+    for (behavior, idle_duration) in
+        [(Behavior::Down, 1500), (Behavior::Down, 60_000), (Behavior::Stalled, 60_000)]
+    {
+        for healthy_index in [0, 1, 7, 14] {
+            let mut network = Network::new();
+            network.behaviors.fill(behavior);
+            network.run_load(1, 1);
+            network.run_load(3000 + idle_duration, 0);
+            network.behaviors[healthy_index] = Behavior::Healthy;
+            network.run_load(200, 0);
+            network.run_load(1, 1);
+            let summary = finish_run(&mut network, 0);
+            assert_eq!(summary.refused_count, 1, "{behavior:?}, healthy_index {healthy_index}");
+        }
+    }
+}

@@ -20,6 +20,8 @@ const REQUEST_TIMEOUT: u64 = 1500;
 pub enum Behavior {
     Healthy,
     Frozen,
+    /// Refuses connections.
+    Down,
     /// Answers from its last height, and gossips nothing.
     Partitioned,
     /// As `Partitioned`, and refuses submissions.
@@ -182,7 +184,7 @@ impl Network {
         }
         for (endpoint, confirmations) in batches.into_iter().enumerate() {
             match self.behaviors[endpoint] {
-                Behavior::Frozen | Behavior::Partitioned | Behavior::Stalled => {}
+                Behavior::Frozen | Behavior::Down | Behavior::Partitioned | Behavior::Stalled => {}
                 Behavior::Lagging(lag) => {
                     let message = Message::Executed { endpoint, height: self.height, confirmations };
                     self.messages.entry(self.time + lag).or_default().push(message);
@@ -235,6 +237,9 @@ impl Network {
         match self.behaviors[endpoint] {
             Behavior::Frozen => {
                 Err(ClientError::NoResponse { endpoint: String::new(), reason: String::new() })
+            }
+            Behavior::Down => {
+                Err(ClientError::Unreachable { endpoint: String::new(), reason: String::new() })
             }
             _ => Ok(()),
         }

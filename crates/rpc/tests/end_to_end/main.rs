@@ -18,6 +18,7 @@ mod markets;
 mod memory_limits;
 mod mock_chain;
 mod negative_answers;
+mod negative_outcomes;
 mod open_orders;
 mod openrpc;
 mod outcomes;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use jonquil_client::{Outcome, TransactionLookup};
+use jonquil_client::{Outcome, TransactionLookup, record_signing};
 use jonquil_types::{Height, Transaction, TransactionId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
@@ -195,6 +195,7 @@ impl Dispatcher {
         let (dispatcher, id) = (self.clone(), transaction.get_id());
         let is_audited = transaction.get_nonce().is_multiple_of(AUDIT_INTERVAL);
         let submitted_at_us = self.clock.read_elapsed_us();
+        record_signing(&transaction);
         // The client queues the transaction in this call, which keeps each account's order.
         let outcome =
             self.endpoints.select_client(key.region, endpoint).submit_traced_transaction(transaction);

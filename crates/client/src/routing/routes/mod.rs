@@ -150,24 +150,27 @@ impl Routes {
     }
 
     /// Returns an endpoint that is worth a resend: the active one, another available one that answers its probes,
-    /// or any other that follows the chain.
+    /// any other that follows the chain, or one that may have recovered by `submitted_at`. An idle route sends no
+    /// probes, so its suspensions outlast their causes.
     pub fn select_successor(
         &self,
         route: RouteId,
+        submitted_at: MonotonicTime,
         is_tried: impl Fn(EndpointIndex) -> bool,
     ) -> Option<EndpointIndex> {
         let route = &self.routes[route.0];
         let is_usable =
             |index: &EndpointIndex| self.endpoints[*index].suspension.is_none_or(|it| it.has_recovered);
-        // The active endpoint is the best, so no other is usable if it is not.
-        let active = Some(route.active).filter(is_usable)?;
+        let active = route.active;
         // A failover has passed over the endpoints before the active one, so they come last.
         let (earlier, later) = route.order.split_at(route.order.iter().position(|&index| index == active)?);
         let mut untried = later.iter().chain(earlier).copied().filter(|&index| !is_tried(index));
         let is_answering = |index| {
             self.is_available(index) && (index == active || !self.is_overtaken(&self.endpoints[index]))
         };
-        untried.clone().find(|&index| is_answering(index)).or_else(|| untried.find(is_usable))
+        (untried.clone().find(|&index| is_answering(index)))
+            .or_else(|| untried.clone().find(is_usable))
+            .or_else(|| untried.find(|&index| self.endpoints[index].may_have_recovered(submitted_at)))
     }
 
     /// Returns the available endpoints of `route` other than `excluded`, in order of preference.

@@ -151,7 +151,10 @@ impl<C> Streams<C> {
 
     fn select_successor(&self, key: StreamKey, routes: &Routes) -> Option<EndpointIndex> {
         let stream = &self.streams[&key];
-        routes.select_successor(key.0, |index| index == stream.endpoint || stream.tried.contains(&index))
+        let submitted_at = self.entries[stream.ids.values().next_back()?].submitted_at;
+        routes.select_successor(key.0, submitted_at, |index| {
+            index == stream.endpoint || stream.tried.contains(&index)
+        })
     }
 
     fn end_attempt(&mut self, id: TransactionId, state: State) {

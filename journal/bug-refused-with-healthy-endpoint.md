@@ -1,0 +1,14 @@
+# An idle client refused a payment without asking its healthy endpoint
+
+**Found by:** A model tester of the clients, on the unchanged programs.
+
+**Symptom:** After a rolling restart and the loss of one endpoint, the next payment was refused at once.
+
+**Cause:** Only probes end a suspension, an idle route sends none, and a submission never moved to a suspended endpoint.
+
+**Fix:** As a last resort, it moves to a suspended endpoint that has neither failed nor answered a probe since the submission. For an endpoint that
+was reachable but stalled or faulty, that evidence counts for 3 s.
+
+**Test:** `idle_client_asks_each_suspended_endpoint_before_it_reports_a_refusal` in `crates/client/tests/routing/main.rs`.
+
+**Cost:** While all endpoints are unreachable, a refusal may wait for their connection attempts.
