@@ -1,0 +1,14 @@
+# A user who had just been paid got a final refusal
+
+**Found** by a model tester of the fees: a validator that lagged 300 ms with its clock 1 s behind, or lagged 1 s with a correct clock, refused the
+payee finally.
+
+**Cause.** The hold ended at a block that was newer than the call by the local clock, or else after a count of blocks. Each is wrong in one of those
+cases.
+
+**Fix.** A final refusal needs both 500 ms on the monotonic clock and a newer block. Without the newer block the answer is `NodeBehind`. A node that
+lags more than 500 ms and whose clock is as far behind still cannot tell: that would take a round trip to a quorum, and so a new validator message.
+
+**Test.** `neither_a_slow_clock_nor_a_count_of_old_blocks_makes_a_refusal_for_the_fee_final` in `crates/rpc/tests/end_to_end/fee_hold.rs`.
+
+**Cost.** Every refusal for the fee takes at least 500 ms. A node whose clock is over 1 s ahead answers `NodeBehind` instead.
