@@ -25,7 +25,7 @@ pub(crate) struct ReceiptList {
 }
 
 impl Request<'_> {
-    /// Returns the account that the transaction acts for, and the other account that it pays.
+    /// Returns the account that the transaction acts for, and the other account whose history may have it.
     fn get_accounts(&self, failure: Option<FailureReason>) -> (Address, Option<Address>) {
         let Ok(payload) = &self.payload else { return (self.signer, None) };
         let is_rejected = match failure {
@@ -43,6 +43,10 @@ impl Request<'_> {
                 if failure.is_none() && to != sender =>
             {
                 (sender, Some(to))
+            }
+            // Only version 3 and later write this link, so its presence shows that the key was authorized.
+            _ if is_rejected && failure == Some(FailureReason::InsufficientFee) => {
+                (sender, payload.delegation.map(|delegation| delegation.account).filter(|it| *it != sender))
             }
             _ => (sender, None),
         }
@@ -87,6 +91,7 @@ impl ReceiptList {
         let position = Position { height: self.height, index: self.receipts.len() as u32 };
         let failure = receipt.get_failure_reason();
         let (sender, recipient) = request.get_accounts(failure);
+        let recipient = recipient.filter(|_| failure.is_none() || ledger.has_version_3());
         let [sender_link, recipient_link] = [Some(sender), recipient].map(|address| {
             let may_create = (!has_fee || failure.is_none()) && ledger.can_have_account(address?);
             let link = ledger.append_entry(AccountList::History, address?, position, may_create)?;

@@ -115,3 +115,16 @@ fn reduced_order_keeps_its_queue_position_and_never_grows() {
     let receipt = chain.commit_timed(3, 0, build_order(0, Side::Buy, 10, 5));
     assert_eq!(list_makers(&receipt), [(get_address(1), 4), (get_address(2), 1)]);
 }
+
+#[test]
+fn unpaid_schedule_cancel_of_a_trade_key_is_in_the_history_of_its_account() {
+    let (mut chain, account) = (Chain::new(10, [(1, 0, 10)]), support::get_address(1));
+    chain.commit_operations([(1, Operation::GrantKey { key: support::get_address(2) })]);
+    let delegation = Some(Delegation { account, grant_id: 1 });
+    let block = chain
+        .build_block([(2, Payload { delegation, ..Operation::ScheduleCancel { deadline: None }.into() })]);
+    assert_eq!(chain.commit_block(&block), [FailureReason::InsufficientFee.into()]);
+    let head = chain.run_query(ListHeadsQuery { address: account }).get_head(AccountList::History);
+    assert_eq!(head.height, block.get_height());
+    assert!(chain.list_linked_receipts()[0].find_link(&block.get_transactions()[0], account).is_some());
+}

@@ -142,13 +142,14 @@ impl Model {
         let is_success = receipt.get_failure_reason().is_none();
         let is_unpaid_new =
             receipt == InsufficientFee.into() && payload.operation.get_items().iter().any(is_new);
+        // Version 3 lists such a transaction for the key's account too, as it does a transfer for its recipient.
+        let recipient =
+            if is_unpaid_new && self.is_version_3 { Some(payer) } else { recipient.filter(|_| is_success) };
         let payer = if is_unpaid_new { signer } else { payer };
         let has_account =
             self.totals.contains_key(&(payer, 0)) || self.entries.iter().any(|entry| entry.1 == payer);
         let sender = (fee == 0 || has_account).then_some(payer);
-        for address in
-            sender.into_iter().chain(recipient.filter(|recipient| is_success && *recipient != payer))
-        {
+        for address in sender.into_iter().chain(recipient.filter(|recipient| *recipient != payer)) {
             let position = Position { height: self.height, index: self.transaction_index };
             self.entries.push((AccountList::History, address, position));
         }
