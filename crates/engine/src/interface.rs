@@ -154,7 +154,7 @@ pub enum Action {
         sequence: u64,
         state: SigningState,
     },
-    /// Commit heights ascend. They jump only for the history of a snapshot.
+    /// Commit heights ascend. They jump only for the history of a snapshot, and back after an aborted restore.
     WriteBlockLog {
         sequence: u64,
         record: BlockRecord,

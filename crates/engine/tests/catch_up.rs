@@ -91,6 +91,27 @@ fn shedding_lasts_until_the_node_is_no_longer_syncing() {
 }
 
 #[test]
+fn small_lag_that_persists_sheds_work() {
+    let mut fixture = Fixture::new(4);
+    let mut parent_id = fixture.committee.chain_id.to_genesis_block_id();
+    let sheds_after_commit = |height: &u64| {
+        fixture
+            .deliver_message(1, Message::Certificate(sign_commit(&fixture, height + 10, BlockId([1; 32]))));
+        let position = BlockPosition { height: Height(*height), parent_id, ..BlockPosition::default() };
+        let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
+        parent_id = block.get_id();
+        let certified = CertifiedBlock { block, certificate: sign_commit(&fixture, *height, parent_id) };
+        fixture.deliver_message(1, Message::SyncResponse(SyncResponse::Block(certified)));
+        let output = Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
+        let now = Now { monotonic: MonotonicTime(height * 200_000), ..Now::default() };
+        fixture.engine.handle_event(Event::Executed { block_id: parent_id, output }, now);
+        fixture.engine.handle_event(Event::BlockLogSynced(*height), now);
+        run_tick(&mut fixture, height * 200).contains(&"catching up")
+    };
+    assert_eq!((1..30).find(sheds_after_commit), Some(16));
+}
+
+#[test]
 fn peer_that_is_catching_up_is_unreachable_until_a_heartbeat_or_a_new_vote() {
     let mut fixture = Fixture::new(4);
     let certificate =

@@ -74,7 +74,8 @@ impl CheckpointWorker {
     /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
     pub fn start_checkpoint(&mut self, job: CheckpointJob) -> Result<(), WorkerError> {
         if let Some(history_start) = job.restored_history_start {
-            self.history_start = history_start;
+            // A padded history may begin below the blocks that retention has left.
+            self.history_start = self.history_start.max(history_start);
             self.active.take().map(|active| active.writer.abort_file()).transpose()?;
         }
         if self.active.is_none() {

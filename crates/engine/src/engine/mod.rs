@@ -269,7 +269,7 @@ impl Engine {
     /// Performs the most urgent step that needs no further event, and returns whether there was one. Each
     /// step is derived from the present state, so their order affects only latency.
     fn advance_parts(&mut self) -> bool {
-        if self.call_consensus(Consensus::advance_voting) {
+        if self.follow_restore() || self.call_consensus(Consensus::advance_voting) {
             return true;
         }
         let Self { context, pipeline, sync, .. } = self;
@@ -281,13 +281,31 @@ impl Engine {
             pipeline.insert_decided_block(&certified, context);
             self.call_consensus(|it, parts| it.handle_certificate(certified.certificate, parts));
         } else if let Some(certified) = sync.take_history_block(pipeline, context) {
-            self.call_consensus(Consensus::abandon_height);
-            self.append_block(certified, None);
+            self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
+            self.pipeline.store_history_block(certified, &mut self.context);
             self.sync.send_requests(&self.pipeline, &mut self.context);
-        } else if sync.try_finish_restore(pipeline, context) {
+        } else if let Some(history) = sync.try_finish_restore(pipeline, context) {
+            history.commit_nonces(self.ingress.get_mempool_mut());
+            pipeline.finish_restore(history.into_recent_blocks(), context);
             self.start_height(self.context.now.monotonic);
         } else {
             return !context.is_halted() && self.call_consensus(Consensus::try_propose);
+        }
+        true
+    }
+
+    /// Stops the next height when a restore begins, and resumes it after an abort. Returns whether it did either.
+    fn follow_restore(&mut self) -> bool {
+        match (self.sync.is_restoring(), self.pipeline.is_state_stale()) {
+            (true, false) => {
+                self.pipeline.begin_restore(&mut self.context);
+                self.call_consensus(Consensus::abandon_height);
+            }
+            (false, true) => {
+                self.pipeline.abort_restore();
+                self.start_height(self.context.now.monotonic);
+            }
+            _ => return false,
         }
         true
     }
@@ -298,12 +316,12 @@ impl Engine {
         if let Some(time) = commit.processing_time {
             self.consensus.get_speeds_mut().record_own_time(time, &mut self.context);
         }
-        self.append_block(commit.certified, Some(commit.output));
+        self.append_block(commit.certified, commit.output);
         precommits.into_iter().for_each(|signed| self.pipeline.add_late_precommit(signed));
         self.start_height(commit.arrived_at);
     }
 
-    fn append_block(&mut self, certified: CertifiedBlock, output: Option<Arc<ExecutionOutput>>) {
+    fn append_block(&mut self, certified: CertifiedBlock, output: Arc<ExecutionOutput>) {
         self.add_change_proofs(Vec::from_iter(ChangeProof::from_block(&certified)));
         self.ingress.get_mempool_mut().begin_commit(certified.block.clone());
         self.pipeline.append_block(certified, output, &mut self.context);

@@ -208,14 +208,24 @@ impl Follower {
     /// Performs one step that needs no further event, and returns whether there was one.
     fn advance_chain(&mut self) -> bool {
         let Self { context, pipeline, sync, .. } = self;
-        if let Some(commit) = pipeline.commit_next_block(context) {
+        if sync.is_restoring() && !pipeline.is_state_stale() {
+            pipeline.begin_restore(context);
+            self.pushed_keys.clear();
+            self.speculated_keys.clear();
+            self.discard_unneeded_blocks();
+        } else if !sync.is_restoring() && pipeline.is_state_stale() {
+            pipeline.abort_restore();
+        } else if let Some(commit) = pipeline.commit_next_block(context) {
             self.finish_height(commit);
         } else if let Some(certified) = sync.take_next_block(pipeline, context) {
             pipeline.insert_decided_block(&certified, context);
         } else if let Some(certified) = sync.take_history_block(pipeline, context) {
-            self.append_block(certified, None);
+            self.add_change_proofs(ChangeProof::from_block(&certified));
+            self.pipeline.store_history_block(certified, &mut self.context);
+        } else if let Some(history) = sync.try_finish_restore(pipeline, context) {
+            pipeline.finish_restore(history.into_recent_blocks(), context);
         } else {
-            return sync.try_finish_restore(pipeline, context);
+            return false;
         }
         true
     }
@@ -226,11 +236,11 @@ impl Follower {
         self.pushed_block_count += u64::from(is_pushed);
         let is_hit = is_pushed && self.speculated_keys.iter().all(|other| *other == key);
         self.upstreams.record_commit(key.height, is_hit, &self.context);
-        self.append_block(certified, Some(output));
+        self.append_block(certified, output);
         self.pipeline.execute_decided_block(&mut self.context);
     }
 
-    fn append_block(&mut self, certified: CertifiedBlock, output: Option<Arc<ExecutionOutput>>) {
+    fn append_block(&mut self, certified: CertifiedBlock, output: Arc<ExecutionOutput>) {
         self.add_change_proofs(ChangeProof::from_block(&certified));
         self.pipeline.append_block(certified, output, &mut self.context);
         self.speculated_keys.clear();

@@ -1,6 +1,6 @@
 //! Numbers the writes to the block log, and tracks which of them are durable.
 
-use jonquil_types::{BlockRecord, scale_block_count};
+use jonquil_types::{BlockRecord, Height, scale_block_count};
 
 use crate::Action;
 use crate::context::Context;
@@ -12,13 +12,23 @@ pub(crate) struct BlockLogProgress {
     written_sequence: u64,
     synced_sequence: u64,
     commit_sequence: u64,
+    commit_height: Height,
+    /// The last write that lowered the log's last height, as the first commit after an aborted restore does.
+    rewind_sequence: u64,
     max_unsynced_count: u64,
 }
 
 impl BlockLogProgress {
     pub(super) fn new(context: &Context) -> Self {
         let max_unsynced_count = scale_block_count(MAX_UNSYNCED_WRITES, context.block_interval);
-        Self { written_sequence: 0, synced_sequence: 0, commit_sequence: 0, max_unsynced_count }
+        Self {
+            written_sequence: 0,
+            synced_sequence: 0,
+            commit_sequence: 0,
+            commit_height: Height(0),
+            rewind_sequence: 0,
+            max_unsynced_count,
+        }
     }
 
     pub(super) fn enter_epoch(&mut self, context: &Context) {
@@ -28,8 +38,12 @@ impl BlockLogProgress {
     /// Returns the sequence number of the write.
     pub(super) fn write_record(&mut self, record: BlockRecord, context: &mut Context) -> u64 {
         self.written_sequence += 1;
-        if matches!(record, BlockRecord::Commit { .. }) {
+        if let BlockRecord::Commit { certified, .. } = &record {
             self.commit_sequence = self.written_sequence;
+            if std::mem::replace(&mut self.commit_height, certified.block.get_height()) >= self.commit_height
+            {
+                self.rewind_sequence = self.written_sequence;
+            }
         }
         context.push_action(Action::WriteBlockLog { sequence: self.written_sequence, record });
         self.written_sequence
@@ -52,7 +66,10 @@ impl BlockLogProgress {
         self.synced_sequence == self.written_sequence
     }
 
+    /// Until a rewind is durable, the log's synced height is too high, so that checkpoints could complete before their
+    /// blocks and displace the usable ones.
     pub(crate) fn is_congested(&self) -> bool {
-        self.written_sequence - self.synced_sequence >= self.max_unsynced_count
+        self.synced_sequence < self.rewind_sequence
+            || self.written_sequence - self.synced_sequence >= self.max_unsynced_count
     }
 }

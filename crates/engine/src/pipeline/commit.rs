@@ -77,30 +77,48 @@ impl BlockPipeline {
         })
     }
 
-    /// `output` is `None` for the history of a snapshot, which is not executed.
     pub(crate) fn append_block(
         &mut self,
         certified: CertifiedBlock,
-        output: Option<Arc<ExecutionOutput>>,
+        output: Arc<ExecutionOutput>,
         context: &mut Context,
     ) {
-        if output.is_some() {
-            (self.executed_height, self.last_commit_at) =
-                (certified.block.get_height(), Some(context.now.monotonic));
-        } else {
-            self.decisions.clear();
-            self.reset_candidates(context);
-        }
-        self.block_log.write_record(BlockRecord::Commit { certified: certified.clone(), output }, context);
+        self.last_commit_at = Some(context.now.monotonic);
+        let record = BlockRecord::Commit { certified: certified.clone(), output: Some(output) };
+        self.block_log.write_record(record, context);
+        self.extend_chain(certified);
+    }
+
+    fn extend_chain(&mut self, certified: CertifiedBlock) {
         self.propagator.commit_block(certified.block.clone());
         self.decisions.retain(|height, _| *height > certified.block.get_height());
         self.chain.append_block(certified);
         self.propagator.avoid_relays(self.chain.get_next_schedule().get_skipped());
     }
 
-    /// Replaces the application state with the restored snapshot of the chain's tip.
-    pub(crate) fn finish_restore(&mut self, context: &mut Context) {
+    /// Stops the chain at its tip until `finish_restore` or `abort_restore`.
+    pub(crate) fn begin_restore(&mut self, context: &mut Context) {
+        self.is_state_stale = true;
+        self.decisions.clear();
+        self.reset_candidates(context);
+    }
+
+    pub(crate) fn store_history_block(&mut self, certified: CertifiedBlock, context: &mut Context) {
+        self.block_log.write_record(BlockRecord::Commit { certified, output: None }, context);
+    }
+
+    /// Replaces the application state with the restored snapshot, whose block is the last of `recent_blocks`.
+    pub(crate) fn finish_restore(
+        &mut self,
+        recent_blocks: impl IntoIterator<Item = CertifiedBlock>,
+        context: &mut Context,
+    ) {
         context.push_action(Action::Execute(ExecutionJob::FinishRestore));
-        self.executed_height = self.chain.get_committed_height();
+        recent_blocks.into_iter().for_each(|certified| self.extend_chain(certified));
+        self.is_state_stale = false;
+    }
+
+    pub(crate) fn abort_restore(&mut self) {
+        self.is_state_stale = false;
     }
 }

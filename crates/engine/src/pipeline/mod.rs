@@ -75,8 +75,7 @@ struct DecidedBlock {
 
 pub(crate) struct BlockPipeline {
     chain: Chain,
-    /// The height of the application state. It is below the chain's only during a snapshot restore.
-    executed_height: Height,
+    is_state_stale: bool,
     last_commit_at: Option<MonotonicTime>,
     candidates: BTreeMap<BlockKey, Candidate>,
     decisions: BTreeMap<Height, DecidedBlock>,
@@ -116,7 +115,7 @@ impl BlockPipeline {
         recent_blocks.iter().for_each(|certified| propagator.commit_block(certified.block.clone()));
         let chain = Chain::new(context.get_committee(), context.height_window, recent_blocks);
         Self {
-            executed_height: chain.get_committed_height(),
+            is_state_stale: false,
             chain,
             last_commit_at: None,
             candidates: BTreeMap::new(),
@@ -151,7 +150,7 @@ impl BlockPipeline {
     }
 
     pub(crate) fn get_executed_height(&self) -> Height {
-        self.executed_height
+        self.chain.get_committed_height()
     }
 
     pub(crate) fn get_last_commit_time(&self) -> Option<MonotonicTime> {
@@ -166,9 +165,9 @@ impl BlockPipeline {
         &self.budget
     }
 
-    /// Whether the history of a snapshot has moved the chain ahead of the application state.
+    /// Whether a restore is about to replace the application state. No block is validated or executed meanwhile.
     pub(crate) fn is_state_stale(&self) -> bool {
-        self.executed_height < self.chain.get_committed_height()
+        self.is_state_stale
     }
 
     /// Whether this node takes part in deciding the next height.

@@ -144,6 +144,8 @@ impl BlockPipeline {
                 context.push_action(Action::Execute(ExecutionJob::Discard(key.block_id)));
             }
             (candidate.verdict, candidate.checked, candidate.output) = (Verdict::Unchecked, None, None);
+            // The history supersedes the stored body.
+            candidate.body_sequence = None;
         }
     }
 

@@ -27,6 +27,8 @@ pub(super) struct BlockSync {
     pruned_peers: BTreeSet<ValidatorIndex>,
     /// When the first of `pruned_peers` answered.
     pruned_at: MonotonicTime,
+    /// What is left of the lag that the last restore caused. Another restore would cause it again.
+    restore_lag: u64,
 }
 
 pub(crate) fn get_block_window(context: &Context) -> u64 {
@@ -44,6 +46,11 @@ pub(super) fn can_reconstruct(pipeline: &BlockPipeline, context: &Context) -> bo
     is_advancing
         && pipeline.is_participating(context)
         && context.get_certified_height() < height + MAX_DEFERRED_WINDOWS * context.height_window
+}
+
+/// Returns the number of blocks that provably exist and that this node may commit.
+pub(super) fn get_lag(pipeline: &BlockPipeline, context: &Context) -> u64 {
+    (context.get_proven_height().min(get_target_height(context)) - pipeline.get_executed_height().0).0
 }
 
 impl BlockSync {
@@ -80,36 +87,55 @@ impl BlockSync {
         self.pruned_peers.insert(peer);
     }
 
-    /// Whether an honest peer has deleted the next block. A follower would need the answers of all upstreams for
-    /// that, so it believes one once the others have had time to send the block.
-    pub(super) fn is_next_block_pruned(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
-        let has_timed_out =
-            context.role != Role::Validator && context.now.monotonic - self.pruned_at > REQUEST_TIMEOUT;
-        self.pruned_height == pipeline.get_next_height()
-            && self.pruned_peers.len() > if has_timed_out { 0 } else { context.get_fault_tolerance() }
+    /// Whether an honest peer has deleted the next block, or some peer claims so and no other sends it. A validator
+    /// then asks every peer first: after a set change, fewer than `f + 1` may ever have had the block.
+    pub(super) fn is_next_block_pruned(
+        &self,
+        downloader: &Downloader,
+        pipeline: &BlockPipeline,
+        context: &Context,
+    ) -> bool {
+        let height = pipeline.get_next_height();
+        let is_unobtainable = || {
+            context.now.monotonic - self.pruned_at > REQUEST_TIMEOUT
+                && (context.role != Role::Validator
+                    || context.get_proven_height() >= height
+                        && downloader.has_failed_everywhere(SyncRequest::Block(height), context))
+        };
+        self.pruned_height == height
+            && !self.pruned_peers.is_empty()
+            && (self.pruned_peers.len() > context.get_fault_tolerance() || is_unobtainable())
+    }
+
+    pub(super) fn set_restore_lag(&mut self, block_count: u64) {
+        self.restore_lag = block_count;
     }
 
     /// Whether blocks are too many to execute, or the next one is deleted.
-    pub(super) fn needs_snapshot(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
-        let max_height = pipeline.get_chain().get_committed_height()
-            + context.config.sync.get_snapshot_threshold(context.block_interval);
-        let has_too_many = context.get_proven_height().min(get_target_height(context)) > max_height;
-        context.role != Role::Archive && (has_too_many || self.is_next_block_pruned(pipeline, context))
+    pub(super) fn needs_snapshot(
+        &mut self,
+        downloader: &Downloader,
+        pipeline: &BlockPipeline,
+        context: &Context,
+    ) -> bool {
+        let lag = get_lag(pipeline, context);
+        self.restore_lag = self.restore_lag.min(lag);
+        let has_too_many =
+            lag - self.restore_lag > context.config.sync.get_snapshot_threshold(context.block_interval);
+        context.role != Role::Archive
+            && (has_too_many || self.is_next_block_pruned(downloader, pipeline, context))
     }
 
-    /// Requests the blocks of `heights` that are not yet here, up to the size of the window.
-    pub(super) fn request_blocks(
+    /// Returns the requests for the blocks of `heights` that are not yet here, up to the size of the window.
+    pub(super) fn list_requests(
         &self,
         heights: RangeInclusive<Height>,
-        downloader: &mut Downloader,
         pipeline: &BlockPipeline,
-        context: &mut Context,
-    ) {
+        context: &Context,
+    ) -> Vec<SyncRequest> {
         let end = (*heights.start() + get_block_window(context)).min(*heights.end() + 1);
-        for height in (heights.start().0..end.0).map(Height) {
-            if !self.blocks.contains_key(&height) && !pipeline.has_decided_block(height) {
-                downloader.send_request(SyncRequest::Block(height), context);
-            }
-        }
+        let is_missing =
+            |height: &Height| !self.blocks.contains_key(height) && !pipeline.has_decided_block(*height);
+        (heights.start().0..end.0).map(Height).filter(is_missing).map(SyncRequest::Block).collect()
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use jonquil_types::MonotonicTime;
 
+use super::blocks::get_lag;
 use crate::context::Context;
 use crate::future_messages::MAX_DEFERRED_WINDOWS;
 use crate::pipeline::BlockPipeline;
@@ -13,14 +14,19 @@ use crate::{Action, ExecutionJob, compute_max_active_lag};
 
 /// Further behind than this, gossiped transactions and proposals are committed before the node catches up.
 const MAX_LAG_FOR_GOSSIP: u64 = 16;
-/// A node that has gained no block or chunk for this long is stuck.
+/// A node that has gained no block or chunk for this long is stuck. A slow link extends it.
 const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that lags this long without shedding may lack the bandwidth for both gossip and blocks. It then sheds work
+/// until it lacks no proven block.
+const MAX_UNSHED_LAG_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
     advanced_at: Option<MonotonicTime>,
     sampled_at: Option<MonotonicTime>,
     is_shedding: bool,
+    /// When the present lag was first seen without shedding.
+    lagging_since: Option<MonotonicTime>,
 }
 
 /// Such a node keeps no proposals and downloads whole blocks, so it would pay for each gossiped transaction twice.
@@ -47,13 +53,25 @@ impl CatchUp {
     }
 
     /// Returns whether `is_shedding` has changed.
-    pub(super) fn update_shedding(&mut self, pipeline: &BlockPipeline, context: &mut Context) -> bool {
+    pub(super) fn update_shedding(
+        &mut self,
+        extra_delay: Duration,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) -> bool {
         self.sample_wait(pipeline, context);
         let is_advancing =
-            self.advanced_at.is_some_and(|time| context.now.monotonic - time < ADVANCE_TIMEOUT);
+            self.advanced_at.is_some_and(|time| context.now.monotonic - time < ADVANCE_TIMEOUT + extra_delay);
+        if get_lag(pipeline, context) == 0 {
+            self.lagging_since = None;
+        } else if !self.is_shedding && is_advancing {
+            self.lagging_since.get_or_insert(context.now.monotonic);
+        }
+        let is_lag_persistent =
+            self.lagging_since.is_some_and(|time| context.now.monotonic - time >= MAX_UNSHED_LAG_DURATION);
         // The blocks that were decided meanwhile cannot be rebuilt, so the gossip resumes only near the tip.
         let is_behind = is_far_behind(pipeline, context) || self.is_shedding && is_syncing(pipeline, context);
-        let is_shedding = is_advancing && is_behind;
+        let is_shedding = is_advancing && (is_behind || is_lag_persistent);
         let has_changed = std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding;
         if has_changed {
             context.push_action(Action::Execute(ExecutionJob::DeferCheckpoints(is_shedding)));

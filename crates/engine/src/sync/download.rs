@@ -1,5 +1,7 @@
-//! Spreads block and chunk requests over the peers that have answered fastest.
+//! Spreads block and chunk requests over the peers that have answered fastest. The number of pending requests and
+//! their timeout follow the response times, so that a slow link carries no queue of repeated answers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, ValidatorIndex};
@@ -17,8 +19,15 @@ pub(crate) const REDUNDANT_SERVING_LIMIT: RateLimit =
 const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(5), burst: 64 };
 /// Requests that await one peer's answer at once. A server queues twice as many.
 pub const MAX_PENDING_SYNC_REQUESTS: usize = 16;
-/// A request then goes to another peer. A late answer is still accepted.
+/// A request then goes to another peer, unless even the fastest one needs half this time. A late answer is still accepted.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Bounds the timeout that follows from slow answers.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The window shrinks to the requests that are answered within this time, or within twice a peer's shortest one.
+const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(750);
+/// One answer can follow another without a pause.
+const MIN_WINDOW: usize = 2;
+const MAX_WINDOW: usize = 256;
 /// A follower also asks another upstream after this time plus twice the wait that it expects there.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// A peer that lacks an item is usually about to have it.
@@ -41,12 +50,17 @@ struct Source {
     penalized_at: Option<MonotonicTime>,
     blocked_until: MonotonicTime,
     limiter: RateLimiter,
+    /// The last response time, or a longer wait that has timed out since. `None` before the first answer.
+    response_time: Option<Duration>,
+    min_response_time: Duration,
 }
 
 struct PendingRequest {
     request: SyncRequest,
     peer: ValidatorIndex,
     sent_at: MonotonicTime,
+    /// The pending requests at `sent_at`, including this one.
+    pending_count: usize,
 }
 
 impl Source {
@@ -59,38 +73,105 @@ impl Source {
 pub(crate) struct Downloader {
     own_index: ValidatorIndex,
     sources: Vec<Source>,
-    /// Bounded by the callers' windows and by `REQUEST_TIMEOUT`.
+    /// Only the awaited request and hedges exceed the window of their kind.
     pending: Vec<PendingRequest>,
+    /// The expired requests of the last `MAX_LATENCY`.
+    expired: Vec<PendingRequest>,
+    block_window: usize,
+    /// Chunks may be far larger than blocks, whose response times therefore say nothing about them.
+    chunk_window: usize,
+    /// The request without which the node cannot advance. Every source gets it before any gets it again.
+    awaited_request: Option<SyncRequest>,
+    /// The reachable peers that have failed to answer `awaited_request`.
+    failed_peers: BTreeSet<ValidatorIndex>,
+}
+
+fn is_source(peer: ValidatorIndex, request: SyncRequest, context: &Context) -> bool {
+    // An upstream sends each of its certificates, whereas the progress of a validator is only a lower bound.
+    let next_height = context.peers.get_peer(peer).progress.height;
+    context.peers.get_all_reachable()[peer.to_usize()]
+        && peer != context.peers.get_own_index()
+        && (context.role == Role::Validator
+            || !matches!(request, SyncRequest::Block(height) if next_height <= height))
 }
 
 impl Downloader {
     pub(crate) fn new(peer_count: usize, own_group: &[ValidatorIndex], own_index: ValidatorIndex) -> Self {
         let (blocked_until, limiter) = Default::default();
-        let source = Source { latency: INITIAL_REMOTE_LATENCY, penalized_at: None, blocked_until, limiter };
+        let source = Source {
+            latency: INITIAL_REMOTE_LATENCY,
+            penalized_at: None,
+            blocked_until,
+            limiter,
+            response_time: None,
+            min_response_time: MAX_LATENCY,
+        };
         let mut sources = vec![source; peer_count];
         for member in own_group {
             sources[member.to_usize()].latency = INITIAL_GROUP_LATENCY;
         }
-        Self { own_index, sources, pending: Vec::new() }
+        Self {
+            own_index,
+            sources,
+            pending: Vec::new(),
+            expired: Vec::new(),
+            block_window: MAX_PENDING_SYNC_REQUESTS,
+            chunk_window: MIN_WINDOW,
+            awaited_request: None,
+            failed_peers: BTreeSet::new(),
+        }
     }
 
-    /// Does nothing if no peer is available, or if `request` is pending and needs no hedge.
+    fn get_window_mut(&mut self, request: SyncRequest) -> &mut usize {
+        if matches!(request, SyncRequest::Block(_)) { &mut self.block_window } else { &mut self.chunk_window }
+    }
+
+    pub(super) fn set_awaited_request(&mut self, request: SyncRequest) {
+        if self.awaited_request.replace(request) != Some(request) {
+            self.failed_peers.clear();
+        }
+    }
+
+    /// Whether `request` is awaited and has sources, and each of them has failed to answer it.
+    pub(super) fn has_failed_everywhere(&self, request: SyncRequest, context: &Context) -> bool {
+        if self.awaited_request != Some(request) {
+            return false;
+        }
+        let peers = (0..self.sources.len() as u16).map(ValidatorIndex);
+        let mut sources = peers.filter(|peer| is_source(*peer, request, context)).peekable();
+        sources.peek().is_some() && sources.all(|peer| self.failed_peers.contains(&peer))
+    }
+
+    /// Returns by how much slow answers have lengthened the timeout.
+    pub(super) fn get_extra_delay(&self, context: &Context) -> Duration {
+        self.get_timeout(context.peers.get_all_reachable()) - REQUEST_TIMEOUT
+    }
+
+    /// The fastest peer sets it, so that a Byzantine one cannot lengthen it while an honest one answers.
+    fn get_timeout(&self, reachable: &[bool]) -> Duration {
+        let sources = self.sources.iter().zip(reachable).filter(|(_, is_reachable)| **is_reachable);
+        let response_time = sources.filter_map(|(source, _)| source.response_time).min();
+        (2 * response_time.unwrap_or_default()).clamp(REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT)
+    }
+
+    /// Does nothing if no peer is available, if the window is full, or if `request` is pending and needs no hedge.
     pub(crate) fn send_request(&mut self, request: SyncRequest, context: &mut Context) {
         let (is_validator, now) = (context.role == Role::Validator, context.now.monotonic);
+        let is_awaited = self.awaited_request == Some(request);
+        let is_window_full = !is_awaited && self.pending.len() >= *self.get_window_mut(request);
         let attempts = Vec::from_iter(self.pending.iter().filter(|pending| pending.request == request));
-        if is_validator && !attempts.is_empty() {
+        if attempts.is_empty() && is_window_full || !attempts.is_empty() && is_validator {
             return;
         }
         // The first upstream to prove a height gets its request, and could delay every block by a timeout.
         let max_wait = attempts.iter().map(|it| (now - it.sent_at).saturating_sub(MIN_HEDGE_DELAY) / 2).min();
-        let is_source = |peer: ValidatorIndex| {
-            // An upstream sends each of its certificates, whereas the progress of a validator is only a lower bound.
-            let next_height = context.peers.get_peer(peer).progress.height;
-            context.peers.get_all_reachable()[peer.to_usize()]
-                && (is_validator || !matches!(request, SyncRequest::Block(height) if next_height <= height))
+        let skips_failed_peers = is_awaited && !self.has_failed_everywhere(request, context);
+        let is_eligible = |peer: ValidatorIndex| {
+            is_source(peer, request, context)
+                && !(skips_failed_peers && self.failed_peers.contains(&peer))
                 && attempts.iter().all(|attempt| attempt.peer != peer)
         };
-        if let Some(peer) = self.select_peer(is_source, max_wait, now) {
+        if let Some(peer) = self.select_peer(is_eligible, max_wait, now) {
             self.record_request(request, peer, now);
             context.send_message(vec![peer], Message::SyncRequest(request));
         }
@@ -127,16 +208,22 @@ impl Downloader {
 
     fn record_request(&mut self, request: SyncRequest, peer: ValidatorIndex, now: MonotonicTime) {
         self.sources[peer.to_usize()].limiter.try_acquire(REQUESTING_LIMIT, now);
-        self.pending.push(PendingRequest { request, peer, sent_at: now });
+        self.pending.push(PendingRequest {
+            request,
+            peer,
+            sent_at: now,
+            pending_count: self.pending.len() + 1,
+        });
     }
 
+    /// Removes all attempts of `request` at `peer`, and returns the first, to which a response belongs.
     fn take_request(&mut self, request: SyncRequest, peer: ValidatorIndex) -> Option<PendingRequest> {
-        let index =
-            self.pending.iter().position(|pending| (pending.request, pending.peer) == (request, peer))?;
-        Some(self.pending.swap_remove(index))
+        let is_match = |attempt: &mut PendingRequest| (attempt.request, attempt.peer) == (request, peer);
+        let attempts = self.expired.extract_if(.., is_match).chain(self.pending.extract_if(.., is_match));
+        attempts.min_by_key(|attempt| attempt.sent_at)
     }
 
-    /// Returns whether `request` was pending at `peer`.
+    /// Returns whether `peer` was sent `request`.
     pub(crate) fn record_answer(
         &mut self,
         request: SyncRequest,
@@ -144,8 +231,19 @@ impl Downloader {
         now: MonotonicTime,
     ) -> bool {
         let Some(pending) = self.take_request(request, peer) else { return false };
+        let response_time = (now - pending.sent_at).max(Duration::from_millis(1));
         let source = &mut self.sources[peer.to_usize()];
-        (source.latency, source.penalized_at) = ((now - pending.sent_at).max(Duration::from_millis(1)), None);
+        (source.latency, source.response_time, source.penalized_at) =
+            (response_time, Some(response_time), None);
+        source.min_response_time = source.min_response_time.min(response_time);
+        let target_time = TARGET_RESPONSE_TIME.max(2 * source.min_response_time.min(REQUEST_TIMEOUT));
+        let window = self.get_window_mut(request);
+        let new_window = if response_time <= target_time {
+            *window + 1
+        } else {
+            (pending.pending_count as f64 * target_time.div_duration_f64(response_time)) as usize
+        };
+        *window = new_window.clamp(MIN_WINDOW, MAX_WINDOW);
         true
     }
 
@@ -156,12 +254,14 @@ impl Downloader {
         now: MonotonicTime,
     ) {
         if self.take_request(request, peer).is_some() {
+            self.failed_peers.extend((self.awaited_request == Some(request)).then_some(peer));
             self.sources[peer.to_usize()].blocked_until = now + UNAVAILABLE_BACKOFF;
             self.penalize_source(peer, UNAVAILABLE_BACKOFF, now);
         }
     }
 
     pub(crate) fn record_invalid_answer(&mut self, peer: ValidatorIndex, now: MonotonicTime) {
+        self.failed_peers.insert(peer);
         self.penalize_source(peer, MAX_LATENCY, now);
     }
 
@@ -171,12 +271,26 @@ impl Downloader {
         source.penalized_at = Some(now);
     }
 
-    /// Forgets the requests that timed out or whose peer is unreachable, so that they are assigned again.
+    /// Ends the requests that timed out or whose peer is unreachable, so that they are assigned again.
     pub(crate) fn expire_requests(&mut self, reachable: &[bool], now: MonotonicTime) {
+        let timeout = self.get_timeout(reachable);
         let is_expired = |pending: &mut PendingRequest| {
-            now - pending.sent_at >= REQUEST_TIMEOUT || !reachable[pending.peer.to_usize()]
+            now - pending.sent_at >= timeout || !reachable[pending.peer.to_usize()]
         };
-        let mut peers: Vec<_> = self.pending.extract_if(.., is_expired).map(|pending| pending.peer).collect();
+        let mut peers = Vec::new();
+        for pending in self.pending.extract_if(.., is_expired) {
+            let (source, wait) = (&mut self.sources[pending.peer.to_usize()], now - pending.sent_at);
+            source.response_time = source.response_time.map(|response_time| response_time.max(wait));
+            // The answer may be queued on a slow link.
+            if wait >= timeout {
+                (self.block_window, self.chunk_window) = (MIN_WINDOW, MIN_WINDOW);
+            }
+            self.failed_peers.extend((self.awaited_request == Some(pending.request)).then_some(pending.peer));
+            peers.push(pending.peer);
+            self.expired.push(pending);
+        }
+        self.expired.retain(|expired| now - expired.sent_at < MAX_LATENCY);
+        self.failed_peers.retain(|peer| reachable[peer.to_usize()]);
         peers.sort_unstable();
         peers.dedup();
         peers.into_iter().for_each(|peer| self.penalize_source(peer, REQUEST_TIMEOUT, now));

@@ -5,6 +5,7 @@ mod blocks;
 mod catch_up;
 mod download;
 mod handshake;
+mod history;
 mod snapshot;
 
 use jonquil_types::{CertifiedBlock, Epoch, Hash, Height, NodePhase, ValidatorIndex};
@@ -16,11 +17,12 @@ pub(crate) use self::catch_up::{is_far_behind, is_syncing};
 pub use self::download::MAX_PENDING_SYNC_REQUESTS;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
 use self::handshake::Handshake;
+use self::history::SnapshotHistory;
 use self::snapshot::SnapshotSync;
 use crate::backfill::Backfill;
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
-use crate::{Action, PeerTable, SyncRequest, SyncResponse};
+use crate::{Action, HaltReason, PeerTable, SyncRequest, SyncResponse};
 
 /// How far a node is from voting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +145,7 @@ impl Sync {
 
     /// Runs on each tick, and returns whether `is_shedding` has changed.
     pub(crate) fn update_shedding(&mut self, pipeline: &BlockPipeline, context: &mut Context) -> bool {
-        self.catch_up.update_shedding(pipeline, context)
+        self.catch_up.update_shedding(self.downloader.get_extra_delay(context), pipeline, context)
     }
 
     pub(crate) fn record_appended_block(&mut self, context: &Context) {
@@ -170,8 +172,7 @@ impl Sync {
 
     /// Returns the lowest height that the node has yet to fetch.
     fn get_window_start(&self, pipeline: &BlockPipeline) -> Height {
-        let history = self.snapshot.get_missing_history();
-        pipeline.get_next_height().max(history.map_or(Height(0), |heights| *heights.start()))
+        self.snapshot.get_history().map_or(pipeline.get_next_height(), |it| *it.get_missing_heights().start())
     }
 
     pub(crate) fn handle_response(
@@ -185,6 +186,7 @@ impl Sync {
         match response {
             SyncResponse::Block(certified) => {
                 self.downloader.record_answer(SyncRequest::Block(certified.block.get_height()), from, now);
+                self.check_tip_child(&certified, pipeline, context);
                 self.blocks.insert_block(certified, self.get_window_start(pipeline), context);
             }
             SyncResponse::BlockUnavailable { height, earliest_height } => {
@@ -204,6 +206,24 @@ impl Sync {
                 }
             }
             SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::ChangeProofs(_) => {}
+        }
+    }
+
+    /// A restore skips the execution, which would reveal that the child of the tip is on another chain.
+    fn check_tip_child(
+        &mut self,
+        certified: &CertifiedBlock,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) {
+        let (header, chain) = (certified.block.get_header(), pipeline.get_chain());
+        if let Some(history) =
+            self.snapshot.get_history_mut().filter(|_| header.height == chain.get_next_height())
+        {
+            history.end_tip_check();
+            if header.parent_id != chain.get_tip_id() {
+                context.halt_node(HaltReason::ConflictingChain { height: header.height });
+            }
         }
     }
 
@@ -227,27 +247,56 @@ impl Sync {
 
     /// Requests the manifests, chunks or blocks that the node needs next.
     pub(crate) fn send_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
-        let needs_snapshot = pipeline.is_state_stale() || self.blocks.needs_snapshot(pipeline, context);
-        self.snapshot.advance_stage(needs_snapshot, &mut self.downloader, pipeline, context);
-        let window_start = self.get_window_start(pipeline);
-        let heights = match self.snapshot.get_missing_history() {
-            Some(history) => window_start..=*history.end(),
-            None if self.is_restoring(pipeline) => return,
-            // A follower chooses within a round trip, and a restore would void the blocks.
-            None if context.role == Role::Follower && self.snapshot.is_collecting() => return,
-            None if blocks::can_reconstruct(pipeline, context) => return,
-            None => window_start..=get_target_height(context),
-        };
-        self.blocks.request_blocks(heights, &mut self.downloader, pipeline, context);
+        let needs_snapshot = self.blocks.needs_snapshot(&self.downloader, pipeline, context);
+        self.snapshot.advance_stage(needs_snapshot, pipeline, context);
+        // A follower chooses within a round trip, and a restore would void the blocks.
+        let is_choosing = context.role == Role::Follower && self.snapshot.is_collecting();
+        if self.snapshot.is_restoring() {
+            self.send_restore_requests(pipeline, context);
+        } else if !is_choosing && !blocks::can_reconstruct(pipeline, context) {
+            let height = pipeline.get_next_height();
+            self.downloader.set_awaited_request(SyncRequest::Block(height));
+            for request in self.blocks.list_requests(height..=get_target_height(context), pipeline, context) {
+                self.downloader.send_request(request, context);
+            }
+        }
+    }
+
+    fn send_restore_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
+        let child_request = SyncRequest::Block(pipeline.get_next_height());
+        let is_child_unobtainable = self.is_next_block_pruned(pipeline, context)
+            || self.downloader.has_failed_everywhere(child_request, context);
+        let (chunk_requests, first_chunk_request) =
+            (self.snapshot.list_chunk_requests(), self.snapshot.get_first_chunk_request());
+        let Some(history) = self.snapshot.get_history_mut() else { return };
+        if is_child_unobtainable {
+            history.end_tip_check();
+        }
+        let (child_request, heights) =
+            (history.needs_tip_child().then_some(child_request), history.get_missing_heights());
+        let awaited_request = child_request
+            // The first chunk reveals a false manifest, and makes its sender keep the checkpoint open.
+            .or(first_chunk_request.filter(|request| matches!(request, SyncRequest::Chunk { index: 0, .. })))
+            .or((!heights.is_empty()).then_some(SyncRequest::Block(*heights.start())))
+            .or(first_chunk_request);
+        let Some(awaited_request) = awaited_request else { return };
+        self.downloader.set_awaited_request(awaited_request);
+        let block_requests = self.blocks.list_requests(heights, pipeline, context);
+        for request in child_request.into_iter().chain(block_requests).chain(chunk_requests) {
+            self.downloader.send_request(request, context);
+        }
+        if self.downloader.has_failed_everywhere(awaited_request, context) {
+            self.snapshot.abort_stalled_restore(self.downloader.get_extra_delay(context), context);
+        }
     }
 
     /// Whether the peers have deleted the next block.
     pub(crate) fn is_next_block_pruned(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
-        self.blocks.is_next_block_pruned(pipeline, context)
+        self.blocks.is_next_block_pruned(&self.downloader, pipeline, context)
     }
 
-    fn is_restoring(&self, pipeline: &BlockPipeline) -> bool {
-        pipeline.is_state_stale() || self.snapshot.is_restoring()
+    pub(crate) fn is_restoring(&self) -> bool {
+        self.snapshot.is_restoring()
     }
 
     /// Returns the block of the next height, for execution.
@@ -257,33 +306,45 @@ impl Sync {
         context: &mut Context,
     ) -> Option<CertifiedBlock> {
         let height = pipeline.get_next_height();
-        if get_target_height(context) < height || self.is_restoring(pipeline) {
+        if get_target_height(context) < height || self.is_restoring() {
             return None;
         }
         self.blocks.take_block(height).inspect(|_| context.metrics.synced_blocks += 1)
     }
 
-    /// Returns the next block of a snapshot's history, which the caller appends without executing it.
+    /// Returns the next block of a snapshot's history, which the caller stores without executing it.
     pub(crate) fn take_history_block(
         &mut self,
         pipeline: &BlockPipeline,
-        context: &Context,
+        context: &mut Context,
     ) -> Option<CertifiedBlock> {
-        let height = self.get_window_start(pipeline);
-        if !self.snapshot.get_missing_history()?.contains(&height) || pipeline.get_block_log().is_congested()
-        {
+        let history = self.snapshot.get_history_mut()?;
+        let heights = history.get_missing_heights();
+        if heights.is_empty() || history.needs_tip_child() || pipeline.get_block_log().is_congested() {
             return None;
         }
-        self.blocks.take_block(height).inspect(|_| self.snapshot.record_progress(context.now.monotonic))
+        let certified = self.blocks.take_block(*heights.start())?;
+        if !history.is_linked(&certified.block) {
+            context.halt_node(HaltReason::ConflictingChain { height: *heights.start() });
+            return None;
+        }
+        history.append_block(certified.clone(), context);
+        self.snapshot.record_progress(context.now.monotonic);
+        self.catch_up.record_advance(context.now.monotonic);
+        Some(certified)
     }
 
-    /// Installs the snapshot once its history is durable, and returns whether it did.
-    pub(crate) fn try_finish_restore(&mut self, pipeline: &mut BlockPipeline, context: &mut Context) -> bool {
-        let is_finished = self.snapshot.try_finish_restore(pipeline, context);
-        if is_finished {
-            self.backfill.record_restore();
-        }
-        is_finished
+    /// Returns the history of a complete snapshot, which the caller passes to `BlockPipeline::finish_restore`.
+    pub(crate) fn try_finish_restore(
+        &mut self,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) -> Option<SnapshotHistory> {
+        let (history, new_block_count) = self.snapshot.try_finish_restore(pipeline, context)?;
+        self.backfill.record_restore();
+        // The factor covers the age of the checkpoint. A greater lag shows that a newer one would help.
+        self.blocks.set_restore_lag(2 * new_block_count);
+        Some(history)
     }
 
     pub(crate) fn handle_restore_sync(&mut self, height: Height) {

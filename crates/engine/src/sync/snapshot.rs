@@ -1,18 +1,16 @@
-//! Snapshot sync: restores a peer's checkpoint chunk by chunk, then fetches the blocks that the
-//! replay set needs.
+//! Snapshot sync: fetches the blocks that the replay set needs, and restores a peer's checkpoint chunk by chunk.
 //!
-//! Appending that history moves the chain ahead of the application state. From then on the node
-//! cannot execute blocks until it has restored this snapshot or a newer one.
+//! The blocks go first, because the peers' retention deletes them. The chain waits at its tip until the restore ends.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
 use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
 
-use super::download::Downloader;
+use super::blocks::get_lag;
+use super::history::SnapshotHistory;
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
 use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
@@ -20,7 +18,8 @@ use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
 const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
 /// A follower stops waiting once every upstream has answered.
 const UPSTREAM_MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// A restore that gains nothing for this long is abandoned, and its manifest's sources are avoided.
+/// A restore that has gained nothing for this long is abandoned once every peer has failed to send its next item.
+/// The sources of its manifest are then avoided.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for block sync between two attempts.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -50,7 +49,7 @@ enum Stage {
     CollectingManifests {
         awaited_peers: Vec<ValidatorIndex>,
     },
-    Restoring(Restore),
+    Restoring(Box<Restore>),
 }
 
 struct Restore {
@@ -59,6 +58,9 @@ struct Restore {
     /// The chunks in the window, each with its sender while it is being verified.
     open_chunks: BTreeMap<u32, Option<ValidatorIndex>>,
     next_chunk_index: u32,
+    history: SnapshotHistory,
+    /// The proven height when the restore began.
+    initial_proven_height: Height,
 }
 
 fn has_padded_history(manifest: &SnapshotManifest) -> bool {
@@ -79,13 +81,6 @@ impl SnapshotSync {
     fn get_restore_mut(&mut self, height: Height) -> Option<&mut Restore> {
         match &mut self.stage {
             Stage::Restoring(restore) if restore.get_height() == height => Some(restore),
-            _ => None,
-        }
-    }
-
-    fn get_complete_restore(&self) -> Option<&Restore> {
-        match &self.stage {
-            Stage::Restoring(restore) if restore.has_all_chunks() => Some(restore),
             _ => None,
         }
     }
@@ -115,7 +110,8 @@ impl SnapshotSync {
 
     /// Distrusts `peer` if it has offered the manifest that is being restored, and returns whether it has.
     pub(super) fn remove_source(&mut self, peer: ValidatorIndex, context: &mut Context) -> bool {
-        let Stage::Restoring(Restore { sources, .. }) = &mut self.stage else { return false };
+        let Stage::Restoring(restore) = &mut self.stage else { return false };
+        let sources = &mut restore.sources;
         let Some(index) = sources.iter().position(|source| *source == peer) else { return false };
         self.distrusted_peers.insert(sources.remove(index));
         if sources.is_empty() {
@@ -138,10 +134,12 @@ impl SnapshotSync {
         self.unsynced_height.is_some()
     }
 
-    /// Returns the heights of the history, once all chunks are here.
-    pub(super) fn get_missing_history(&self) -> Option<RangeInclusive<Height>> {
-        self.get_complete_restore()
-            .map(|restore| restore.manifest.history_header.height..=restore.get_height())
+    pub(super) fn get_history(&self) -> Option<&SnapshotHistory> {
+        if let Stage::Restoring(restore) = &self.stage { Some(&restore.history) } else { None }
+    }
+
+    pub(super) fn get_history_mut(&mut self) -> Option<&mut SnapshotHistory> {
+        if let Stage::Restoring(restore) = &mut self.stage { Some(&mut restore.history) } else { None }
     }
 
     pub(super) fn is_restoring(&self) -> bool {
@@ -151,25 +149,33 @@ impl SnapshotSync {
     pub(super) fn advance_stage(
         &mut self,
         needs_snapshot: bool,
-        downloader: &mut Downloader,
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) {
         let is_due = self.deadline <= context.now.monotonic;
         match &self.stage {
             Stage::Idle if is_due && needs_snapshot => self.request_manifests(context),
+            // The node has caught up, and a restore would keep it from voting.
+            Stage::CollectingManifests { .. } if !needs_snapshot && get_lag(pipeline, context) == 0 => {
+                self.set_stage(Stage::Idle, RETRY_DELAY, context)
+            }
             Stage::CollectingManifests { awaited_peers }
                 if is_due || context.role == Role::Follower && awaited_peers.is_empty() =>
             {
                 self.choose_manifest(pipeline, context)
             }
-            Stage::Restoring(restore) if is_due || restore.get_height() <= pipeline.get_executed_height() => {
-                self.distrusted_peers.extend(restore.sources.clone());
-                self.abort_restore(context);
-            }
             _ => {}
         }
-        self.request_chunks(downloader, context);
+    }
+
+    /// Call it if no peer has sent the next item of the restore. On a slow link, `extra_delay` allows for repeated requests.
+    pub(super) fn abort_stalled_restore(&mut self, extra_delay: Duration, context: &mut Context) {
+        if let Stage::Restoring(restore) = &self.stage
+            && self.deadline + 2 * extra_delay <= context.now.monotonic
+        {
+            self.distrusted_peers.extend(&restore.sources);
+            self.abort_restore(context);
+        }
     }
 
     fn set_stage(&mut self, stage: Stage, timeout: Duration, context: &Context) {
@@ -208,8 +214,7 @@ impl SnapshotSync {
     /// no majority, so it tries the offers in turn, the newest first.
     fn choose_manifest(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let mut manifests = std::mem::take(&mut self.manifests);
-        let min_height = pipeline.get_chain().get_committed_height().max(pipeline.get_executed_height() + 1);
-        manifests.retain(|_, manifest| manifest.checkpoint.header.height >= min_height);
+        manifests.retain(|_, manifest| manifest.checkpoint.header.height >= pipeline.get_next_height());
         if manifests.keys().all(|peer| self.distrusted_peers.contains(peer)) {
             self.distrusted_peers.clear();
         }
@@ -222,11 +227,9 @@ impl SnapshotSync {
         }
         let is_validator = context.role == Role::Validator;
         let rank_offer = |sources: &Vec<ValidatorIndex>| {
-            if is_validator {
-                sources.len()
-            } else {
-                usize::from(!has_padded_history(&manifests[&sources[0]]))
-            }
+            let source_count = if is_validator { sources.len() } else { 0 };
+            let has_honest_source = source_count > context.get_fault_tolerance();
+            (has_honest_source, !has_padded_history(&manifests[&sources[0]]), source_count)
         };
         let Some(sources) = offers.into_values().max_by_key(rank_offer) else {
             return self.set_stage(Stage::Idle, RETRY_DELAY, context);
@@ -242,21 +245,37 @@ impl SnapshotSync {
         }
         self.inconclusive_count = 0;
         context.push_action(Action::Execute(ExecutionJob::BeginRestore(manifest.clone())));
-        let restore = Restore { manifest, sources, open_chunks: BTreeMap::new(), next_chunk_index: 0 };
-        self.set_stage(Stage::Restoring(restore), RESTORE_TIMEOUT, context);
+        let restore = Restore {
+            history: SnapshotHistory::new(&manifest, pipeline.get_chain()),
+            manifest,
+            sources,
+            open_chunks: BTreeMap::new(),
+            next_chunk_index: 0,
+            initial_proven_height: context.get_proven_height(),
+        };
+        self.set_stage(Stage::Restoring(Box::new(restore)), RESTORE_TIMEOUT, context);
     }
 
-    fn request_chunks(&mut self, downloader: &mut Downloader, context: &mut Context) {
-        let Stage::Restoring(restore) = &mut self.stage else { return };
+    /// Returns the request of the lowest chunk that is not valid yet. That chunk may be in verification.
+    pub(super) fn get_first_chunk_request(&self) -> Option<SyncRequest> {
+        let Stage::Restoring(restore) = &self.stage else { return None };
+        Some(SyncRequest::Chunk {
+            height: restore.get_height(),
+            index: *restore.open_chunks.first_key_value()?.0,
+        })
+    }
+
+    /// Fills the window, and returns the requests for its chunks that are not here.
+    pub(super) fn list_chunk_requests(&mut self) -> Vec<SyncRequest> {
+        let Stage::Restoring(restore) = &mut self.stage else { return Vec::new() };
         while restore.open_chunks.len() < CHUNK_WINDOW
             && restore.next_chunk_index < restore.manifest.chunk_count
         {
             restore.open_chunks.insert(restore.next_chunk_index, None);
             restore.next_chunk_index += 1;
         }
-        for (&index, _) in restore.open_chunks.iter().filter(|(_, sender)| sender.is_none()) {
-            downloader.send_request(SyncRequest::Chunk { height: restore.get_height(), index }, context);
-        }
+        let missing_chunks = restore.open_chunks.iter().filter(|(_, sender)| sender.is_none());
+        missing_chunks.map(|(&index, _)| SyncRequest::Chunk { height: restore.get_height(), index }).collect()
     }
 
     pub(super) fn handle_chunk(
@@ -300,17 +319,28 @@ impl SnapshotSync {
         self.unsynced_height.take_if(|restored| *restored == height);
     }
 
-    pub(super) fn try_finish_restore(&mut self, pipeline: &mut BlockPipeline, context: &mut Context) -> bool {
-        let height = pipeline.get_chain().get_committed_height();
-        let is_ready = self.get_complete_restore().is_some_and(|restore| restore.get_height() == height)
-            && pipeline.is_state_stale()
-            && pipeline.get_block_log().is_synced();
-        if is_ready {
-            pipeline.finish_restore(context);
-            context.metrics.restored_snapshots += 1;
-            self.unsynced_height = Some(height);
-            self.set_stage(Stage::Idle, RETRY_DELAY, context);
+    /// Ends a restore whose chunks are valid and whose history is durable. Returns that history, and how many heights
+    /// were proven meanwhile.
+    pub(super) fn try_finish_restore(
+        &mut self,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) -> Option<(SnapshotHistory, u64)> {
+        match std::mem::take(&mut self.stage) {
+            Stage::Restoring(restore)
+                if restore.has_all_chunks()
+                    && restore.history.get_missing_heights().is_empty()
+                    && pipeline.get_block_log().is_synced() =>
+            {
+                context.metrics.restored_snapshots += 1;
+                self.unsynced_height = Some(restore.get_height());
+                self.set_stage(Stage::Idle, RETRY_DELAY, context);
+                Some((restore.history, (context.get_proven_height() - restore.initial_proven_height.0).0))
+            }
+            stage => {
+                self.stage = stage;
+                None
+            }
         }
-        is_ready
     }
 }

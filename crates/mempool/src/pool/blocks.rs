@@ -128,13 +128,19 @@ impl Mempool {
         self.remove_expired(MAX_EXPIRY_COUNT);
     }
 
-    /// Rebuilds the replay set of an empty pool from nonces, each with its `expires_at`, that were committed
-    /// by `time`.
+    /// Records nonces, each with its `expires_at`, that were committed by `time`, and removes the pending transactions
+    /// that have them or have expired.
     pub fn restore_nonces(&mut self, nonces: &[(NonceKey, Timestamp)], time: Timestamp) {
         self.replay_set.advance_time(time);
         for chunk in nonces.chunks(PREFETCH_COUNT) {
             chunk.iter().for_each(|(key, _)| self.replay_set.prefetch_nonce(*key));
             chunk.iter().for_each(|(key, expires_at)| self.replay_set.insert_nonce(*key, *expires_at));
+        }
+        if self.get_transaction_count() > 0 {
+            for (key, _) in nonces {
+                self.find_by_nonce(*key).inspect(|slot| self.remove_slot(*slot));
+            }
+            self.remove_expired(self.get_transaction_count());
         }
     }
 

@@ -8,3 +8,4 @@ mod follower_simulation;
 mod harness;
 mod operation;
 mod read_errors;
+mod restore;

@@ -1,0 +1,180 @@
+//! Block sync and restores against slow links, pruned peers, silent peers and conflicting chains.
+
+mod network;
+
+use std::time::Duration;
+
+use jonquil_engine::{HaltReason, SyncRequest, SyncResponse};
+use jonquil_types::Height;
+
+use self::network::{Chain, HISTORY_BLOCK_COUNT, Network};
+
+/// Answers as a peer that has no checkpoint, and lacks the requested block.
+fn deny_request(request: SyncRequest, earliest_height: u64) -> SyncResponse {
+    match request {
+        SyncRequest::Block(height) => {
+            SyncResponse::BlockUnavailable { height, earliest_height: Height(earliest_height) }
+        }
+        SyncRequest::Chunk { height, index } => SyncResponse::Chunk { height, index, bytes: None },
+        _ => SyncResponse::Manifest(None),
+    }
+}
+
+fn is_block_request(request: SyncRequest, is_match: impl Fn(u64) -> bool) -> bool {
+    matches!(request, SyncRequest::Block(height) if is_match(height.0))
+}
+
+#[test]
+fn blocks_are_executed_after_a_restore_is_aborted_within_its_history() {
+    // The history of the first checkpoint adjoins the chain, and that of the second follows a gap.
+    for checkpoint_height in [100, 180] {
+        let chain = Chain::new(4, 200, 0);
+        let mut network = Network::new(&chain, 2, 20);
+        for _ in 0..150 {
+            let (has_begun, is_aborted) = (!network.manifests.is_empty(), network.abort_count > 0);
+            network.run_interval(chain.get_block(200), |_, request| {
+                let is_available = match request {
+                    SyncRequest::Block(height) => {
+                        is_aborted || has_begun && height.0 < checkpoint_height - 10
+                    }
+                    _ => !is_aborted,
+                };
+                Some(if is_available {
+                    chain.answer_request(request, checkpoint_height, 4)
+                } else {
+                    deny_request(request, 1)
+                })
+            });
+        }
+        assert_eq!((network.abort_count, network.count_restores(), network.get_height()), (1, 0, 200));
+    }
+}
+
+#[test]
+fn snapshot_of_a_conflicting_chain_halts_the_node() {
+    for checkpoint_height in [100, 180] {
+        let (own_chain, other_chain) = (Chain::new(4, 2, 0), Chain::new(4, 200, 1));
+        let mut network = Network::new(&own_chain, 2, 20);
+        for _ in 0..50 {
+            let has_begun = !network.manifests.is_empty();
+            network.run_interval(other_chain.get_block(200), |_, request| {
+                (has_begun || !is_block_request(request, |_| true))
+                    .then(|| other_chain.answer_request(request, checkpoint_height, 4))
+            });
+        }
+        let expected_reason = HaltReason::ConflictingChain { height: Height(3) };
+        assert_eq!((network.count_restores(), network.halt_reason), (0, Some(expected_reason)));
+    }
+}
+
+#[test]
+fn one_claim_of_deletion_starts_a_restore_only_if_no_peer_has_the_block() {
+    let chain = Chain::new(4, 200, 0);
+    for (holder, expected_count) in [(None, 1), (Some(3), 0)] {
+        let mut network = Network::new(&chain, 0, 1000);
+        for _ in 0..100 {
+            network.run_interval(chain.get_block(200), |peer, request| {
+                Some(match peer {
+                    1 if is_block_request(request, |height| height < 60) => deny_request(request, 60),
+                    _ if peer == 1 || Some(peer) == holder => chain.answer_request(request, 180, 4),
+                    _ => deny_request(request, 1),
+                })
+            });
+        }
+        assert_eq!((network.count_restores(), network.get_height()), (expected_count, 200));
+    }
+}
+
+#[test]
+fn peers_that_withhold_the_last_chunk_in_turn_abort_no_restore() {
+    let chain = Chain::new(31, 200, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    for _ in 0..150 {
+        let has_begun = !network.manifests.is_empty();
+        network.run_interval(chain.get_block(200), |peer, request| match request {
+            SyncRequest::Chunk { index: 3, .. } if peer <= 10 => None,
+            SyncRequest::Block(_) if !has_begun => None,
+            _ => Some(chain.answer_request(request, 200, 4)),
+        });
+    }
+    assert_eq!((network.abort_count, network.count_restores(), network.get_height()), (0, 1, 200));
+}
+
+#[test]
+fn block_sync_ends_on_a_link_that_is_a_quarter_faster_than_the_chain() {
+    let chain = Chain::new(4, 500, 0);
+    let mut network = Network::new(&chain, 0, 1000);
+    network.transfer_time = Duration::from_millis(160);
+    for height in 50..=500 {
+        network.run_interval(chain.get_block(height), |_, request| Some(chain.answer_request(request, 1, 1)));
+    }
+    assert!(
+        network.get_height() >= 495,
+        "height {} after {} transfers",
+        network.get_height(),
+        network.transfer_count
+    );
+}
+
+#[test]
+fn restore_ends_if_each_transfer_takes_longer_than_the_request_timeout() {
+    let (chain, chunk_count) = (Chain::new(4, 30, 0), 70);
+    let mut network = Network::new(&chain, 0, 20);
+    network.transfer_time = Duration::from_secs(2);
+    // 150 transfers for 100 items.
+    for _ in 0..1500 {
+        let has_begun = !network.manifests.is_empty();
+        network.run_interval(chain.get_block(30), |_, request| match request {
+            SyncRequest::Block(_) if !has_begun => Some(deny_request(request, 1)),
+            _ => Some(chain.answer_request(request, 30, chunk_count)),
+        });
+    }
+    assert_eq!((network.abort_count, network.count_restores(), network.get_height()), (0, 1, 30));
+}
+
+/// Follows a chain with a checkpoint at every tenth height, over a link that needs 100 block intervals for a restore.
+fn restore_slowly(has_retention: bool) -> Network {
+    let chain = Chain::new(4, 700, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    network.transfer_time = Duration::from_millis(50);
+    for height in (300..=700).chain([700; 5]) {
+        let checkpoint_height = height / 10 * 10;
+        let earliest_height = if has_retention { checkpoint_height - 10 - HISTORY_BLOCK_COUNT } else { 1 };
+        network.run_interval(chain.get_block(height), |_, request| {
+            Some(if is_block_request(request, |height| height < earliest_height) {
+                deny_request(request, earliest_height)
+            } else {
+                chain.answer_request(request, checkpoint_height, 280)
+            })
+        });
+    }
+    network
+}
+
+#[test]
+fn lag_that_a_restore_causes_starts_no_other() {
+    let network = restore_slowly(false);
+    assert_eq!((network.manifests.len(), network.get_height()), (1, 700));
+}
+
+#[test]
+fn history_is_fetched_before_retention_deletes_it() {
+    let network = restore_slowly(true);
+    assert_eq!((network.abort_count, network.get_height()), (0, 700));
+}
+
+#[test]
+fn padded_history_of_f_peers_ranks_behind_a_single_offer() {
+    let chain = Chain::new(7, 400, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    for _ in 0..20 {
+        network.run_interval(chain.get_block(400), |peer, request| {
+            Some(match (peer, request) {
+                (1 | 2, SyncRequest::Manifest) => chain.build_manifest(400, 1, 4),
+                (3, SyncRequest::Manifest) => chain.answer_request(request, 400, 4),
+                _ => deny_request(request, 1),
+            })
+        });
+    }
+    assert_eq!(network.manifests[0].history_header.height, Height(400 - HISTORY_BLOCK_COUNT));
+}

@@ -1,0 +1,202 @@
+//! Validator 0 with instant workers, on virtual time. Each test scripts the answers of its peers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::*;
+use jonquil_mempool::{Mempool, MempoolConfig};
+use jonquil_types::testing::{build_genesis, certify_vote, derive_validator_key};
+use jonquil_types::*;
+
+pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+/// Block times are a second apart, so this many blocks span a validity window.
+pub const HISTORY_BLOCK_COUNT: u64 = 120;
+const TIME_STEP: Duration = Duration::from_millis(10);
+
+/// A chain of empty blocks.
+pub struct Chain {
+    genesis: Genesis,
+    blocks: Vec<CertifiedBlock>,
+}
+
+pub struct Network {
+    pub engine: Engine,
+    elapsed: Duration,
+    /// The time for which a block or a chunk occupies the link that all peers share.
+    pub transfer_time: Duration,
+    pub transfer_count: u64,
+    pub manifests: Vec<Arc<SnapshotManifest>>,
+    pub abort_count: u32,
+    pub halt_reason: Option<HaltReason>,
+    validator_count: u16,
+    verifier: Verifier,
+    link_idle_at: Duration,
+    events: BTreeMap<Duration, Vec<Event>>,
+}
+
+impl Chain {
+    /// Chains with different values of `branch` conflict from height 1.
+    pub fn new(validator_count: usize, block_count: u64, branch: u64) -> Self {
+        let genesis = build_genesis(0, validator_count, BLOCK_INTERVAL, Hash::default());
+        let committee = genesis.to_committee();
+        let mut parent_id = committee.chain_id.to_genesis_block_id();
+        let build_block = |height: Height| {
+            let time = Timestamp(branch) + Duration::from_secs(height.0);
+            let position = BlockPosition { height, parent_id, time, ..BlockPosition::default() };
+            let block = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
+            parent_id = block.get_id();
+            let decision =
+                Decision { block_id: parent_id, result_hash: ExecutionResult::default().compute_hash() };
+            let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+            CertifiedBlock { block, certificate: certify_vote(0, &committee, vote) }
+        };
+        Self { blocks: (1..=block_count).map(Height).map(build_block).collect(), genesis }
+    }
+
+    pub fn get_block(&self, height: u64) -> CertifiedBlock {
+        self.blocks[height as usize - 1].clone()
+    }
+
+    pub fn build_manifest(&self, height: u64, history_start: u64, chunk_count: u32) -> SyncResponse {
+        let (first, CertifiedBlock { block, certificate }) =
+            (self.get_block(history_start), self.get_block(height));
+        SyncResponse::Manifest(Some(Arc::new(SnapshotManifest {
+            checkpoint: CertifiedHeader {
+                header: block.get_header().clone(),
+                result: Default::default(),
+                certificate,
+            },
+            chunk_count,
+            history_header: first.block.get_header().clone(),
+            history_certificate: first.certificate,
+        })))
+    }
+
+    /// Answers as a peer that has all blocks, and a checkpoint at `checkpoint_height`.
+    pub fn answer_request(
+        &self,
+        request: SyncRequest,
+        checkpoint_height: u64,
+        chunk_count: u32,
+    ) -> SyncResponse {
+        let history_start = checkpoint_height.saturating_sub(HISTORY_BLOCK_COUNT).max(1);
+        match request {
+            SyncRequest::Block(height) => SyncResponse::Block(self.get_block(height.0)),
+            SyncRequest::Manifest => self.build_manifest(checkpoint_height, history_start, chunk_count),
+            SyncRequest::Chunk { height, index } => {
+                SyncResponse::Chunk { height, index, bytes: Some(Vec::new()) }
+            }
+            _ => unreachable!("{request:?} needs a backfill or a change"),
+        }
+    }
+}
+
+impl Network {
+    /// The node has committed `chain` up to `height`.
+    pub fn new(chain: &Chain, height: usize, snapshot_threshold: u64) -> Self {
+        let Chain { genesis, blocks } = chain;
+        let boot = BootState {
+            history: Arc::new(ValidatorHistory::from_genesis(genesis)),
+            signing_state: Some(Default::default()),
+            recent_blocks: blocks[..height].to_vec(),
+            undecided_blocks: Vec::new(),
+            mempool: Mempool::new(MempoolConfig::default(), |_| Priority::Normal, 0),
+        };
+        let mut config = EngineConfig::default();
+        config.sync.snapshot_threshold = Some(snapshot_threshold);
+        let key = derive_validator_key(0, ValidatorIndex(0));
+        let connections = genesis.validators.iter_indexes().skip(1).map(Event::PeerConnected);
+        Self {
+            engine: Engine::new(config, genesis, key, boot, 0, Now::default()),
+            elapsed: Duration::ZERO,
+            transfer_time: Duration::ZERO,
+            validator_count: genesis.validators.get_count() as u16,
+            transfer_count: 0,
+            manifests: Vec::new(),
+            abort_count: 0,
+            halt_reason: None,
+            verifier: Verifier::new(genesis.to_committee()),
+            link_idle_at: Duration::ZERO,
+            events: BTreeMap::from([(Duration::ZERO, connections.collect())]),
+        }
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.engine.get_status().height.0
+    }
+
+    pub fn count_restores(&self) -> u64 {
+        self.engine.get_status().counters["restored_snapshots"]
+    }
+
+    fn queue_message(&mut self, time: Duration, from: ValidatorIndex, message: Message) {
+        self.events.entry(time).or_default().extend(self.verifier.verify_messages(vec![(from, message)]));
+    }
+
+    /// Runs for one block interval, at whose start each peer sends the certificate of `tip`.
+    pub fn run_interval(
+        &mut self,
+        tip: CertifiedBlock,
+        answer_request: impl Fn(u16, SyncRequest) -> Option<SyncResponse>,
+    ) {
+        for peer in (1..self.validator_count).map(ValidatorIndex) {
+            self.queue_message(self.elapsed, peer, Message::Certificate(tip.certificate.clone()));
+        }
+        let end = self.elapsed + BLOCK_INTERVAL;
+        while self.elapsed < end {
+            self.events.entry(self.elapsed).or_default().push(Event::Timeout);
+            while let Some(entry) = self.events.first_entry().filter(|entry| *entry.key() <= self.elapsed) {
+                for event in entry.remove() {
+                    let now = Now { monotonic: MonotonicTime(0) + self.elapsed, ..Now::default() };
+                    self.engine.handle_event(event, now);
+                    for action in self.engine.drain_actions() {
+                        let result = self.perform_action(action, &answer_request);
+                        self.events.entry(self.elapsed).or_default().extend(result);
+                    }
+                }
+            }
+            self.elapsed += TIME_STEP;
+        }
+    }
+
+    fn perform_action(
+        &mut self,
+        action: Action,
+        answer_request: impl Fn(u16, SyncRequest) -> Option<SyncResponse>,
+    ) -> Option<Event> {
+        let restore_height = self.manifests.last().map(|manifest| manifest.checkpoint.header.height);
+        match action {
+            Action::Send { to, message: Message::SyncRequest(request) } => {
+                for peer in to {
+                    answer_request(peer.0, request)
+                        .inspect(|response| self.send_response(peer, response.clone()));
+                }
+            }
+            Action::WriteBlockLog { sequence, .. } => return Some(Event::BlockLogSynced(sequence)),
+            Action::Execute(ExecutionJob::Execute(block)) => {
+                let output =
+                    Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
+                return Some(Event::Executed { block_id: block.get_id(), output });
+            }
+            Action::Execute(ExecutionJob::BeginRestore(manifest)) => self.manifests.push(manifest),
+            Action::Execute(ExecutionJob::RestoreChunk { index, .. }) => {
+                return Some(Event::ChunkRestored { height: restore_height?, index, is_valid: true });
+            }
+            Action::Execute(ExecutionJob::AbortRestore) => self.abort_count += 1,
+            Action::Execute(ExecutionJob::FinishRestore) => return restore_height.map(Event::RestoreSynced),
+            Action::Halt(reason) => self.halt_reason = Some(reason),
+            _ => {}
+        }
+        None
+    }
+
+    fn send_response(&mut self, from: ValidatorIndex, response: SyncResponse) {
+        let mut sent_at = self.elapsed;
+        if matches!(response, SyncResponse::Block(_) | SyncResponse::Chunk { bytes: Some(_), .. }) {
+            sent_at = sent_at.max(self.link_idle_at) + self.transfer_time;
+            (self.link_idle_at, self.transfer_count) = (sent_at, self.transfer_count + 1);
+        }
+        self.queue_message(sent_at + TIME_STEP, from, Message::SyncResponse(response));
+    }
+}
