@@ -95,7 +95,7 @@ class Confirmation(Verified):
     """The position of the transaction in its block."""
     receipt: Receipt
     failure_reason: str | None
-    """Why the transaction as a whole changed nothing but the fee; `None` if it succeeded."""
+    """Why the transaction as a whole failed, or `None`. A failure keeps its fee, and still voids orders."""
 
 
 UnverifiedStatus = Literal["pending", "expired", "unknown"]

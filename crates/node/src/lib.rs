@@ -20,6 +20,7 @@ mod heap;
 mod home;
 mod inbound;
 mod inbox;
+mod memory_check;
 mod mesh;
 mod monitoring;
 mod node;

@@ -19,6 +19,7 @@ use crate::Home;
 use crate::backend::{CounterSource, NodeBackend, SubmissionSink};
 use crate::feed::FeedService;
 use crate::inbox::Inbox;
+use crate::memory_check::check_state_limit;
 use crate::monitoring::{Monitor, MonitoringServer};
 use crate::threads::{ThreadPriority, ThreadSet};
 
@@ -94,6 +95,7 @@ impl NodeBase {
         workers: &Workers<Exchange>,
         Role { region, admission, add_counters, close_queues, validator }: Role,
     ) -> Result<(Node, Observers)> {
+        check_state_limit(&workers.committed_state.read_committed().state, validator.is_some());
         let feed_server = self.follower_feed.server.clone();
         let add_counters: CounterSource = Box::new(move |counters| {
             add_counters(counters);

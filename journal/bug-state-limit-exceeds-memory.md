@@ -1,0 +1,10 @@
+# The default state limit exceeded the memory of a small machine without a sign
+
+**Found** by a model's reading of the benchmarks: their machines have 8 GB, and users can fill 30,000,000 entries and a reserve of a quarter, which takes up to 15 GB on a validator.
+
+**Cause.** The limit is a parameter of the chain, and nothing compared it with a machine.
+
+**Fix.** The default cannot be lowered, because existing genesis states omit it and results would change. A node now says at its start what the limit needs and what it has, and the
+manual states the requirement. It compares with the machine's memory, not with the limit of a container.
+
+**Test.** `default_limit_exceeds_8_gigabytes_only_on_a_validator` in `crates/node/src/memory_check.rs`.
