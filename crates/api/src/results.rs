@@ -167,8 +167,13 @@ pub struct NodeStatus {
 
 /// One element of the result of `getEvidence`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct EvidenceResult {
+    /// The signer's index in `epoch`. In another epoch it may be that of another validator.
     pub validator: ValidatorIndex,
+    /// `None`, like `public_key`, while the node lacks the proof that began the epoch.
+    pub epoch: Option<jonquil_types::Epoch>,
+    pub public_key: Option<jonquil_types::PublicKey>,
     pub height: Height,
     pub round: Round,
     pub votes: Encoded<Evidence>,

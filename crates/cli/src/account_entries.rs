@@ -1,8 +1,28 @@
 //! The JSON and text forms of the entries of an account, for `watch account` and `query history`.
 
 use jonquil_client::AccountEntry;
-use jonquil_exchange::Operation;
+use jonquil_exchange::{Operation, Receipt};
 use serde_json::{Value, json};
+
+/// Returns `None` if the operation, and every item of a batch, was carried out in full.
+fn describe_shortfall(receipt: &Receipt) -> Option<String> {
+    match receipt {
+        Receipt::Batch { results } => {
+            let describe_item =
+                |(index, result)| Some(format!("item {index}: {}", describe_shortfall(result)?));
+            let items = Vec::from_iter(results.iter().enumerate().filter_map(describe_item));
+            let complete_count = results.len() - items.len();
+            (!items.is_empty()).then(|| {
+                format!("{complete_count} of {} items complete; {}", results.len(), items.join("; "))
+            })
+        }
+        Receipt::Truncated { .. } => Some("truncated: the remainder was dropped".into()),
+        Receipt::CancelledAll { next_order_id: Some(order_id), .. } => {
+            Some(format!("incomplete: the orders from ID {order_id} on were not cancelled"))
+        }
+        _ => receipt.get_failure_reason().map(|reason| format!("failure: {reason}")),
+    }
+}
 
 fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }: &AccountEntry) -> String {
     let signer = transaction.get_signer();
@@ -13,7 +33,7 @@ fn format_entry(AccountEntry { confirmation, transaction, payload, receipt, .. }
         Some(Operation::Mint { to, asset, amount }) => format!("mint {amount} of asset {asset} to {to}"),
         operation => json!(operation).to_string(),
     };
-    let result = receipt.get_failure_reason().map_or("success".into(), |reason| format!("failure: {reason}"));
+    let result = describe_shortfall(receipt).unwrap_or_else(|| "success".into());
     let memo = payload.as_ref().map(|payload| &payload.memo).filter(|memo| !memo.is_empty());
     // Quoted and escaped, so that a memo can neither forge a line nor control the terminal.
     let memo = memo.map(|memo| format!("  memo {:?}", String::from_utf8_lossy(memo))).unwrap_or_default();
@@ -32,4 +52,28 @@ pub fn format_entries(entries: &[AccountEntry]) -> (Value, Vec<String>) {
         json!({"entries": Vec::from_iter(entries.iter().map(build_value))}),
         entries.iter().map(format_entry).collect(),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_exchange::FailureReason;
+
+    use super::*;
+
+    #[test]
+    fn failed_and_incomplete_results_are_no_success() {
+        let (reason, success) = (FailureReason::OrderNotFound, Receipt::EMPTY_SUCCESS);
+        let results = vec![
+            success.clone(),
+            Receipt::Failure { reason },
+            Receipt::Truncated { fills: Vec::new(), self_trade_order_ids: Vec::new() },
+            Receipt::CancelledAll { order_count: 1, next_order_id: Some(7) },
+        ];
+        let expected = format!(
+            "1 of 4 items complete; item 1: failure: {reason}; item 2: truncated: the remainder was dropped; \
+             item 3: incomplete: the orders from ID 7 on were not cancelled"
+        );
+        assert_eq!(describe_shortfall(&Receipt::Batch { results }), Some(expected));
+        assert_eq!(describe_shortfall(&Receipt::Batch { results: vec![success] }), None);
+    }
 }

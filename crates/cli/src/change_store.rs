@@ -26,11 +26,26 @@ pub fn load_changes(path: &Path, verifier: &Verifier) -> Result<usize> {
     add_proofs().with_context(|| format!("change proof file {}", path.display()))
 }
 
+/// The lock has a file of its own, because `path` is replaced.
+fn lock_changes(path: &Path) -> Result<fs::File> {
+    let lock_path = path.with_added_extension("lock");
+    lock_file(&lock_path).with_context(|| format!("cannot lock {}", lock_path.display()))
+}
+
+/// Removes the proofs of a chain if the user has deleted its height file, and creates that file. Only for a test
+/// network: on any other chain the proofs keep retired keys from showing a false state.
+pub fn remove_orphaned_changes(height_path: &Path) -> Result<()> {
+    let path = height_path.with_extension("changes");
+    let _lock = lock_changes(&path)?;
+    if !height_path.try_exists()? && path.try_exists()? {
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    lock_file(height_path).map(drop).with_context(|| format!("state file {}", height_path.display()))
+}
+
 /// Replaces the file if `verifier` has more proofs, including those that another command has just stored.
 pub fn store_changes(path: &Path, verifier: &Verifier) -> Result<()> {
-    // The lock has a file of its own, because `path` is replaced.
-    let lock_path = path.with_added_extension("lock");
-    let _lock = lock_file(&lock_path).with_context(|| format!("cannot lock {}", lock_path.display()))?;
+    let _lock = lock_changes(path)?;
     let (stored_count, history) = (load_changes(path, verifier)?, verifier.get_history());
     if history.get_proofs().len() == stored_count {
         return Ok(());

@@ -7,6 +7,7 @@ use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +15,7 @@ use clap::Args;
 use jonquil_client::{Client, ClientConfig};
 use jonquil_exchange::{ParametersQuery, Query};
 use jonquil_node::{GENESIS_FILE_NAME, load_config, write_config};
+use jonquil_storage::{ChangeProofStore, FileSystemDisk};
 use jonquil_types::testing::build_genesis;
 use jonquil_types::{Genesis, Hash, NodePhase, Timestamp};
 use jonquil_workload::LoadOptions;
@@ -76,6 +78,9 @@ pub struct Localnet {
     genesis: Genesis,
     layout: NetworkLayout,
     endpoints: Vec<String>,
+    client_endpoints: Vec<String>,
+    /// The validators that a change had removed when the homes were opened. They never become active.
+    removed_indexes: Vec<usize>,
     load_options: LoadOptions,
     nodes: Vec<NodeProcess>,
     _temporary_directory: Option<TempDir>,
@@ -148,6 +153,20 @@ fn update_config(
     write_config(&home, &config)
 }
 
+/// Returns the validators of the genesis that are not in the newest set of any of their homes.
+fn list_removed_indexes(directory: &Path, genesis: &Genesis, layout: &NetworkLayout) -> Result<Vec<usize>> {
+    let validators = genesis.validators.as_slice();
+    let mut latest = Arc::new(genesis.to_committee());
+    for index in 0..validators.len() {
+        let disk =
+            FileSystemDisk::new(layout.get_home(directory, index).join(jonquil_node::DATA_DIRECTORY_NAME));
+        let history = ChangeProofStore::open_store(Arc::new(disk), genesis)?.get_history();
+        latest = std::cmp::max_by_key(latest, history.get_latest().clone(), |committee| committee.epoch);
+    }
+    let is_removed = |index: &usize| latest.validators.find_index(validators[*index].public_key).is_none();
+    Ok((0..validators.len()).filter(is_removed).collect())
+}
+
 impl Localnet {
     /// Writes the homes, or reuses those in `options.data_dir`. Starts no process.
     pub fn create_homes(options: &LocalnetOptions, command: NodeCommand) -> Result<Self> {
@@ -187,10 +206,24 @@ impl Localnet {
         for index in 0..node_count {
             update_config(options, &layout, &genesis, &directory, index)?;
         }
+        let (endpoints, removed_indexes) =
+            (layout.list_endpoints(), list_removed_indexes(&directory, &genesis, &layout)?);
+        let client_indexes = if node_count > count { count..node_count } else { 0..count };
+        let is_member = |index: &usize| !removed_indexes.contains(index);
+        ensure!(
+            removed_indexes.len() < count,
+            "changes have removed every validator in {}; start the nodes with `jonquil node`",
+            directory.display()
+        );
         Ok(Self {
             directory,
             genesis,
-            endpoints: layout.list_endpoints(),
+            client_endpoints: client_indexes
+                .filter(is_member)
+                .map(|index| endpoints[index].clone())
+                .collect(),
+            endpoints,
+            removed_indexes,
             layout,
             load_options: LoadOptions { accounts, ..options.load.clone() },
             nodes: (0..node_count).map(|_| NodeProcess { command: command.clone(), child: None }).collect(),
@@ -215,9 +248,9 @@ impl Localnet {
         &self.endpoints[self.genesis.validators.get_count()..]
     }
 
-    /// Returns the endpoints of the followers, or those of the validators if there is none.
+    /// Returns the endpoints of the followers, or if there is none, those of the validators that were not removed.
     pub fn get_client_endpoints(&self) -> &[String] {
-        Some(self.get_follower_endpoints()).filter(|list| !list.is_empty()).unwrap_or(self.get_endpoints())
+        &self.client_endpoints
     }
 
     pub fn get_region(&self, index: usize) -> &str {
@@ -341,7 +374,9 @@ impl Localnet {
             loop {
                 let description = match client.get_status().await {
                     Ok(status) if status.engine.phase == NodePhase::Active => break,
-                    Ok(_) if exempt_indexes.contains(&index) => break,
+                    Ok(_) if exempt_indexes.contains(&index) || self.removed_indexes.contains(&index) => {
+                        break;
+                    }
                     Ok(status) => format!("its phase is {:?}", status.engine.phase),
                     Err(error) => error.to_string(),
                 };

@@ -293,5 +293,9 @@ async fn show_block(session: &Session, height: Option<Height>, lists_transaction
         text.extend(ids.iter().map(|id| format!("{id}\n")));
         value["transactionIds"] = json!(ids);
     }
-    session.print_result(&value, text)
+    if height.is_some() {
+        session.print_result(&value, text)
+    } else {
+        print_latest(session, &block.header, value, text)
+    }
 }

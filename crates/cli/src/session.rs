@@ -13,7 +13,7 @@ use jonquil_types::testing::{derive_account_key, parse_network_seed};
 use jonquil_types::{Address, Epoch, Genesis, Height, SigningKey, Timestamp, ValidityWindow};
 use serde_json::Value;
 
-use crate::change_store::{load_changes, store_changes};
+use crate::change_store::{load_changes, remove_orphaned_changes, store_changes};
 use crate::files::read_json_file;
 use crate::launcher::DEFAULT_ENDPOINT;
 use crate::number_store::update_number;
@@ -80,6 +80,9 @@ impl Session {
         let directory = options.state_dir.clone().or_else(get_default_directory);
         let directory = directory.context("the user has no home directory; pass --state-dir")?;
         let height_path = directory.join(format!("{}.height", client.get_chain_id()));
+        if parse_network_seed(&genesis.chain_name).is_some() {
+            remove_orphaned_changes(&height_path)?;
+        }
         client.raise_highest_height(Height(update_number(&height_path, |stored| stored)?));
         let trusted_id = client.get_verifier().get_history().get_committees()[0].epoch_id;
         let changes_path = directory.join(format!("{trusted_id}.changes"));
@@ -145,9 +148,10 @@ impl Session {
     pub fn explain_error(&self, error: anyhow::Error) -> anyhow::Error {
         match error.downcast_ref().and_then(ClientError::get_rpc_error) {
             Some(rpc_error) if rpc_error.kind == ErrorKind::NodeBehind => anyhow::anyhow!(
-                "{error}. The highest verified height is {}; if the chain was recreated, delete {}",
+                "{error}. The highest verified height is {}; if the chain was recreated, delete {} and {}",
                 self.client.get_highest_height(),
-                self.height_path.display()
+                self.height_path.display(),
+                self.changes_path.display()
             ),
             _ => error,
         }

@@ -10,7 +10,7 @@ use std::process::{Child, Stdio};
 use clap::CommandFactory;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use support::{Workspace, reserve_base_port, wait_until};
+use support::{Cluster, Workspace, reserve_base_port, start_cluster, wait_until, wait_until_active};
 
 #[test]
 fn every_command_has_an_example() {
@@ -131,4 +131,63 @@ fn localnet_replays_a_trace() {
     ));
     assert_eq!([&report["validators"], &report["offered"], &report["confirmed"]], [4, 1, 1]);
     assert!(workspace.get_path("report.json").exists());
+}
+
+/// Commits `change.json` with the approvals of the first three validators.
+fn commit_change(workspace: &Workspace, kind: &str, options: &str) {
+    workspace.run_json(&format!("{kind} propose {options} --output change.json"));
+    for index in 0..3 {
+        let key = format!("net/validator-{index}/validator.key");
+        workspace.run_json(&format!("{kind} sign change.json --key {key} --output {index}.approval"));
+    }
+    workspace.run_json(&format!("{kind} submit change.json 0.approval 1.approval 2.approval"));
+}
+
+#[test]
+fn localnet_resumes_after_the_removal_of_a_validator() {
+    let Cluster { localnet, workspace } = &mut start_cluster();
+    commit_change(workspace, "validators", "--remove validator-3");
+    // The new set commits only after each member has stored the change.
+    wait_until("the new set commits", || {
+        workspace.run_command("tx transfer --account 0 --to 1 --amount 1").status.success()
+    });
+    localnet.kill_all().unwrap();
+    let mut resumed = workspace.create_localnet(4, 0, "");
+    assert_eq!(resumed.get_client_endpoints(), &resumed.get_endpoints()[..3]);
+    resumed.start_all().unwrap();
+    wait_until_active(&mut resumed);
+}
+
+#[test]
+fn deleting_the_height_file_forgets_the_changes_of_a_test_network() {
+    let Cluster { localnet, workspace } = &mut start_cluster();
+    commit_change(workspace, "parameters", "--max-account-orders 1000");
+    localnet.kill_all().unwrap();
+    let path = workspace.get_path(&format!("state/{}", localnet.get_genesis().compute_chain_id()));
+    for has_height_file in [true, false] {
+        if !has_height_file {
+            std::fs::remove_file(path.with_extension("height")).unwrap();
+        }
+        workspace.assert_failure("query account 0", "error");
+        assert_eq!(path.with_extension("changes").exists(), has_height_file);
+    }
+}
+
+#[test]
+fn check_needs_no_secret_key_and_changes_no_file() {
+    let Cluster { localnet, workspace } = &mut start_cluster();
+    workspace.run_json("tx transfer --account 0 --to 1 --amount 1");
+    workspace.assert_failure("check --home net/validator-0", "another process");
+    localnet.kill_all().unwrap();
+    (0..4).for_each(|index| std::fs::remove_file(localnet.get_home(index).join("validator.key")).unwrap());
+    let list_files = || {
+        let mut command = std::process::Command::new("find");
+        command.arg(workspace.get_path("net")).args(["-type", "f", "-exec", "cksum", "{}", "+"]);
+        String::from_utf8(command.output().unwrap().stdout).unwrap()
+    };
+    let expected_files = list_files();
+    let report =
+        workspace.run_json("check --home net/validator-0 net/validator-1 net/validator-2 net/validator-3");
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert!(expected_files.contains("votes.log") && list_files() == expected_files);
 }

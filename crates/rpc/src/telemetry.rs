@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use jonquil_api::{Encoded, EvidenceResult, GetBlockTimelinesParameters, NodeStatus, RpcError};
-use jonquil_types::{BlockTimeline, ChainId, Counters, Evidence, Timestamp};
+use jonquil_types::{BlockTimeline, ChainId, Counters, Evidence, SignedVote, Timestamp, Vote};
 use parking_lot::Mutex;
 
 use crate::blocks::{BlockStore, report_disk_error};
@@ -70,14 +70,23 @@ impl Telemetry {
 
     pub async fn get_evidence(&self) -> Result<Vec<EvidenceResult>, RpcError> {
         let backend = self.backend.clone();
-        let evidence =
-            self.blocks.read_disk(move |_| backend.list_evidence().map_err(report_disk_error)).await?;
-        let build_result = |evidence: &Evidence| EvidenceResult {
-            validator: evidence.first.signer,
-            height: evidence.first.vote.height,
-            round: evidence.first.vote.round,
-            votes: Encoded::from_value(evidence),
+        let list_results = move |_: &_| {
+            let (evidence, history) =
+                (backend.list_evidence().map_err(report_disk_error)?, backend.get_validator_history());
+            let build_result = |evidence: &Evidence| {
+                let (epoch, public_key) = history.find_vote_signer(&evidence.first).unzip();
+                let SignedVote { signer, vote: Vote { height, round, .. }, .. } = evidence.first;
+                EvidenceResult {
+                    validator: signer,
+                    epoch,
+                    public_key,
+                    height,
+                    round,
+                    votes: Encoded::from_value(evidence),
+                }
+            };
+            Ok(evidence.iter().map(build_result).collect())
         };
-        Ok(evidence.iter().map(build_result).collect())
+        self.blocks.read_disk(list_results).await
     }
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use jonquil_types::Evidence;
+use jonquil_types::{Evidence, PublicKey};
 use parking_lot::{Mutex, RwLock};
 
+use crate::change_proofs::ChangeProofStore;
 use crate::disk::Disk;
 use crate::error::{StorageResult, discard_damage};
 use crate::frame::{FileFormat, FrameReader, FrameWriter};
@@ -21,23 +22,43 @@ pub struct EvidenceStore {
     /// Held during a write, so that readers of `records` never wait for an fsync.
     disk: Arc<Mutex<Arc<dyn Disk>>>,
     records: Arc<RwLock<Vec<Evidence>>>,
+    change_proofs: ChangeProofStore,
+    /// The key that signed each record, if its epoch is known.
+    signers: Arc<Mutex<Vec<Option<PublicKey>>>>,
 }
 
 impl EvidenceStore {
     /// A damaged file counts as empty.
-    pub fn open_store(disk: Arc<dyn Disk>) -> StorageResult<Self> {
+    pub fn open_store(disk: Arc<dyn Disk>, change_proofs: ChangeProofStore) -> StorageResult<Self> {
         let records = discard_damage(FrameReader::read_file(&*disk, PATH, FORMAT))?.unwrap_or_default();
-        Ok(Self { disk: Arc::new(Mutex::new(disk)), records: Arc::new(RwLock::new(records)) })
+        Ok(Self {
+            disk: Arc::new(Mutex::new(disk)),
+            records: Arc::new(RwLock::new(records)),
+            change_proofs,
+            signers: Arc::default(),
+        })
     }
 
     /// Durably stores verified `evidence`. Returns `false` for a duplicate or at the validator's limit.
     pub fn insert_evidence(&self, evidence: Evidence) -> StorageResult<bool> {
         let disk = self.disk.lock();
         let mut records = self.list_evidence();
+        let (history, mut signers) = (self.change_proofs.get_history(), self.signers.lock());
+        let find_key =
+            |record: &Evidence| history.find_vote_signer(&record.first).map(|(_, public_key)| public_key);
+        signers.resize(records.len(), None);
+        for (signer, record) in signers.iter_mut().zip(&records) {
+            *signer = signer.or_else(|| find_key(record));
+        }
+        // An index passes to another key at a change, so it counts only until the proof of its epoch is stored.
+        let new_signer = find_key(&evidence);
         let stored_positions: Vec<_> = records
             .iter()
-            .filter(|record| record.first.signer == evidence.first.signer)
-            .map(|record| record.first.vote.get_position())
+            .zip(signers.iter())
+            .filter(|(record, signer)| {
+                **signer == new_signer && (signer.is_some() || record.first.signer == evidence.first.signer)
+            })
+            .map(|(record, _)| record.first.vote.get_position())
             .collect();
         if stored_positions.len() >= MAX_EVIDENCE_PER_VALIDATOR
             || stored_positions.contains(&evidence.first.vote.get_position())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::limits::{MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, CertifiedHeader, ChangeError, ChangeProof, Committee,
-    Epoch, Genesis, Hash, Header, Height,
+    Epoch, Genesis, Hash, Header, Height, PublicKey, SignedVote,
 };
 
 /// The committees from a trusted one on. The latest applies to all later heights until a proof ends it.
@@ -60,6 +60,21 @@ impl ValidatorHistory {
         let is_close = move |last_height| last_height < height && height <= last_height + MAX_HEIGHT_WINDOW;
         let epochs = self.committees.iter().zip(&self.proofs);
         epochs.filter(move |(_, proof)| is_close(proof.header.height)).map(|(committee, _)| committee)
+    }
+
+    /// Returns the committee as a member of which the signer made `signed`. Just above the end of an epoch, that
+    /// need not be the committee of the height.
+    pub fn find_signing_committee(&self, signed: &SignedVote) -> Option<&Arc<Committee>> {
+        let height = signed.vote.height;
+        let mut committees = self.get_committee(height).into_iter().chain(self.iter_ended_committees(height));
+        committees
+            .find(|committee| signed.build_signature_check(committee).is_some_and(|check| check.is_valid()))
+    }
+
+    /// Returns the epoch and the key that made `signed`.
+    pub fn find_vote_signer(&self, signed: &SignedVote) -> Option<(Epoch, PublicKey)> {
+        let committee = self.find_signing_committee(signed)?;
+        Some((committee.epoch, committee.validators.get_validator(signed.signer)?.public_key))
     }
 
     pub fn find_committee(&self, epoch: Epoch) -> Option<&Arc<Committee>> {

@@ -172,8 +172,8 @@ pub fn boot_workers<A: Application>(
     bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
     rewrite_small_files(&**disk)?;
     let (vote_log, vote_log_content) = VoteLog::open_log(disk.clone())?;
-    let evidence = EvidenceStore::open_store(disk.clone())?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), parameters.genesis)?;
+    let evidence = EvidenceStore::open_store(disk.clone(), change_proofs.clone())?;
     let mut block_log = BlockLog::open_log(disk.clone(), config.segment_bytes)?;
     let (block_reader, open_ms) = (block_log.get_reader().clone(), end_stage());
 

@@ -137,6 +137,7 @@ fn follower_without_an_upstream_serves_reads_that_are_marked_as_outdated() {
     wait_until("the answer is current", || !is_outdated(&cluster));
     cluster.localnet.kill_node(0).unwrap();
     wait_until("the answer is outdated", || is_outdated(&cluster));
+    assert_eq!(cluster.run_json(1, "query block")["outdated"], true);
 }
 
 /// Each follower has a lying upstream first, and an honest one that answers only once the lie has had its effect.

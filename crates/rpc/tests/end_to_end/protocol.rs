@@ -244,6 +244,10 @@ async fn timelines_and_evidence_are_served() {
     let evidence = build_evidence(&chain);
     node.backend.behavior.lock().evidence.push(evidence);
     assert_eq!(client.get_evidence().await, Ok(vec![evidence]));
+    let mut connection = crate::proxy::RawConnection::connect_to(&node.get_endpoint()).await;
+    let entry = connection.call_method("getEvidence", json!([])).await["result"][0].take();
+    let public_key = chain.genesis.validators.get_validator(evidence.first.signer).unwrap().public_key;
+    assert_eq!((&entry["publicKey"], &entry["epoch"]), (&json!(public_key), &json!(0)));
     node.backend.behavior.lock().evidence[0].second = evidence.first;
     assert!(client.get_evidence().await.is_err());
 }

@@ -8,7 +8,7 @@ use jonquil_types::testing::{build_added_validator, build_genesis, certify_empty
 use jonquil_types::{ChainId, Hash, Height, ValidatorChange};
 
 use crate::fixtures::visit_crash_points;
-use crate::other_files::build_evidence;
+use crate::other_files::{build_evidence, open_evidence};
 
 #[test]
 fn simulated_fsync_does_not_persist_what_a_failed_one_covered() {
@@ -40,13 +40,13 @@ fn small_files_that_a_start_has_read_survive_a_power_loss() {
     let write_files = |disk: &SimulatedDisk| {
         bind_chain(disk, committee.chain_id)?;
         ChangeProofStore::open_store(disk.to_shared(), &genesis)?.insert_block(&certified)?;
-        EvidenceStore::open_store(disk.to_shared())?.insert_evidence(build_evidence(0, 1))
+        open_evidence(disk)?.insert_evidence(build_evidence(0, 1))
     };
     let read_files = |disk: &SimulatedDisk| {
         (
             bind_chain(&disk.take_snapshot(), ChainId::default()).is_err(),
             ChangeProofStore::open_store(disk.to_shared(), &genesis).unwrap().get_history().get_epoch().0,
-            EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence().len(),
+            open_evidence(disk).unwrap().list_evidence().len(),
         )
     };
     visit_crash_points(&SimulatedDisk::new(), write_files, |disk, result| {

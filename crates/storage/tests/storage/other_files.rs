@@ -1,7 +1,6 @@
 use jonquil_storage::*;
-use jonquil_types::{
-    Ballot, BlockId, ChainId, Evidence, Height, Round, Signature, SignedVote, ValidatorIndex, Vote,
-};
+use jonquil_types::testing::{build_genesis, certify_empty_block, derive_validator_key};
+use jonquil_types::*;
 
 use crate::fixtures::*;
 
@@ -14,29 +13,60 @@ pub fn build_evidence(signer: u16, height: u64) -> Evidence {
     Evidence { first: build_vote(None), second: build_vote(Some(BlockId::default())) }
 }
 
+fn build_test_genesis() -> Genesis {
+    build_genesis(0, 4, Default::default(), Default::default())
+}
+
+pub fn open_evidence(disk: &SimulatedDisk) -> StorageResult<EvidenceStore> {
+    EvidenceStore::open_store(
+        disk.to_shared(),
+        ChangeProofStore::open_store(disk.to_shared(), &build_test_genesis())?,
+    )
+}
+
+/// The change removes validator 0, so the key of index 1 moves to index 0.
+#[test]
+fn evidence_limit_follows_the_key_across_a_change() {
+    let (disk, old) = (SimulatedDisk::new(), build_test_genesis().to_committee());
+    let change = ValidatorChange::new(&old, vec![old.validators.as_slice()[0].public_key], Vec::new());
+    let new = change.build_next_committee(&old, Height(10)).unwrap();
+    let change_proofs = ChangeProofStore::open_store(disk.to_shared(), &build_test_genesis()).unwrap();
+    change_proofs.insert_block(&certify_empty_block(0, &old, Height(10), Some(change))).unwrap();
+    let insert_evidence = |committee: &Committee, key_index, height| {
+        let (key, Evidence { first, second }) =
+            (derive_validator_key(0, ValidatorIndex(key_index)), build_evidence(0, height));
+        let signer = committee.validators.find_index(key.get_public_key()).unwrap();
+        let [first, second] =
+            [first, second].map(|signed| signed.vote.sign_as(signer, &key, committee.epoch_id));
+        open_evidence(&disk).unwrap().insert_evidence(Evidence { first, second }).unwrap()
+    };
+    // The old set also voted at heights 11 and 12, on a branch that lost.
+    assert!((9..=12).all(|height| insert_evidence(&old, 0, height) && insert_evidence(&old, 2, height)));
+    assert!((11..=14).all(|height| insert_evidence(&new, 1, height)));
+    assert!(!insert_evidence(&new, 1, 15) && !insert_evidence(&new, 2, 15));
+}
+
 #[test]
 fn evidence_is_durable_and_bounded_per_validator() {
     let disk = SimulatedDisk::new();
-    let store = EvidenceStore::open_store(disk.to_shared()).unwrap();
+    let store = open_evidence(&disk).unwrap();
     for (signer, height) in [(0, 1), (0, 1), (0, 2), (0, 3), (0, 4), (0, 5), (1, 5)] {
         store.insert_evidence(build_evidence(signer, height)).unwrap();
     }
     disk.lose_power(0);
     let expected =
         [(0, 1), (0, 2), (0, 3), (0, 4), (1, 5)].map(|(signer, height)| build_evidence(signer, height));
-    assert_eq!(EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence(), expected);
-    visit_bit_flips(&disk, |disk, _| {
-        assert_eq!(EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence(), [])
-    });
+    assert_eq!(open_evidence(&disk).unwrap().list_evidence(), expected);
+    visit_bit_flips(&disk, |disk, _| assert_eq!(open_evidence(disk).unwrap().list_evidence(), []));
 }
 
 #[test]
 fn small_file_is_never_replaced_without_a_copy() {
     let disk = SimulatedDisk::new();
-    EvidenceStore::open_store(disk.to_shared()).unwrap().insert_evidence(build_evidence(0, 1)).unwrap();
+    open_evidence(&disk).unwrap().insert_evidence(build_evidence(0, 1)).unwrap();
     let add_evidence = |disk: &SimulatedDisk| {
         rewrite_small_files(disk)?;
-        EvidenceStore::open_store(disk.to_shared())?.insert_evidence(build_evidence(1, 1))
+        open_evidence(disk)?.insert_evidence(build_evidence(1, 1))
     };
     visit_bit_flips(&disk, |disk, offset| {
         let damaged_bytes = read_file(disk, "evidence.dat");
@@ -55,10 +85,7 @@ fn small_file_is_never_replaced_without_a_copy() {
         }));
         let expected_count = 1 + usize::from(add_evidence(&disk).is_ok());
         disk.set_read_fault(None);
-        assert_eq!(
-            EvidenceStore::open_store(disk.to_shared()).unwrap().list_evidence().len(),
-            expected_count
-        );
+        assert_eq!(open_evidence(&disk).unwrap().list_evidence().len(), expected_count);
     }
 }
 
@@ -67,7 +94,7 @@ fn unknown_version_of_any_file_is_an_error_that_names_the_file() {
     let use_all_files = |disk: &SimulatedDisk| {
         bind_chain(disk, ChainId::default())?;
         VoteLog::open_log(disk.to_shared())?.0.append_state(&Default::default())?;
-        EvidenceStore::open_store(disk.to_shared())?.insert_evidence(build_evidence(0, 1))?;
+        open_evidence(disk)?.insert_evidence(build_evidence(0, 1))?;
         let mut log = BlockLog::open_log(disk.to_shared(), 1)?;
         if log.get_reader().read_block(Height(1))?.is_none() {
             log.append_record(&build_commit(1))?;

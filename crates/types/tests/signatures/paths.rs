@@ -165,6 +165,8 @@ fn evidence_gets_the_same_verdicts_in_the_client() {
             let second = SignedVote { vote: votes[1], signer: SIGNER, signature: case.signature };
             let result = EvidenceResult {
                 validator: SIGNER,
+                epoch: None,
+                public_key: None,
                 height,
                 round,
                 votes: Encoded::from_value(&Evidence { first, second }),

@@ -8,15 +8,16 @@ use anyhow::{Context, Result, ensure};
 use jonquil_exchange::{
     AssetId, ChainParametersQuery, Exchange, Operation, Query, Receipt, compute_asset_totals, decode_payload,
 };
-use jonquil_node::{DATA_DIRECTORY_NAME, KeylessHome, load_home, load_keyless_home};
+use jonquil_node::{DATA_DIRECTORY_NAME, KeylessHome, find_vote_log_key, load_keyless_home};
 use jonquil_state::{State, execute_block};
 use jonquil_storage::{
-    BlockLog, BlockReader, ChangeProofStore, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk,
+    BlockLog, BlockReader, ChangeProofStore, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk, VoteLog,
 };
 use jonquil_types::{Block, CertifiedBlock, Genesis, Height, Receipts};
 use jonquil_workers::read_genesis_state;
 use rayon::prelude::*;
 
+use super::overlay_disk::OverlayDisk;
 use super::{AssetTotal, BlockBody, NodeChain, Records, Replay};
 
 /// Computing the totals reads every balance, so it is done once in this many heights, and at the last.
@@ -79,25 +80,24 @@ pub(super) fn read_changes(directories: &[PathBuf], genesis: &Genesis, records: 
     Ok(())
 }
 
-/// Fails for a running node, which holds the lock of its data directory.
+/// Needs no secret key, and changes no file. Fails for a running node, which holds the lock of its data directory.
 fn read_home(directory: &Path, records: &Records) -> Result<(StoredNode, NodeChain)> {
     let home = load_keyless_home(directory)?;
-    let validator = match home.config.follower {
-        Some(_) => None,
-        None => {
-            records.get_latest_committee().validators.find_index(load_home(directory)?.key.get_public_key())
-        }
-    };
     let chain_id = home.genesis.compute_chain_id();
     ensure!(chain_id == records.get_latest_committee().chain_id, "it belongs to another chain, {chain_id}");
-    let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
+    let disk = Arc::new(OverlayDisk::open_directory(&home.get_data_directory())?);
+    let change_proofs = ChangeProofStore::open_store(disk.clone(), &home.genesis)?;
+    let signing_state = VoteLog::open_log(disk.clone())?.1.into_signing_state().unwrap_or_default();
+    let validator = find_vote_log_key(directory, &signing_state, &change_proofs.get_history())
+        .filter(|_| home.config.follower.is_none())
+        .and_then(|public_key| records.get_latest_committee().validators.find_index(public_key));
     let blocks = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES)?.get_reader().clone();
     let heights = (1..=blocks.get_last_height().unwrap_or_default().0).map(Height);
     let chain = NodeChain {
         name: directory.display().to_string(),
         validator,
         headers: heights.filter_map(|height| blocks.read_certified_header(height).ok()?).collect(),
-        evidence: Some(EvidenceStore::open_store(disk)?.list_evidence()),
+        evidence: Some(EvidenceStore::open_store(disk, change_proofs)?.list_evidence()),
     };
     Ok((StoredNode { home, blocks }, chain))
 }

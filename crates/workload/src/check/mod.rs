@@ -6,6 +6,7 @@
 mod chains;
 mod clients;
 mod homes;
+mod overlay_disk;
 mod sources;
 mod transactions;
 

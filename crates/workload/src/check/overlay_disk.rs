@@ -1,0 +1,100 @@
+//! Lets the storage code open a data directory without changing it. Opening a log rewrites its tail.
+
+use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Mutex;
+
+use anyhow::{Result, bail};
+use jonquil_storage::{Disk, DiskFile, FileIdentity, FileSystemDisk};
+use tempfile::TempDir;
+
+/// Reads `original`, and writes to a temporary directory.
+pub(super) struct OverlayDisk {
+    original: FileSystemDisk,
+    changes: FileSystemDisk,
+    /// The files of `original` that were removed or replaced.
+    hidden_paths: Mutex<BTreeSet<String>>,
+    _directory: TempDir,
+    _lock_file: Option<File>,
+}
+
+fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl OverlayDisk {
+    /// Fails for a running node, and keeps a node from starting.
+    pub(super) fn open_directory(root: &Path) -> Result<Self> {
+        let lock_file = ignore_missing_file(File::open(root.join("lock")))?;
+        match lock_file.as_ref().map(File::try_lock_shared).transpose() {
+            Err(TryLockError::WouldBlock) => bail!("another process is using this data directory"),
+            result => result?,
+        };
+        let directory = TempDir::with_prefix("jonquil-check-")?;
+        Ok(Self {
+            original: FileSystemDisk::new(root),
+            changes: FileSystemDisk::new(directory.path()),
+            hidden_paths: Mutex::default(),
+            _directory: directory,
+            _lock_file: lock_file,
+        })
+    }
+
+    fn hide_original(&self, path: &str) {
+        self.hidden_paths.lock().expect("no holder panics").insert(path.to_owned());
+    }
+
+    fn is_hidden(&self, path: &str) -> bool {
+        self.hidden_paths.lock().expect("no holder panics").contains(path)
+    }
+
+    fn select_disk(&self, path: &str) -> &FileSystemDisk {
+        if self.is_hidden(path) { &self.changes } else { &self.original }
+    }
+}
+
+impl Disk for OverlayDisk {
+    fn create_directory(&self, directory: &str) -> io::Result<()> {
+        self.changes.create_directory(directory)
+    }
+
+    fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.hide_original(path);
+        self.changes.create_file(path)
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.select_disk(path).open_file(path)
+    }
+
+    fn get_identity(&self, path: &str) -> io::Result<FileIdentity> {
+        self.select_disk(path).get_identity(path)
+    }
+
+    fn list_files(&self, directory: &str) -> io::Result<Vec<String>> {
+        let mut names = ignore_missing_file(self.original.list_files(directory))?.unwrap_or_default();
+        names.retain(|name| !self.is_hidden(&Path::new(directory).join(name).to_string_lossy()));
+        names.extend(self.changes.list_files(directory)?);
+        names.sort();
+        Ok(names)
+    }
+
+    /// Fails for a file of `original`.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.changes.rename_file(from, to).inspect(|()| self.hide_original(to))
+    }
+
+    fn remove_file(&self, path: &str) -> io::Result<()> {
+        self.hide_original(path);
+        ignore_missing_file(self.changes.remove_file(path)).map(drop)
+    }
+
+    fn sync_directory(&self, _directory: &str) -> io::Result<()> {
+        Ok(())
+    }
+}
