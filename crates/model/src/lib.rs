@@ -10,6 +10,7 @@
 //! Each model has weakened variants that must yield a counterexample. `docs/verification.md` lists them.
 
 pub mod complaints;
+pub mod proposals;
 pub mod recovery;
 pub mod rounds;
 pub mod streaming;

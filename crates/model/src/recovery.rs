@@ -1,6 +1,6 @@
 //! The start-up handshake over several heights, with restarts and with old, damaged and lost disks.
 //!
-//! One vote stands for all votes and proposals of its height and of the lower ones. The faulty
+//! One vote stands for all votes of its height and of the lower ones; [`crate::proposals`] has the proposals. The faulty
 //! validator answers each challenge at once and reveals nothing. An honest peer may reveal a signature at
 //! any time or never, which covers messages in flight and peers that restart and forget. A frame that
 //! tears before its fsync is a restart before the step that writes it; one that is damaged after its

@@ -1,6 +1,7 @@
 //! Checks each model exhaustively, and checks that each weakened variant has a counterexample.
 
 mod complaints;
+mod proposals;
 mod recovery;
 mod rounds;
 mod streaming;
