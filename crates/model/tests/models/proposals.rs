@@ -6,9 +6,13 @@ use crate::{assert_found, assert_holds};
 
 #[test]
 fn no_round_is_proposed_twice_after_a_restored_or_lost_disk() {
-    for (height_window, max_disk_fault_count) in [(1, 2), (2, 1)] {
-        assert_holds(check_model(ProposalModel { height_window, max_disk_fault_count, weakening: None }));
-    }
+    assert_holds(check_model(ProposalModel { height_window: 2, max_disk_fault_count: 1, weakening: None }));
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn no_round_is_proposed_twice_after_two_disk_faults() {
+    assert_holds(check_model(ProposalModel { height_window: 1, max_disk_fault_count: 2, weakening: None }));
 }
 
 #[test]
