@@ -47,38 +47,9 @@ fn submit_change(workspace: &Workspace, command: &str) -> Value {
     set
 }
 
-/// Waits until the node at `endpoint` is active, and then for `block_count` blocks.
-fn wait_for_uptime(workspace: &Workspace, endpoint: &str, block_count: u64) {
-    let mut first_height = None;
-    wait_until(&format!("{endpoint} has been active for {block_count} blocks"), || {
-        let output = workspace.run_command(&format!("status --json --endpoints {endpoint}"));
-        let status = &serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()[0]["status"];
-        let height = status["height"].as_u64().filter(|_| status["phase"] == "active");
-        height.is_some_and(|height| height >= *first_height.get_or_insert(height) + block_count)
-    });
-}
-
+/// Two changes follow the start of a validator at once, so it repeats its handshake while another one is down.
 #[test]
 fn set_changes_under_load_without_a_halt() {
-    let report = run_changes(true);
-    assert_eq!(report["confirmed"], report["offered"], "{}", report["causes"]);
-}
-
-/// One validator is down while another repeats its handshake, which exceeds `f` and stalls the chain for 2 s.
-#[test]
-fn set_changes_right_after_a_start_lose_no_accepted_transaction() {
-    let report = run_changes(false);
-    assert!(report["expired"] == 0 && report["unresolved"] == 0, "{}", report["causes"]);
-    let [confirmed_count, offered_count] = ["confirmed", "offered"].map(|key| report[key].as_u64().unwrap());
-    assert!(2 * confirmed_count >= offered_count, "{}", report["causes"]);
-    let mut refusals =
-        report["causes"].as_object().unwrap().keys().filter_map(|it| it.strip_prefix("refused: "));
-    assert!(refusals.all(|name| ["ChainStalled", "NodeBehind"].contains(&name)), "{}", report["causes"]);
-}
-
-/// Returns the report of the load. A change within two windows of a node's start repeats its handshake, during
-/// which it neither votes nor answers reads. `waits_after_starts` keeps the later changes out of that time.
-fn run_changes(waits_after_starts: bool) -> Value {
     let Cluster { localnet, workspace } = &mut start_cluster();
     let homes = ["net/validator-0", "net/validator-1", "net/validator-2", "net/validator-3"];
     let (mut added, mut rotated) =
@@ -94,11 +65,7 @@ fn run_changes(waits_after_starts: bool) -> Value {
     ));
     let load = load.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
 
-    let window = localnet.get_genesis().get_height_window();
-    wait_until("the load runs, and the start is several windows old", || {
-        let block = workspace.run_json("query block");
-        block["height"].as_u64() > Some(4 * window) && block["transactionCount"] != 0
-    });
+    wait_until("the load runs", || workspace.run_json("query block")["transactionCount"] != 0);
     let addition = "--add added/validator.json";
     workspace
         .assert_failure(&sign_change(workspace, "add", addition, &homes[..2]), "2 approvals, but needs 3");
@@ -110,20 +77,19 @@ fn run_changes(waits_after_starts: bool) -> Value {
     let status = workspace.run_json(&format!("status {added_endpoint}"));
     assert_eq!(status[0]["status"]["region"], set["validators"][4]["region"]);
 
-    if waits_after_starts {
-        wait_for_uptime(workspace, &format!("127.0.0.1:{}", added.rpc_port), 2 * window);
-    }
-
     // Validator 2 is down for this change, and the chain then needs it for the next.
     localnet.kill_node(2).unwrap();
     let signers = [homes[1], homes[2], homes[3], "added"];
     submit_change(workspace, &sign_change(workspace, "remove", "--remove validator-0", &signers));
     localnet.start_node(2).unwrap();
-    if waits_after_starts {
-        wait_for_uptime(workspace, &localnet.get_endpoints()[2], 2 * window);
-    }
     let rotation =
         sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
+    // The rotated key is not running yet, so a validator that is still starting would be a second fault of four.
+    wait_until("validator 2 is active", || {
+        let output =
+            workspace.run_command(&format!("status --json --endpoints {}", localnet.get_endpoints()[2]));
+        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()[0]["status"]["phase"] == "active"
+    });
     let set = submit_change(workspace, &rotation);
     assert_eq!(list_names(&set), ["validator-2", "validator-3", "added", "rotated"]);
     assert_eq!(workspace.run_json("validators list --save-checkpoint checkpoint.json"), set);
@@ -137,6 +103,7 @@ fn run_changes(waits_after_starts: bool) -> Value {
 
     let report = parse_output(load.wait_with_output().unwrap());
     assert_eq!(report["violations"], json!([]));
+    assert_eq!(report["confirmed"], report["offered"], "{}", report["causes"]);
     // The two new validators now complete every quorum.
     localnet.kill_node(3).unwrap();
     workspace.endpoints = format!("127.0.0.1:{}", rotated.rpc_port);
@@ -148,5 +115,4 @@ fn run_changes(waits_after_starts: bool) -> Value {
     let check = workspace
         .run_json(&format!("check --history history.jsonl --home {} added rotated", homes.join(" ")));
     assert_eq!(check["violations"], json!([]));
-    report
 }

@@ -20,6 +20,9 @@ pub(super) struct Handshake {
     last_sent_at: MonotonicTime,
     responders: BTreeSet<ValidatorIndex>,
     revealed_height: Option<Height>,
+    /// The result of an earlier handshake of this process, if it was below the last height of its epoch, and this
+    /// node has since been a member with an intact log. The change then committed while the process ran.
+    earlier_height: Option<Height>,
 }
 
 impl Handshake {
@@ -30,7 +33,20 @@ impl Handshake {
             last_sent_at: context.now.monotonic,
             responders: BTreeSet::new(),
             revealed_height: None,
+            earlier_height: None,
         }
+    }
+
+    /// Returns the handshake with the set that follows `epoch`.
+    pub(super) fn build_successor(&self, epoch: Epoch, is_rolled_back: bool, context: &Context) -> Self {
+        let last_height = context.get_history().get_proofs_from(epoch)[0].header.height;
+        let is_current = |height: &Height| *height < last_height && !is_rolled_back && context.is_validator();
+        Self { earlier_height: self.get_recovery_height().filter(is_current), ..Self::new(context) }
+    }
+
+    /// Returns the height that the node must commit before it serves clients. A repetition delays only its votes.
+    pub(super) fn get_recovery_height(&self) -> Option<Height> {
+        self.earlier_height.or(self.revealed_height)
     }
 
     /// Returns the highest certified height that a quorum knew, once the handshake has finished.
@@ -66,7 +82,11 @@ impl Handshake {
             return false;
         }
         let (now, validators) = (context.now.monotonic, &context.get_committee().validators);
-        let has_all_answers = self.responders.len() + 1 == validators.get_count();
+        // The delay lets peers connect to a process that has just started. One that has seen the change commit
+        // need not wait for the validators that are down, which would stall the chain.
+        let has_all_answers = self.responders.len() + 1 == validators.get_count()
+            || self.earlier_height.is_some()
+                && context.peers.list_connected().iter().all(|peer| self.responders.contains(peer));
         let counts_itself =
             !is_rolled_back && (has_all_answers || now - self.started_at >= SELF_ANSWER_DELAY);
         if self.responders.len() + usize::from(counts_itself) >= validators.get_quorum() {

@@ -91,7 +91,7 @@ impl Sync {
         self.discard_after_epoch(old_epoch, context);
         if !self.handshake.covers_next_epoch(old_epoch, context) || is_rolled_back || !context.is_validator()
         {
-            self.handshake = Handshake::new(context);
+            self.handshake = self.handshake.build_successor(old_epoch, is_rolled_back, context);
             self.handshake.send_challenge(context.peers.list_connected(), context);
         }
     }
@@ -115,7 +115,7 @@ impl Sync {
 
     /// Whether the node has committed every height that its handshake revealed. It serves nothing before.
     pub(crate) fn has_recovered(&self, pipeline: &BlockPipeline) -> bool {
-        self.handshake.get_revealed_height().is_some_and(|height| height <= pipeline.get_executed_height())
+        self.handshake.get_recovery_height().is_some_and(|height| height <= pipeline.get_executed_height())
     }
 
     pub(crate) fn get_backfill(&self) -> &Backfill {
