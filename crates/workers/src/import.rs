@@ -17,7 +17,7 @@ pub struct ImportReport {
     pub missing_count: u64,
 }
 
-/// Durably copies to `disk` the blocks and receipts that it lacks below its last height, and that `source` has.
+/// Durably copies to `disk` the blocks and receipts that it lacks below its highest block, and that `source` has.
 pub fn import_blocks(
     disk: Arc<dyn Disk>,
     source: Arc<dyn Disk>,
@@ -27,7 +27,9 @@ pub fn import_blocks(
     bind_chain(&*disk, genesis.compute_chain_id())?;
     rewrite_small_files(&*disk)?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), genesis)?;
-    let log = BlockLog::open_log(disk, config.segment_bytes)?;
+    let mut log = BlockLog::open_log(disk, config.segment_bytes)?;
+    // After a start at a lower height, the gap that caused it lies above the commit that was written last.
+    log.set_last_height(log.get_reader().find_stored_height(Height(u64::MAX)));
     let mut pages = PageServer::new(BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone());
     let mut worker = BackfillWorker::new(&log, change_proofs, config, 0);
     worker.handle_job(BackfillJob::Scan)?;

@@ -381,3 +381,17 @@ fn import_copies_what_another_directory_has_and_rejects_another_branch() {
     let node = chain.boot_node(&disk);
     assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
 }
+
+#[test]
+fn import_fills_a_gap_above_the_height_of_the_last_start() {
+    let mut chain = Chain::new(60, 3);
+    chain.config.segment_bytes = 1;
+    let (disk, source) = (chain.build_disk(60), chain.build_disk(60));
+    damage_file(&disk, &find_segment_file(&disk, 52, ".log"));
+    let mut node = chain.boot_node(&disk);
+    assert_eq!(node.get_checked_height(), 0);
+    node.advance_to(2).unwrap();
+    let report = import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
+    assert_eq!(report, ImportReport { imported_count: 1, missing_count: 0 });
+    assert_eq!(chain.boot_node(&disk).get_checked_height(), 60);
+}
