@@ -10,7 +10,10 @@ Found by a model tester of the operator's tools.
 parent that was proposed in it. The exporters intersect every quorum, so the bound is one above their highest round of the epoch. They have no vote in a later epoch, where the
 bound is therefore round 0; the old round would stall that epoch, because rounds restart in it. The vote bounds, the locks and the coverage check are unchanged.
 
-**Test.** `chain_resumes_after_every_vote_log_was_rebuilt_within_one_window`, `a_rebuilt_log_proposes_only_above_its_round_bound` and
+A rebuilt validator that had not yet fetched its locked block could not export either. It now states that it lacks the block, and a rebuild needs one exporter that has it,
+because the block may change the validators.
+
+**Test.** `rebuilt_validator_exports_a_lock_whose_block_another_exporter_stores`, `chain_resumes_after_every_vote_log_was_rebuilt_within_one_window`, `a_rebuilt_log_proposes_only_above_its_round_bound` and
 `round_bound_covers_only_round_0_of_a_later_epoch`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ use jonquil_node::{KEY_FILE_NAME, find_vote_log_key, read_key_file};
 use jonquil_storage::{BlockLog, DEFAULT_SEGMENT_BYTES, Disk, VoteLog, VoteLogContent};
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
-    Ballot, ChainId, ChangeProof, Committee, Height, Lock, ProposalRoundBound, PublicKey, Round,
+    Ballot, Block, ChainId, ChangeProof, Committee, Height, Lock, ProposalRoundBound, PublicKey, Round,
     SignatureCheck, SigningKey, SigningState, ValidatorChange, ValidatorHistory, Vote, encode_value,
     read_json_file,
 };
@@ -34,6 +34,8 @@ struct VoteExport {
     validator_changes: Encoded<Vec<ChangeProof>>,
     /// The change in the block of the lowest lock. No other locked block can have one.
     locked_change: Option<ValidatorChange>,
+    /// The exporter cannot tell whether that block has a change, as after a rebuild that adopted the lock.
+    lacks_locked_block: bool,
 }
 
 #[derive(Clone)]
@@ -41,6 +43,7 @@ struct VerifiedExport {
     public_key: PublicKey,
     state: SigningState,
     locked_change: Option<ValidatorChange>,
+    lacks_locked_block: bool,
 }
 
 /// The log of another key counts as missing.
@@ -64,23 +67,17 @@ fn get_complete_state(content: VoteLogContent) -> Option<SigningState> {
     (!state.is_rolled_back && has_passed_bound).then_some(state)
 }
 
-fn read_locked_change(disk: Arc<dyn Disk>, state: &SigningState) -> Result<Option<ValidatorChange>> {
-    let Some((height, block_id)) =
-        state.locks.first().map(|lock| (lock.get_height(), lock.decision.block_id))
-    else {
-        return Ok(None);
-    };
-    let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES)?;
+/// Returns the block of the lowest lock, and whether it is missing although its height is uncommitted.
+fn read_locked_block(disk: Arc<dyn Disk>, state: &SigningState) -> Result<(Option<Arc<Block>>, bool)> {
+    let Some(lock) = state.locks.first() else { return Ok((None, false)) };
+    let (log, block_id) = (BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES)?, lock.decision.block_id);
     // The proof of a committed change is missing from a damaged `validators.dat`, so its block is read too.
-    let block = if log.get_reader().get_last_height() >= Some(height) {
-        let committed = log.get_reader().read_block(height)?.map(|certified| certified.block);
-        let Some(block) = committed.filter(|block| block.get_id() == block_id) else { return Ok(None) };
-        block
-    } else {
-        log.read_undecided_block(block_id)?
-            .with_context(|| format!("the block log lacks the locked block {block_id}"))?
-    };
-    Ok(block.get_metadata().validator_change.as_ref().map(|signed| signed.change.clone()))
+    if let Some(committed) = log.get_reader().read_block(lock.get_height())? {
+        return Ok((Some(committed.block).filter(|block| block.get_id() == block_id), false));
+    }
+    let block = log.read_undecided_block(block_id)?;
+    let is_missing = block.is_none() && log.get_reader().get_last_height() < Some(lock.get_height());
+    Ok((block, is_missing))
 }
 
 pub fn adopt_vote_log(home: &Path, is_json: bool) -> Result<()> {
@@ -109,6 +106,7 @@ pub fn export_votes(home: &Path) -> Result<()> {
     let mut state = get_complete_state(content)
         .context("this vote log was lost or rolled back; rebuild it with `recover vote-log`")?;
     state.remove_ended_locks(&history);
+    let (locked_block, lacks_locked_block) = read_locked_block(node.disk, &state)?;
     let export = VoteExport {
         chain_id: node.genesis.compute_chain_id(),
         public_key: key.get_public_key(),
@@ -116,7 +114,11 @@ pub fn export_votes(home: &Path) -> Result<()> {
         validator_changes: Encoded::from_value(
             &history.get_proofs().iter().map(|proof| ChangeProof::clone(proof)).collect(),
         ),
-        locked_change: read_locked_change(node.disk, &state)?,
+        locked_change: locked_block
+            .as_ref()
+            .and_then(|block| block.get_metadata().validator_change.as_ref())
+            .map(|signed| signed.change.clone()),
+        lacks_locked_block,
     };
     print_output(true, &export, "")
 }
@@ -154,8 +156,13 @@ fn verify_export(export: &VoteExport, history: &ValidatorHistory) -> Result<Veri
             export.public_key
         );
     }
-    let locked_change = export.locked_change.clone().filter(|_| state.locks.first() == first_lock.as_ref());
-    Ok(VerifiedExport { public_key: export.public_key, state, locked_change })
+    let has_first_lock = state.locks.first() == first_lock.as_ref();
+    Ok(VerifiedExport {
+        public_key: export.public_key,
+        state,
+        locked_change: export.locked_change.clone().filter(|_| has_first_lock),
+        lacks_locked_block: export.lacks_locked_block && has_first_lock,
+    })
 }
 
 /// Adds the validator changes of all exports to `history`. No result depends on the order of `paths`.
@@ -256,6 +263,17 @@ fn derive_state(
         ..SigningState::default()
     };
     exports.iter().for_each(|export| adopt_locks(&mut state, &export.state));
+    if let Some(lock) = state.get_lock(first_height) {
+        let has_block = |export: &VerifiedExport| {
+            let index = export.state.locks.iter().position(|own| own.decision == lock.decision);
+            index.is_some_and(|index| index > 0 || !export.lacks_locked_block)
+        };
+        let block_id = lock.decision.block_id;
+        ensure!(
+            exports.iter().any(has_block),
+            "no exporter stores the locked block {block_id}, which may change the validators"
+        );
+    }
     // A block may have committed without any exporter, and the next set may then have committed others.
     for (lock, change) in
         exports.iter().filter_map(|it| it.state.locks.first().zip(it.locked_change.as_ref()))
@@ -324,7 +342,12 @@ mod tests {
                 }],
                 ..SigningState::default()
             };
-            VerifiedExport { public_key: get_key(index).get_public_key(), state, locked_change: None }
+            VerifiedExport {
+                public_key: get_key(index).get_public_key(),
+                state,
+                locked_change: None,
+                lacks_locked_block: false,
+            }
         };
         let exports = [build_export(0, 9, 4, 1), build_export(1, 9, 2, 2), build_export(2, 8, 7, 7)];
         let (state, vote) = derive_state(&exports, &history, &get_key(6)).unwrap();
@@ -360,7 +383,12 @@ mod tests {
             let votes =
                 vec![vote.sign_as(ValidatorIndex(index), &get_key(index), history.get_latest().epoch_id)];
             let state = SigningState { committed_height: Height(8), votes, ..SigningState::default() };
-            VerifiedExport { public_key: get_key(index).get_public_key(), state, locked_change: None }
+            VerifiedExport {
+                public_key: get_key(index).get_public_key(),
+                state,
+                locked_change: None,
+                lacks_locked_block: false,
+            }
         });
         let (state, _) = derive_state(&exports, &history, &get_key(4)).unwrap();
         assert_eq!((state.bound_epoch, state.vote_bound), (history.get_epoch(), Height(8)));

@@ -201,3 +201,18 @@ fn blocks_are_imported_from_another_data_directory() {
     let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES).unwrap();
     assert_eq!(log.get_reader().read_block(Height(1)).unwrap(), Some(first));
 }
+
+/// Validator 1 is rebuilt from validators 2 and 3, and never starts, so it has their lock without its block.
+#[test]
+fn rebuilt_validator_exports_a_lock_whose_block_another_exporter_stores() {
+    let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
+    let state = create_locked_home(&workspace, 2, &history, 1..=1, Round(0));
+    VoteLog::open_log(create_home(&workspace, 3, &[])).unwrap().0.append_state(&Default::default()).unwrap();
+    [2, 3].into_iter().for_each(|index| export_votes(&workspace, index));
+    create_home(&workspace, 1, &[]);
+    workspace.run_json("recover vote-log --home v1 --from v2.votes v3.votes");
+    export_votes(&workspace, 1);
+    create_home(&workspace, 0, &[]);
+    workspace.assert_failure("recover vote-log --home v0 --from v1.votes v3.votes", "no exporter stores");
+    assert_eq!(rebuild_vote_log(&workspace, &[1, 2]).0.locks, state.locks);
+}
