@@ -15,5 +15,5 @@ pub mod wire;
 
 pub use config::{FeedConfig, FollowerConfig};
 pub use feed::{FeedServer, Publisher};
-pub use forwarding::{Forwarder, SubmissionQueue, SubmissionSource};
+pub use forwarding::{Forwarder, SubmissionQueue};
 pub use upstream::{Upstreams, check_trusted_checkpoint};

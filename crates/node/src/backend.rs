@@ -6,8 +6,7 @@ use std::time::Duration;
 use jonquil_engine::{Event, Verifier, compute_stall_timeout};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
-use jonquil_follower::SubmissionSource;
-use jonquil_rpc::{Admission, Backend, BackendError, StoredBlock};
+use jonquil_rpc::{Admission, Backend, BackendError, StoredBlock, SubmissionSource};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::metrics::StateMetrics;
@@ -90,12 +89,13 @@ impl Backend for NodeBackend {
         self.admission.queue_submission(SubmissionSource::Client, transactions, reply);
     }
 
-    fn submit_forwarded_transactions(
+    fn submit_with_source(
         &self,
+        source: SubmissionSource,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.admission.queue_submission(SubmissionSource::Feed, transactions, reply);
+        self.admission.queue_submission(source, transactions, reply);
     }
 
     fn is_forwarding(&self) -> bool {

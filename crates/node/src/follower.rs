@@ -7,10 +7,8 @@
 
 use anyhow::{Context, Result, ensure};
 use jonquil_engine::Follower;
-use jonquil_follower::{
-    FollowerConfig, Forwarder, SubmissionQueue, SubmissionSource, Upstreams, check_trusted_checkpoint,
-};
-use jonquil_rpc::Admission;
+use jonquil_follower::{FollowerConfig, Forwarder, SubmissionQueue, Upstreams, check_trusted_checkpoint};
+use jonquil_rpc::{Admission, SubmissionSource};
 use jonquil_types::{CachingVerifier, Committee, Transaction, ValidatorHistory, read_json_file};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};

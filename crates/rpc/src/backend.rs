@@ -21,9 +21,10 @@ pub trait Backend: Send + Sync + 'static {
     /// `reply` means that the transactions may still execute, and closes the connection of the submitter.
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 
-    /// As `submit_transactions`, for the transactions of a follower. They may have come from this node.
-    fn submit_forwarded_transactions(
+    /// As `submit_transactions`. Only a follower needs the source.
+    fn submit_with_source(
         &self,
+        _: SubmissionSource,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
@@ -93,6 +94,15 @@ pub trait Backend: Send + Sync + 'static {
 
     /// May block.
     fn list_evidence(&self) -> Result<Vec<Evidence>, BackendError>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubmissionSource {
+    Client,
+    /// A client's call that will submit again, in its signers' order, whatever is refused for its fee.
+    HoldingClient,
+    /// Another follower, which may have the transactions from this one.
+    Feed,
 }
 
 /// The answer to [`Backend::submit_transactions`].

@@ -1,6 +1,8 @@
 //! Followers as real processes, driven through the command line.
 
 mod cluster;
+#[cfg(target_os = "linux")]
+mod descriptors;
 mod epochs;
 mod fees;
 mod parameters;

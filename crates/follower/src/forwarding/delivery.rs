@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Refusal};
 use jonquil_types::{Height, TokenBucket, Transaction};
@@ -56,9 +57,12 @@ impl Dispatcher {
     }
 
     /// Queues the first attempt at once, so that batches reach an upstream in the order of the calls.
+    /// A transaction at one of `held_indexes` that cannot pay goes to no further upstream. That one could accept it
+    /// after the first has accepted a later transaction of its signer.
     pub fn deliver_transactions(
         self: Arc<Self>,
         transactions: Vec<Transaction>,
+        held_indexes: HashSet<usize>,
         avoided_upstream: Option<usize>,
     ) -> impl Future<Output = Delivery> + use<> {
         let mut order = self.upstreams.list_preferred();
@@ -72,7 +76,8 @@ impl Dispatcher {
             let mut refusing_upstream = None;
             while let Some(attempt) = next_attempt {
                 let (upstream, sent_count) = (attempt.upstream, attempt.indexes.len());
-                let (open_indexes, accepted_count) = self.record_attempt(attempt, &mut delivery).await;
+                let (open_indexes, accepted_count) =
+                    self.record_attempt(attempt, &held_indexes, &mut delivery).await;
                 // Without this, an upstream that refuses everything would stay the first choice.
                 if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
                     self.upstreams.suspend_upstream(previous, "it refused a batch that another accepted");
@@ -101,7 +106,12 @@ impl Dispatcher {
     }
 
     /// Returns the indexes to send to the next upstream, and the number of accepted transactions.
-    async fn record_attempt(&self, attempt: Attempt, delivery: &mut Delivery) -> (Vec<usize>, usize) {
+    async fn record_attempt(
+        &self,
+        attempt: Attempt,
+        held_indexes: &HashSet<usize>,
+        delivery: &mut Delivery,
+    ) -> (Vec<usize>, usize) {
         let Attempt { upstream, indexes, receiver } = attempt;
         let Ok(Ok(admission)) = timeout(ADMISSION_TIMEOUT, receiver).await else {
             self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
@@ -116,7 +126,8 @@ impl Dispatcher {
                 (*result, accepted_count) = (Ok(upstream), accepted_count + 1);
                 continue;
             };
-            if !is_overload(&refusal) || self.take_retry_token() {
+            let is_held = refusal == AdmissionError::InsufficientFee.into() && held_indexes.contains(&index);
+            if !is_held && (!is_overload(&refusal) || self.take_retry_token()) {
                 open_indexes.push(index);
             }
             // This node has verified the signature.
@@ -136,5 +147,24 @@ impl Dispatcher {
             budget.add_cost(OVERLOAD_RETRY_COST, now);
         }
         is_available
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::forwarding::tests::build_forwarder;
+
+    #[tokio::test]
+    async fn a_held_transaction_that_cannot_pay_goes_to_no_further_upstream() {
+        let (sender, receiver) = oneshot::channel();
+        let (unpaid, conflict) = (AdmissionError::InsufficientFee, AdmissionError::NonceConflict);
+        let results = Vec::from([unpaid, unpaid, conflict].map(|error| Err(error.into())));
+        sender.send(Admission { height: Height(1), results }).unwrap();
+        let mut delivery = Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); 3] };
+        let (attempt, held_indexes) =
+            (Attempt { upstream: 0, indexes: vec![0, 1, 2], receiver }, HashSet::from_iter([0, 2]));
+        let dispatcher = build_forwarder().dispatcher;
+        assert_eq!(dispatcher.record_attempt(attempt, &held_indexes, &mut delivery).await, (vec![1, 2], 0));
     }
 }

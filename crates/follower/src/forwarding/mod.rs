@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use jonquil_mempool::AdmissionError;
-use jonquil_rpc::{Admission, Inserted, Refusal};
+use jonquil_rpc::{Admission, Inserted, Refusal, SubmissionSource};
 use jonquil_types::metrics::ForwardingMetrics;
 use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction, TransactionId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -42,13 +42,6 @@ pub struct SubmissionQueue {
     resent_count: AtomicU64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SubmissionSource {
-    Client,
-    /// Another follower, which may have the transactions from this one.
-    Feed,
-}
-
 struct Submission {
     source: SubmissionSource,
     transactions: Vec<Transaction>,
@@ -60,6 +53,8 @@ struct Submission {
 #[derive(Default)]
 struct Batch {
     transactions: Vec<Transaction>,
+    /// The indexes of the transactions whose source is `HoldingClient`.
+    held_indexes: HashSet<usize>,
     submissions: Vec<(Submission, Vec<LocalResult>)>,
 }
 
@@ -239,6 +234,9 @@ impl Forwarder {
                 }
                 match self.unconfirmed.begin_delivery(&verified, now) {
                     Tracking::Started => {
+                        if submission.source == SubmissionSource::HoldingClient {
+                            batch.held_indexes.insert(batch.transactions.len());
+                        }
                         batch.transactions.push(verified.into_inner());
                         LocalResult::Forwarded
                     }
@@ -262,9 +260,12 @@ impl Forwarder {
         self.send_batch(batch, None);
     }
 
-    fn send_batch(&mut self, batch: Batch, avoided_upstream: Option<usize>) {
-        let delivery =
-            self.dispatcher.clone().deliver_transactions(batch.transactions.clone(), avoided_upstream);
+    fn send_batch(&mut self, mut batch: Batch, avoided_upstream: Option<usize>) {
+        let delivery = self.dispatcher.clone().deliver_transactions(
+            batch.transactions.clone(),
+            std::mem::take(&mut batch.held_indexes),
+            avoided_upstream,
+        );
         self.deliveries.push(Box::pin(async move { (batch, delivery.await) }));
     }
 

@@ -6,7 +6,7 @@ use jonquil_types::{ChainId, Hash, ValidatorHistory};
 use super::*;
 
 /// The forwarder has no upstream, so the tests supply the result of each delivery.
-fn build_forwarder() -> Forwarder {
+pub(super) fn build_forwarder() -> Forwarder {
     let genesis = build_genesis(0, 1, Duration::from_millis(200), Hash::default());
     let verifier = Arc::new(Verifier::from_history(ValidatorHistory::from_genesis(&genesis).into()));
     let (committee, runtime) = (genesis.to_committee(), tokio::runtime::Handle::current());

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Submissions;
 use super::signer_order::OrderedCall;
+use crate::SubmissionSource;
 use crate::tip::StateTip;
 
 /// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
@@ -76,6 +77,16 @@ impl<'a> FeeHold<'a> {
     /// Whether the latest submission met every block that was confirmed before the call.
     pub fn is_complete(&self) -> bool {
         self.has_later_block() && self.submitted_at - self.started_at >= MIN_HOLD_DURATION
+    }
+
+    /// Returns the source of the next submission. It is `Client` if the hold may end with that.
+    pub fn get_source(&self) -> SubmissionSource {
+        let is_short = self.deadline.is_some_and(|deadline| deadline < self.started_at + MAX_HOLD_DURATION);
+        if is_short || self.submitted_at - self.started_at >= MIN_HOLD_DURATION {
+            SubmissionSource::Client
+        } else {
+            SubmissionSource::HoldingClient
+        }
     }
 
     /// Whether the latest submission met a block that was built after the start of the call, by the local clock.

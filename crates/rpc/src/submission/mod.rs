@@ -37,7 +37,7 @@ use crate::index::WindowSearch;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::outbox::Priority;
 use crate::tip::ChainTip;
-use crate::{Admission, Backend, Refusal};
+use crate::{Admission, Backend, Refusal, SubmissionSource};
 
 type ItemResult = Result<TransactionResult, RpcError>;
 
@@ -291,7 +291,7 @@ impl Submissions {
         let (mut hold, mut call) = (FeeHold::new(self, deadline), connection.signer_order.begin_call());
         let mut held: Vec<_> =
             candidates.extract_if(.., |item| !call.submit_or_hold(item.transaction.get_signer())).collect();
-        let mut reply = self.request_admission(&candidates);
+        let mut reply = self.request_admission(&candidates, hold.get_source());
         if let Some(sequence) = sequence {
             connection.complete_sequence(sequence);
         }
@@ -325,19 +325,23 @@ impl Submissions {
             }
             candidates =
                 held.extract_if(.., |item| call.submit_or_hold(item.transaction.get_signer())).collect();
-            reply = self.request_admission(&candidates);
+            reply = self.request_admission(&candidates, hold.get_source());
             call.release_signers();
             held.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
         }
     }
 
     /// The receiver fails if the reply of the backend is lost.
-    fn request_admission(&self, candidates: &[Candidate<'_>]) -> oneshot::Receiver<Admission> {
+    fn request_admission(
+        &self,
+        candidates: &[Candidate<'_>],
+        source: SubmissionSource,
+    ) -> oneshot::Receiver<Admission> {
         let (reply, receiver) = oneshot::channel();
         match self.get_phase_refusal() {
             None if !candidates.is_empty() => {
                 let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
-                self.backend.submit_transactions(transactions, reply);
+                self.backend.submit_with_source(source, transactions, reply);
             }
             refusal => {
                 let refusal = refusal.unwrap_or(Refusal::ChainStalled);
