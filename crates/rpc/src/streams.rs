@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
-use jonquil_api::{GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError};
-use jonquil_exchange::MAX_QUERY_LIMIT;
+use jonquil_api::{
+    ErrorKind, GetOrderBookParameters, Notification, PROGRESS_INTERVAL, RpcError, StateResult,
+};
+use jonquil_exchange::{ListHeads, MAX_QUERY_LIMIT};
 use jonquil_types::{Height, scale_block_count};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
@@ -97,9 +99,10 @@ impl Stream {
             }
             let _ = dispatched_height.wait_for(|height| *height >= self.next_height).await;
             let (message, next_height) =
-                match self.service.notifications.get_notification(self.topic, self.next_height).await? {
-                    Some(message) => (Some(message), self.next_height + 1),
-                    None => self.pass_idle_height(last_sent_at.elapsed() >= PROGRESS_INTERVAL).await?,
+                match self.service.notifications.get_notification(self.topic, self.next_height).await {
+                    Ok(Some(message)) => (Some(message), self.next_height + 1),
+                    Ok(None) => self.pass_idle_height(last_sent_at.elapsed() >= PROGRESS_INTERVAL).await?,
+                    Err(error) => Box::pin(self.pass_pruned_heights(error)).await?,
                 };
             if let Some(message) = message {
                 if !self.send_message(subscription, message).await {
@@ -123,8 +126,7 @@ impl Stream {
         let (heads, result) = service.state.prove_heads(address, &[], self.topic.is_proof_only())?;
         let head = heads.get_head(list);
         if head.height < height {
-            let next_height = result.height + 1;
-            return Ok((Some(self.connection.encode_json(&Notification::Idle(result))?), next_height));
+            return self.encode_idle_proof(result);
         }
         if !is_replay {
             return Ok((None, height + 1));
@@ -132,6 +134,29 @@ impl Stream {
         let search = self.search.get_or_insert_with(|| Box::new(ActivitySearch::new(address, list)));
         // Boxed, so that its state does not enlarge the task of every subscriber.
         Ok((None, Box::pin(search.skip_idle_heights(&service.blocks, height + 1, head)).await?))
+    }
+
+    /// The block at `next_height` gave `error`. If it is pruned, the links of an account may still prove that it has
+    /// no entry there. Returns what [`Self::pass_idle_height`] does, or else `error`.
+    async fn pass_pruned_heights(&self, error: RpcError) -> Result<(Option<Json>, Height), RpcError> {
+        let Some((address, list)) =
+            self.topic.get_account_list().filter(|_| error.kind == ErrorKind::HistoryPruned)
+        else {
+            return Err(error);
+        };
+        let (heads, result) = self.service.state.prove_heads(address, &[], self.topic.is_proof_only())?;
+        let (head, height) = (heads.get_head(list), self.next_height);
+        if head.height < height {
+            return self.encode_idle_proof(result);
+        }
+        let first_height = self.service.blocks.find_first_entry((address, list), height, head).await;
+        Ok((None, first_height.filter(|first_height| *first_height > height).ok_or(error)?))
+    }
+
+    /// Also returns the first height that `result` does not cover.
+    fn encode_idle_proof(&self, result: StateResult<ListHeads>) -> Result<(Option<Json>, Height), RpcError> {
+        let next_height = result.height + 1;
+        Ok((Some(self.connection.encode_json(&Notification::Idle(result))?), next_height))
     }
 
     /// Waits for room in the queue of the connection. Returns false if the connection is closing.

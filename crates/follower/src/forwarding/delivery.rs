@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use jonquil_mempool::AdmissionError;
-use jonquil_rpc::{Admission, Refusal};
+use jonquil_rpc::{Admission, Inserted, Refusal};
 use jonquil_types::{Height, TokenBucket, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -28,8 +28,8 @@ pub(super) struct Dispatcher {
 pub(super) struct Delivery {
     /// The highest height at which an upstream claims to have refused a transaction.
     pub claimed_height: Height,
-    /// For each transaction, the upstream that has or may have accepted it, or else the refusal.
-    pub results: Vec<Result<usize, Refusal>>,
+    /// For each transaction, the upstream that has or may have accepted it and its answer, or else the refusal.
+    pub results: Vec<Result<(usize, Inserted), Refusal>>,
 }
 
 /// One send of the transactions at `indexes` in the batch.
@@ -116,15 +116,18 @@ impl Dispatcher {
         let Ok(Ok(admission)) = timeout(ADMISSION_TIMEOUT, receiver).await else {
             self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
             // They may commit, so a client must not hear that they were refused.
-            indexes.iter().for_each(|index| delivery.results[*index] = Ok(upstream));
+            indexes.iter().for_each(|index| delivery.results[*index] = Ok((upstream, Inserted::New)));
             return (indexes, 0);
         };
         let (mut open_indexes, mut accepted_count) = (Vec::new(), 0);
         for (index, verdict) in indexes.into_iter().zip(admission.results) {
             let result = &mut delivery.results[index];
-            let Err(refusal) = verdict else {
-                (*result, accepted_count) = (Ok(upstream), accepted_count + 1);
-                continue;
+            let refusal = match verdict {
+                Ok(inserted) => {
+                    (*result, accepted_count) = (Ok((upstream, inserted)), accepted_count + 1);
+                    continue;
+                }
+                Err(refusal) => refusal,
             };
             let is_held = refusal == AdmissionError::InsufficientFee.into() && held_indexes.contains(&index);
             if !is_held && (!is_overload(&refusal) || self.take_retry_token()) {
@@ -166,5 +169,15 @@ mod tests {
             (Attempt { upstream: 0, indexes: vec![0, 1, 2], receiver }, HashSet::from_iter([0, 2]));
         let dispatcher = build_forwarder().dispatcher;
         assert_eq!(dispatcher.record_attempt(attempt, &held_indexes, &mut delivery).await, (vec![1, 2], 0));
+    }
+
+    #[tokio::test]
+    async fn a_delivery_keeps_whether_the_upstream_already_held_a_transaction() {
+        let ((sender, receiver), answers) = (oneshot::channel(), [Inserted::New, Inserted::AlreadyPending]);
+        sender.send(Admission { height: Height(1), results: answers.map(Ok).into() }).unwrap();
+        let mut delivery = Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); 2] };
+        let attempt = Attempt { upstream: 0, indexes: vec![0, 1], receiver };
+        build_forwarder().dispatcher.record_attempt(attempt, &HashSet::default(), &mut delivery).await;
+        assert_eq!(delivery.results, answers.map(|inserted| Ok((0, inserted))));
     }
 }

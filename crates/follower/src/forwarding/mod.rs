@@ -272,13 +272,12 @@ impl Forwarder {
     fn complete_batch(&mut self, batch: Batch, Delivery { claimed_height, results }: Delivery) {
         let now = Timestamp::read_system_clock();
         for (transaction, result) in batch.transactions.iter().zip(&results) {
-            self.unconfirmed.end_delivery(transaction, result.as_ref().ok().copied(), self.height, now);
+            self.unconfirmed.end_delivery(transaction, result.ok().map(|it| it.0), self.height, now);
             for sender in self.duplicates.remove(&transaction.get_id()).into_iter().flatten() {
                 _ = sender.send((result.map(|_| Inserted::AlreadyPending), claimed_height));
             }
         }
-        let mut shared_results =
-            results.into_iter().map(|result| (result.map(|_| Inserted::New), claimed_height));
+        let mut shared_results = results.into_iter().map(|result| (result.map(|it| it.1), claimed_height));
         for (submission, results) in batch.submissions {
             let forwarded_count = results.iter().filter(|it| matches!(it, LocalResult::Forwarded)).count();
             let forwarded_results = shared_results.by_ref().take(forwarded_count).collect();

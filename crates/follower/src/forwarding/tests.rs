@@ -25,7 +25,9 @@ fn sign_current_transaction() -> Transaction {
 #[tokio::test]
 async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
     let refusal = Refusal::from(AdmissionError::InsufficientFee);
-    for (upstream_result, expected) in [(Ok(0), Ok(Inserted::AlreadyPending)), (Err(refusal), Err(refusal))] {
+    for (upstream_result, expected) in
+        [(Ok((0, Inserted::AlreadyPending)), Ok(Inserted::AlreadyPending)), (Err(refusal), Err(refusal))]
+    {
         let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
         let (mut batches, mut replies) = (Vec::new(), Vec::new());
         for source in [SubmissionSource::Client, SubmissionSource::Client, SubmissionSource::Feed] {
@@ -47,7 +49,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
             Delivery { claimed_height: Height(0), results: vec![upstream_result] },
         );
         while forwarder.replies.next().await.is_some() {}
-        assert_eq!(replies[1].try_recv().unwrap().results, [expected]);
+        replies[..2].iter_mut().for_each(|reply| assert_eq!(reply.try_recv().unwrap().results, [expected]));
     }
 }
 

@@ -13,6 +13,8 @@ use super::{BlockStore, report_disk_error, wait_for_block_log};
 
 /// Past this, the highest are dropped and later found again.
 const MAX_FOUND_HEIGHTS: usize = 4096;
+/// The stream of an account with more active blocks after a pruned height ends, so that its client soon asks another node.
+const MAX_LINKS_TO_PRUNED_HEIGHT: usize = 256;
 
 /// Without the account index, it follows one link backward from the head for each idle block that the stream
 /// loads. So a gap costs at most twice the lesser of its length and the number of active blocks after it.
@@ -75,6 +77,26 @@ impl ActivitySearch {
 }
 
 impl BlockStore {
+    /// Returns the height of the first entry from the pruned `height` on, if the links from `head` lead to it through
+    /// stored blocks. `head` is at `height` or above.
+    pub async fn find_first_entry(
+        self: &Arc<Self>,
+        (address, list): (Address, AccountList),
+        height: Height,
+        head: Position,
+    ) -> Option<Height> {
+        let mut found = head.height;
+        for _ in 0..MAX_LINKS_TO_PRUNED_HEIGHT {
+            let read = move |blocks: &Self| blocks.read_predecessor(address, list, found);
+            let previous = wait_for_block_log(|| self.read_replay(read)).await.ok()?;
+            if previous.height < height {
+                return Some(found);
+            }
+            found = previous.height;
+        }
+        None
+    }
+
     /// Returns `None` if the index does not cover `height`. Blocks the thread.
     fn search_index(&self, address: Address, height: Height) -> Option<Height> {
         self.index

@@ -35,6 +35,8 @@ pub async fn read_request(
     let mut input = InputBuffer::new(connection.memory.create_charge());
     let mut announced_bytes = None;
     loop {
+        // One buffer holds thousands of empty frames, which would otherwise occupy the thread without a yield.
+        tokio::task::coop::consume_budget().await;
         let header = read_header(reader).await?;
         if header.opcode().is_control() {
             answer_control_frame(reader, &header, connection).await?;

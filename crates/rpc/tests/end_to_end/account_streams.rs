@@ -198,3 +198,23 @@ async fn an_idle_account_stream_reports_its_progress() {
     assert_eq!(stream.receive_update().await.unwrap().value, []);
     assert!(stream.get_next_height() > Height(4));
 }
+
+#[tokio::test]
+async fn a_stream_resumes_from_a_pruned_height_unless_it_would_miss_an_entry() {
+    let chain = Chain::new(1);
+    for height in 1..=8 {
+        chain.commit_block(Vec::from_iter([2, 7, 8].contains(&height).then(|| chain.sign_transfer(1))));
+    }
+    chain.set_first_stored_height(Height(5));
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    let mut stream = client.subscribe_confirmations(get_address(1), Some(Height(3))).await.unwrap();
+    for expected in [7, 8].map(Height) {
+        assert_eq!(stream.receive_update().await.unwrap().get_height(), expected);
+    }
+    let mut stream = client.subscribe_confirmations(get_address(2), Some(Height(1))).await.unwrap();
+    assert_eq!(stream.receive_update().await.unwrap().get_height(), Height(8));
+    let mut stream = client.subscribe_confirmations(get_address(1), Some(Height(2))).await.unwrap();
+    let error = stream.receive_update().await.unwrap_err();
+    assert_eq!(error.get_rpc_error().unwrap().kind, jonquil_client::ErrorKind::HistoryPruned);
+}
