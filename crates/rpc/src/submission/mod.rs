@@ -215,7 +215,12 @@ impl Submissions {
             match self.create_candidate(index, transaction, connection, subscriber.as_ref()) {
                 Ok(candidate) => candidates.push(candidate),
                 Err(resend) => {
-                    results[index] = Some(Err(resend.refusal.to_error()));
+                    let build_index_error = || {
+                        ErrorKind::NodeBehind
+                            .with_message("this node has not indexed the window of the transaction")
+                    };
+                    results[index] =
+                        Some(Err(self.get_phase_refusal().map_or_else(build_index_error, Refusal::to_error)));
                     resends.push(resend);
                 }
             }
