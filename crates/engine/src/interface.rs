@@ -54,6 +54,11 @@ pub enum Event {
         /// The highest signed height of a decoded message, and the epoch that the verifier assumed for it.
         signed_at: Option<(Height, Epoch)>,
     },
+    /// This peer has sent a valid proof of another change than the one that ends an epoch of this node at `height`.
+    ConflictingChange {
+        from: ValidatorIndex,
+        height: Height,
+    },
     /// Client transactions, answered by `Action::Admitted` with the same `token`.
     Submit {
         token: u64,

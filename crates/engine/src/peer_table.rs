@@ -175,6 +175,7 @@ impl PeerTable {
         if let Event::PeerConnected(peer)
         | Event::PeerDisconnected(peer)
         | Event::InvalidMessage { from: peer, .. }
+        | Event::ConflictingChange { from: peer, .. }
         | Event::Message { from: peer, .. } = &mut event
         {
             *peer = self.find_index(*peer)?;

@@ -50,6 +50,9 @@ pub(crate) struct Peer {
     pub(crate) certificate_limiter: RateLimiter,
     pub(crate) sync_limiter: RateLimiter,
     pub(crate) proof_limiter: RateLimiter,
+    /// Whether the peer has been sent the last change proofs during the current connection, after an invalid message.
+    pub(crate) has_last_proofs: bool,
+    pub(crate) has_conflicting_change: bool,
     /// Limits the requests of blocks for which `has_committed` is true.
     pub(crate) redundant_sync_limiter: RateLimiter,
     /// When the highest vote arrived, if during the current connection, and the commit that it implies.
@@ -194,6 +197,7 @@ impl Peers {
         // The peer may have restarted from an older disk.
         peer.progress = Progress::default();
         peer.voted_at = None;
+        peer.has_last_proofs = false;
         self.set_catching_up(index, false, now);
     }
 

@@ -18,7 +18,8 @@ const MIN_TIME_MICROS: u32 = 10_000;
 const REPORT_FACTOR: f64 = 1.25;
 /// Bounds the reports to 50 frames a second in a set of any size.
 const REPORT_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
-/// A validator is slow above this multiple of the median time.
+/// A validator is slow above this multiple of the time of rank `n - f`, which no false reports can push below the
+/// median of the honest ones.
 const SLOW_FACTOR: f64 = 1.6;
 /// At most one validator in this many is slow, which leaves the election room to skip faulty ones.
 const SLOW_SHARE_DIVISOR: usize = 5;
@@ -68,7 +69,7 @@ impl Speeds {
     pub(crate) fn mark_slow(&self) -> Vec<bool> {
         let (mut times, count) = (self.reported_micros.clone(), self.reported_micros.len());
         times.sort_unstable();
-        let limit = ((f64::from(times[count / 2]) * SLOW_FACTOR) as u32)
+        let limit = ((f64::from(times[count - 1 - (count - 1) / 3]) * SLOW_FACTOR) as u32)
             .max(times[count - 1 - count / SLOW_SHARE_DIVISOR]);
         self.reported_micros.iter().map(|micros| *micros > limit).collect()
     }
@@ -88,7 +89,7 @@ mod tests {
     fn only_the_slowest_outliers_are_slow() {
         assert_eq!(list_slow(|index| if index == 7 { 40_000 } else { 20_000 + index }), [7]);
         assert_eq!(
-            list_slow(|index| if index < 60 { 20_000 } else { index * 1000 }),
+            list_slow(|index| if index < 67 { 20_000 } else { index * 1000 }),
             Vec::from_iter(80..100)
         );
         assert!(list_slow(|index| 500_000 + index * 1000).is_empty());
@@ -98,7 +99,8 @@ mod tests {
     #[test]
     fn false_reports_of_a_third_make_no_other_validator_slow() {
         for micros in [0, u32::MAX] {
-            let slow_indexes = list_slow(|index| if index < 33 { micros } else { 20_000 + index * 100 });
+            let slow_indexes =
+                list_slow(|index| if index < 33 { micros } else { 20_000 + (index - 33) * 500 });
             assert!(slow_indexes.iter().all(|index| *index < 33));
         }
     }

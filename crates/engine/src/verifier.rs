@@ -125,8 +125,8 @@ impl Verifier {
         }
     }
 
-    /// Verifies `messages` as one signature batch. Returns `Event::Message` or `Event::InvalidMessage`
-    /// for each, in order.
+    /// Verifies `messages` as one signature batch. Returns `Event::Message`, `Event::InvalidMessage` or
+    /// `Event::ConflictingChange` for each, in order.
     pub fn verify_messages(&self, messages: Vec<(ValidatorIndex, Message)>) -> Vec<Event> {
         self.verify_metered_messages(messages).into_iter().map(|(event, _)| event).collect()
     }
@@ -139,18 +139,25 @@ impl Verifier {
         let mut history = self.get_history();
         let prepare_message = |(_, message): &mut (_, Message)| {
             let mut work = VerificationWork::default();
-            let is_valid = self.verify_changes(message, &mut history, &mut work).is_some();
+            let mut conflict_height = None;
+            let is_valid =
+                self.verify_changes(message, &mut history, &mut work, &mut conflict_height).is_some();
             // Taken now: a later message of the batch may advance `history` past the epoch of this one.
             let add_epoch = |height| Some((height, history.get_committee(height)?.epoch));
             let assumed_position = message.get_signed_height().and_then(add_epoch);
-            (collect_statements(message, &history).filter(|_| is_valid), work, assumed_position)
+            (
+                collect_statements(message, &history).filter(|_| is_valid),
+                work,
+                assumed_position,
+                conflict_height,
+            )
         };
         let statements: Vec<_> = messages.iter_mut().map(prepare_message).collect();
         let all_statements = statements.iter().flat_map(|(list, ..)| list.iter().flatten().copied());
         let Verdicts { forged, mut uncached } = self.verify_statements(all_statements, &history);
-        let build_event = |((from, message), (statements, mut work, assumed_position)): (
+        let build_event = |((from, message), (statements, mut work, assumed_position, conflict_height)): (
             _,
-            (Option<Vec<Statement>>, VerificationWork, _),
+            (Option<Vec<Statement>>, VerificationWork, _, _),
         )| {
             let signed_at = statements.iter().flatten().map(|it| (it.signed.get_height(), it.epoch)).max();
             for statement in statements.iter().flatten() {
@@ -161,6 +168,8 @@ impl Verifier {
             }
             if statements.is_some_and(|list| !list.iter().any(|statement| forged.contains(statement))) {
                 (Event::Message { from, message: VerifiedMessage { message, signed_at } }, work)
+            } else if let Some(height) = conflict_height {
+                (Event::ConflictingChange { from, height }, work)
             } else {
                 (Event::InvalidMessage { from, signed_at: assumed_position }, work)
             }
@@ -186,6 +195,7 @@ impl Verifier {
         message: &mut Message,
         history: &mut Arc<ValidatorHistory>,
         work: &mut VerificationWork,
+        conflict_height: &mut Option<Height>,
     ) -> Option<()> {
         match message {
             Message::ValidatorChange(signed) => {
@@ -204,7 +214,12 @@ impl Verifier {
                 // Proofs after a gap are no fault: the sender does not know what this node lacks.
                 let first_epoch = proofs.first().map_or(history.get_epoch(), |proof| proof.change.epoch);
                 if first_epoch <= history.get_epoch() {
-                    proofs.iter().try_for_each(|proof| self.add_proof(proof, history, work)).ok()?;
+                    let result = proofs.iter().try_for_each(|proof| self.add_proof(proof, history, work));
+                    if let Err(ChangeError::ConflictingProofs(epoch)) = result {
+                        *conflict_height =
+                            history.get_proofs_from(epoch).first().map(|own| own.header.height);
+                    }
+                    result.ok()?;
                 }
                 // The own copies, because a known proof is not verified again.
                 let own_proofs = history.get_proofs_from(first_epoch).iter().take(proofs.len());

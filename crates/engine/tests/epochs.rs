@@ -308,3 +308,30 @@ fn message_before_the_proof_in_one_batch_fails_under_the_earlier_epoch() {
     let Event::InvalidMessage { signed_at, .. } = events[0] else { panic!("the certificate verified") };
     assert_eq!(signed_at, Some((height, Epoch(0))));
 }
+
+#[test]
+fn conflicting_change_halts_the_node_once_more_than_f_validators_present_it() {
+    let fixture = Fixture::new();
+    let mut engine = fixture.start_engine();
+    fixture.deliver_message(&mut engine, 1, fixture.build_proof_message());
+    let change = fixture.proof.change.clone();
+    let other_proof =
+        ChangeProof::from_block(&certify_empty_block(0, &fixture.old, LAST_HEIGHT + 5, Some(change)));
+    engine.drain_actions();
+
+    engine.handle_event(Event::InvalidMessage { from: ValidatorIndex(1), signed_at: None }, Now::default());
+    let actions = engine.drain_actions();
+    let has_proof = |action: &Action| matches!(action, Action::Send { message: Message::SyncResponse(SyncResponse::ChangeProofs(proofs)), .. } if proofs.len() == 1);
+    assert!(actions.iter().any(has_proof), "{actions:?}");
+
+    // Peer 4 is the removed validator.
+    let halts = [1, 1, 4, 2].map(|peer| {
+        let response = SyncResponse::ChangeProofs(Vec::from_iter(other_proof.clone()));
+        fixture.deliver_message(&mut engine, peer, Message::SyncResponse(response));
+        engine
+            .drain_actions()
+            .iter()
+            .any(|action| matches!(action, Action::Halt(HaltReason::ConflictingChain { .. })))
+    });
+    assert_eq!(halts, [false, false, false, true]);
+}

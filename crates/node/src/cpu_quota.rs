@@ -1,4 +1,4 @@
-//! Bounds the CPU time that each peer's consensus messages cost. A peer over its quota is not read for a
+//! Bounds the CPU time that each peer's messages on one channel cost. A peer over its quota is not read for a
 //! while, so nothing is dropped and TCP slows that peer alone.
 
 use std::sync::Arc;
@@ -9,6 +9,8 @@ use jonquil_types::{Height, TokenBucket, Topology, ValidatorHistory, ValidatorIn
 
 /// Estimates, including the engine's work. They are not measured, so a busy machine throttles nobody.
 const MESSAGE_COST: Duration = Duration::from_micros(5);
+/// Decrypting, decoding and copying.
+const BYTE_COST: Duration = Duration::from_nanos(4);
 const CACHED_SIGNATURE_COST: Duration = Duration::from_micros(1);
 const NEW_SIGNATURE_COST: Duration = Duration::from_micros(20);
 /// A forged signature fails its whole batch, whose signatures are then verified singly.
@@ -75,12 +77,14 @@ impl CpuQuota {
         &mut self,
         peer: ValidatorIndex,
         work: VerificationWork,
+        byte_count: usize,
         is_valid: bool,
         now: Instant,
     ) -> Duration {
         // The session of any other peer is being closed.
         let Some(peer) = self.table.find_index(peer) else { return Duration::ZERO };
         let cost = MESSAGE_COST
+            + BYTE_COST * byte_count as u32
             + CACHED_SIGNATURE_COST * work.cached_signature_count
             + NEW_SIGNATURE_COST * work.new_signature_count;
         let cost = if is_valid { cost } else { cost * INVALID_MESSAGE_MULTIPLIER };
@@ -95,6 +99,8 @@ mod tests {
     use jonquil_types::testing::build_genesis;
 
     use super::*;
+
+    const VOTE_BYTES: usize = 144;
 
     fn build_quota(validator_count: u32, interval_ms: u64, now: Instant) -> CpuQuota {
         let interval = Duration::from_millis(interval_ms);
@@ -116,15 +122,25 @@ mod tests {
             let start = Instant::now();
             let (mut quota, mut now, mut signature_count) = (build_quota(100, 200, start), start, 0);
             while now - start < Duration::from_secs(100) {
-                now += quota.charge_message(ValidatorIndex(liar), build_work(150, 0), is_valid, now);
+                now += quota.charge_message(ValidatorIndex(liar), build_work(150, 0), 0, is_valid, now);
                 signature_count += 150;
                 assert_eq!(
-                    quota.charge_message(ValidatorIndex(98), build_work(1, 0), true, now),
+                    quota.charge_message(ValidatorIndex(98), build_work(1, 0), 0, true, now),
                     Duration::ZERO
                 );
             }
             assert!(expected_rates.contains(&(signature_count / 100)), "{signature_count} signatures");
         }
+    }
+
+    #[test]
+    fn large_messages_are_limited_by_their_bytes() {
+        let start = Instant::now();
+        let (mut quota, mut now) = (build_quota(100, 200, start), start);
+        for _ in 0..100 {
+            now += quota.charge_message(ValidatorIndex(99), build_work(0, 1), 1_250_000, true, now);
+        }
+        assert_eq!((now - start).as_secs(), 97);
     }
 
     #[test]
@@ -139,7 +155,9 @@ mod tests {
                 let now = start + Duration::from_millis(height * interval_ms);
                 let mut check_message = |peer: u32, (new_count, cached_count)| {
                     let work = build_work(new_count, cached_count);
-                    let pause = quota.charge_message(ValidatorIndex(peer as u16), work, true, now);
+                    let byte_count = VOTE_BYTES * (1 + new_count + cached_count) as usize;
+                    let pause =
+                        quota.charge_message(ValidatorIndex(peer as u16), work, byte_count, true, now);
                     assert_eq!(pause, Duration::ZERO, "peer {peer} of {count}, height {height}");
                 };
                 for message in messages {

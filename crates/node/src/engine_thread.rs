@@ -145,11 +145,11 @@ impl<P: Protocol> EngineThread<P> {
         let workers = &self.ports.workers;
         match action {
             Action::Send { to, message } => {
-                queue_message(
-                    &mut self.ports.frame_sender,
-                    self.ports.mesh.table.convert_recipients(to),
-                    &message,
-                );
+                let to = self.ports.mesh.table.convert_recipients(to);
+                if matches!(message, Message::SyncRequest(_)) {
+                    to.iter().for_each(|peer| self.ports.inbox.add_response_credit(*peer));
+                }
+                queue_message(&mut self.ports.frame_sender, to, &message);
             }
             Action::SetPeers(table) => self.ports.mesh.set_table(table),
             Action::VerifyTransactions { source, transactions } => {

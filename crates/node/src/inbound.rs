@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use jonquil_engine::{Event, Message, Verifier};
+use jonquil_engine::{Event, Message, VerificationWork, Verifier};
 use jonquil_network::{FrameHandler, InboundPermit};
 use jonquil_types::{Channel, ValidatorIndex};
 
@@ -13,15 +13,21 @@ use crate::inbox::{Inbox, Input, Lane};
 
 const INVALID_MESSAGE_THROTTLE: Duration = Duration::from_millis(100);
 
+struct Frame {
+    from: ValidatorIndex,
+    byte_count: usize,
+    /// This node has caused the work of a response to its own request, so the sender is not charged for it.
+    is_requested: bool,
+}
+
 pub(crate) struct MessageDecoder {
     channel: Channel,
     verifier: Arc<Verifier>,
     inbox: Arc<Inbox>,
-    /// Applies to the consensus channel.
     cpu_quota: CpuQuota,
     messages: Vec<(ValidatorIndex, Message)>,
     /// One for each of `messages`.
-    permits: Vec<InboundPermit>,
+    frames: Vec<(Frame, InboundPermit)>,
     undecodable_frames: Vec<(Event, InboundPermit)>,
 }
 
@@ -38,22 +44,56 @@ impl MessageDecoder {
             inbox,
             cpu_quota,
             messages: Vec::new(),
-            permits: Vec::new(),
+            frames: Vec::new(),
             undecodable_frames: Vec::new(),
         }
+    }
+
+    /// `message` is `None` for a frame that does not decode.
+    fn describe_frame(&self, from: ValidatorIndex, byte_count: usize, message: Option<&Message>) -> Frame {
+        let is_requested = self.channel == Channel::Bulk
+            && matches!(message, Some(Message::SyncResponse(_)))
+            && self.inbox.take_response_credit(from);
+        Frame { from, byte_count, is_requested }
+    }
+
+    /// Returns how long the sender must not be read. The bulk channel's bytes cost nothing, because the network thread
+    /// already reads equally from all peers, and an honest one may have to fill its link.
+    fn charge_frame(
+        &mut self,
+        frame: Frame,
+        work: VerificationWork,
+        is_valid: bool,
+        now: Instant,
+    ) -> Duration {
+        if frame.is_requested {
+            return Duration::ZERO;
+        }
+        let byte_count = if self.channel == Channel::Consensus { frame.byte_count } else { 0 };
+        self.cpu_quota.charge_message(frame.from, work, byte_count, is_valid, now)
     }
 }
 
 impl FrameHandler for MessageDecoder {
-    fn handle_frame(&mut self, from: ValidatorIndex, frame: &[u8], permit: InboundPermit) {
+    fn handle_frame(&mut self, from: ValidatorIndex, bytes: &[u8], permit: InboundPermit) {
         // The channel selects the lane, so a message on the wrong one would jump the queue.
-        match borsh::from_slice::<Message>(frame).ok().filter(|message| message.get_channel() == self.channel)
-        {
+        let message =
+            borsh::from_slice::<Message>(bytes).ok().filter(|message| message.get_channel() == self.channel);
+        let frame = self.describe_frame(from, bytes.len(), message.as_ref());
+        match message {
             Some(message) => {
                 self.messages.push((from, message));
-                self.permits.push(permit);
+                self.frames.push((frame, permit));
             }
-            None => self.undecodable_frames.push((Event::InvalidMessage { from, signed_at: None }, permit)),
+            None => {
+                permit.throttle_sender(self.charge_frame(
+                    frame,
+                    VerificationWork::default(),
+                    false,
+                    Instant::now(),
+                ));
+                self.undecodable_frames.push((Event::InvalidMessage { from, signed_at: None }, permit));
+            }
         }
     }
 
@@ -61,21 +101,52 @@ impl FrameHandler for MessageDecoder {
         let results = self.verifier.verify_metered_messages(std::mem::take(&mut self.messages));
         let now = Instant::now();
         self.cpu_quota.follow_history(self.verifier.get_history(), now);
-        let events = results.into_iter().zip(self.permits.drain(..)).map(|((event, work), permit)| {
-            if let Event::Message { from, .. } | Event::InvalidMessage { from, .. } = event
-                && self.channel == Channel::Consensus
-            {
-                let is_valid = matches!(event, Event::Message { .. });
-                permit.throttle_sender(self.cpu_quota.charge_message(from, work, is_valid, now));
-            }
-            (event, permit)
-        });
-        let events = events.chain(self.undecodable_frames.drain(..));
+        let mut events = Vec::with_capacity(results.len());
+        for ((event, work), (frame, permit)) in results.into_iter().zip(std::mem::take(&mut self.frames)) {
+            permit.throttle_sender(self.charge_frame(
+                frame,
+                work,
+                matches!(event, Event::Message { .. }),
+                now,
+            ));
+            events.push((event, permit));
+        }
+        let events = events.into_iter().chain(self.undecodable_frames.drain(..));
         self.inbox.push_inputs(events.map(|(event, permit)| {
             if !matches!(event, Event::Message { .. }) {
                 permit.throttle_sender(INVALID_MESSAGE_THROTTLE);
             }
             (Lane::for_peer_event(&event), Input::Event(event, Some(permit)))
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_engine::{PeerTable, SyncResponse};
+    use jonquil_types::testing::build_genesis;
+    use jonquil_types::{Height, ValidatorHistory};
+
+    use super::*;
+
+    #[test]
+    fn only_unrequested_bulk_messages_are_charged() {
+        let (genesis, now) =
+            (build_genesis(0, 100, Duration::from_millis(200), Default::default()), Instant::now());
+        let history = Arc::new(ValidatorHistory::from_genesis(&genesis));
+        let table = PeerTable::new(history.clone(), genesis.validators.as_slice()[0].public_key, Height(0));
+        let (quota, inbox) =
+            (CpuQuota::new(Arc::new(table), genesis.block_interval, now), Arc::new(Inbox::default()));
+        let verifier = Arc::new(Verifier::from_history(history));
+        let mut decoder = MessageDecoder::new(Channel::Bulk, quota, verifier, inbox.clone());
+        let (peer, message) = (ValidatorIndex(99), Message::SyncResponse(SyncResponse::Manifest(None)));
+        let mut is_throttled = || {
+            let frame = decoder.describe_frame(peer, 1 << 20, Some(&message));
+            let work = VerificationWork { new_signature_count: 200, cached_signature_count: 0 };
+            !decoder.charge_frame(frame, work, true, now).is_zero()
+        };
+        (0..16).for_each(|_| inbox.add_response_credit(peer));
+        // The burst covers three of these messages.
+        assert_eq!((0..100).position(|_| is_throttled()), Some(16 + 3));
     }
 }

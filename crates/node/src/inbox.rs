@@ -1,14 +1,14 @@
 //! The input queue of the engine thread. Each batch takes a bounded share of every lane, most
 //! urgent first: a vote waits for at most one share of gossip, and no lane starves.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use jonquil_engine::{Event, Message, Refusal};
+use jonquil_engine::{Event, MAX_PENDING_SYNC_REQUESTS, Message, Refusal};
 use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
 use jonquil_rpc::Admission;
-use jonquil_types::{Channel, Transaction};
+use jonquil_types::{Channel, Transaction, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -18,6 +18,8 @@ const MIN_INPUT_WEIGHT: usize = 8;
 const BATCH_WEIGHTS: [usize; 5] = [2048, 128, 256, 512, 2048];
 /// A submission that finds this many bytes of earlier ones in the inbox is refused.
 const MAX_SUBMISSION_BYTES: usize = 16 << 20;
+/// Bounds the credits that a peer saves by leaving requests unanswered.
+const MAX_RESPONSE_CREDITS: usize = 4 * MAX_PENDING_SYNC_REQUESTS;
 
 /// Peer messages are bounded by their permits, submissions by `MAX_SUBMISSION_BYTES`, and worker results by the
 /// jobs that the engine started.
@@ -48,6 +50,8 @@ pub enum Input {
 pub(crate) struct Inbox {
     lanes: Mutex<Lanes>,
     input_added: Condvar,
+    /// The unanswered sync requests, by mesh index.
+    response_credits: Mutex<BTreeMap<ValidatorIndex, usize>>,
 }
 
 /// The queues of the inbox, without its lock.
@@ -148,6 +152,23 @@ impl Inbox {
         lanes.push_inputs(inputs);
         drop(lanes);
         self.input_added.notify_one();
+    }
+
+    /// Call it before a sync request is sent to `peer`.
+    pub(crate) fn add_response_credit(&self, peer: ValidatorIndex) {
+        let mut credits = self.response_credits.lock();
+        let count = credits.entry(peer).or_default();
+        *count = MAX_RESPONSE_CREDITS.min(*count + 1);
+    }
+
+    /// Returns whether a sync request to `peer` was unanswered.
+    pub(crate) fn take_response_credit(&self, peer: ValidatorIndex) -> bool {
+        self.response_credits
+            .lock()
+            .get_mut(&peer)
+            .filter(|count| **count > 0)
+            .map(|count| *count -= 1)
+            .is_some()
     }
 
     pub(crate) fn push_event(&self, event: Event) {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::iter;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, never, select_biased};
@@ -354,9 +354,8 @@ fn run_serving(
     evidence_store: &EvidenceStore,
     new_evidence: &Receiver<Evidence>,
 ) -> Result<()> {
-    let (mut queue, mut next_response_at) = (RequestQueue::default(), Instant::now());
+    let mut queue = RequestQueue::new(bytes_per_second, Instant::now());
     loop {
-        let pause = next_response_at.saturating_duration_since(Instant::now());
         select_biased! {
             recv(new_evidence) -> evidence => {
                 let Ok(evidence) = evidence else { return Ok(()) };
@@ -366,16 +365,15 @@ fn run_serving(
             }
             recv(requests) -> request => {
                 let Ok((peer, request)) = request else { return Ok(()) };
-                queue.push_request(peer, request);
+                queue.push_request(peer, request, Instant::now());
             }
             // Only once the channel is empty, so that it never fills with the requests of one peer.
-            default(if queue.is_empty() { Duration::MAX } else { pause }) => {
-                let Some((to, request)) = queue.pop_request() else { continue };
+            default(queue.get_delay(Instant::now())) => {
                 let started_at = Instant::now();
+                let Some((to, request)) = queue.pop_request(started_at) else { continue };
                 let response = response_filter(worker.handle_request(request));
                 let sent_bytes = queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(response));
-                let byte_count = worker.take_cost_bytes(sent_bytes);
-                next_response_at = started_at + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+                queue.charge_bytes(to, worker.take_cost_bytes(sent_bytes), started_at);
                 frame_sender.flush_frames();
             }
         }

@@ -1,7 +1,9 @@
 //! Wire messages. Every field is chosen by the sender, and is checked where it is used.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS};
+use jonquil_types::limits::{FRAGMENT_TRANSACTIONS, MAX_BLOCK_TRANSACTIONS, MAX_GROUP_SIZE};
 use jonquil_types::{
     Block, BlockId, Channel, Hash, Height, Round, SignedProposal, Transaction, TransactionId, Vote,
 };
@@ -23,35 +25,27 @@ pub struct BlockKey {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PropagationMessage {
     /// Sent from the proposer to a group member, which forwards it unchanged to its group.
-    Shards {
-        proposal: SignedProposal,
-        bundle: ShardBundle,
-    },
+    Shards { proposal: SignedProposal, bundle: ShardBundle },
     /// From the proposer to the holder of the fragments.
     Fragments {
         proposal: SignedProposal,
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_FRAGMENT_COUNT>")]
         fragments: Vec<EncodedFragment>,
     },
     /// `proposal_round` is set if the requester lacks the signed proposal of that round.
-    AnnouncementRequest {
-        key: BlockKey,
-        proposal_round: Option<Round>,
-        needs_payload: bool,
-    },
+    AnnouncementRequest { key: BlockKey, proposal_round: Option<Round>, needs_payload: bool },
     /// `payload` is an encoded [`crate::Announcement`], or empty if not requested or not available.
-    AnnouncementReply {
-        key: BlockKey,
-        proposal: Option<SignedProposal>,
-        payload: Vec<u8>,
-    },
+    AnnouncementReply { key: BlockKey, proposal: Option<SignedProposal>, payload: Vec<u8> },
     RepairRequest {
         key: BlockKey,
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_FRAGMENT_COUNT>")]
         fragments: Vec<FragmentRequest>,
     },
     /// `has_block` claims that the sender can serve every transaction of the block.
     RepairReply {
         key: BlockKey,
         has_block: bool,
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_FRAGMENT_COUNT>")]
         fragments: Vec<FragmentReply>,
     },
 }
@@ -59,6 +53,7 @@ pub enum PropagationMessage {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ShardBundle {
     /// The shards are in ascending order of index.
+    #[borsh(deserialize_with = "decode_list::<_, _, MAX_GROUP_SIZE>")]
     pub shards: Vec<Shard>,
     /// One Merkle proof for all of `shards` under `AnnouncementCommitment::shards_root`.
     pub proof: Vec<Hash>,
@@ -99,6 +94,17 @@ pub struct FragmentReply {
     pub ids: Vec<TransactionId>,
     /// The sender is fetching the remainder, and will send it.
     pub is_deferred: bool,
+}
+
+/// Checks the length first, because a small item takes many times its encoded size in memory and CPU time.
+fn decode_list<Reader: Read, Item: BorshDeserialize, const MAX_LENGTH: usize>(
+    reader: &mut Reader,
+) -> io::Result<Vec<Item>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        return Err(io::Error::other(format!("list of {length} items exceeds {MAX_LENGTH} items")));
+    }
+    (0..length).map(|_| Item::deserialize_reader(reader)).collect()
 }
 
 impl PropagationMessage {
@@ -215,4 +221,23 @@ pub(crate) fn split_by_size<T>(items: Vec<T>, get_size: impl Fn(&T) -> usize) ->
         run_bytes += item_bytes;
     }
     runs
+}
+
+#[cfg(test)]
+mod tests {
+    use jonquil_types::encode_value;
+
+    use super::*;
+
+    #[test]
+    fn bundle_with_more_shards_than_a_group_has_members_does_not_decode() {
+        let is_decodable = |shard_count| {
+            let bundle = ShardBundle {
+                shards: vec![Shard { index: 0, bytes: vec![0] }; shard_count],
+                proof: Vec::new(),
+            };
+            borsh::from_slice::<ShardBundle>(&encode_value(&bundle)).is_ok()
+        };
+        assert_eq!([MAX_GROUP_SIZE, MAX_GROUP_SIZE + 1].map(is_decodable), [true, false]);
+    }
 }

@@ -12,7 +12,7 @@ use jonquil_types::Height;
 use crate::page::{PageKind, PageServer};
 
 /// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
-/// Beyond it the lowest is closed.
+/// Beyond it the lowest is closed, except the one from which a chunk was last read.
 const MAX_OPEN_CHECKPOINTS: usize = 3;
 
 pub struct ServingWorker {
@@ -21,6 +21,7 @@ pub struct ServingWorker {
     change_proofs: ChangeProofStore,
     pages: PageServer,
     open_checkpoints: BTreeMap<Height, Checkpoint>,
+    last_chunk_height: Height,
     /// Stored checkpoints with a damaged or unreadable chunk, which are no longer offered.
     damaged_heights: BTreeSet<Height>,
 }
@@ -41,6 +42,7 @@ impl ServingWorker {
             checkpoints,
             change_proofs,
             open_checkpoints: BTreeMap::new(),
+            last_chunk_height: Height(0),
             damaged_heights: BTreeSet::new(),
         }
     }
@@ -90,7 +92,7 @@ impl ServingWorker {
         if !self.open_checkpoints.contains_key(&height) && self.checkpoints.list_heights().contains(&height) {
             let checkpoint = log_error(self.checkpoints.open_checkpoint(height))?;
             if self.open_checkpoints.len() == MAX_OPEN_CHECKPOINTS {
-                self.open_checkpoints.pop_first();
+                self.open_checkpoints.extract_if(.., |other, _| *other != self.last_chunk_height).next();
             }
             self.open_checkpoints.insert(height, checkpoint);
         }
@@ -114,6 +116,7 @@ impl ServingWorker {
 
     fn read_chunk(&mut self, height: Height, index: u32) -> Option<Vec<u8>> {
         let result = self.open_checkpoint(height)?.read_chunk(index as usize);
+        self.last_chunk_height = height;
         if result.as_ref().is_err_and(StorageError::is_file_fault)
             && self.checkpoints.list_heights().contains(&height)
         {

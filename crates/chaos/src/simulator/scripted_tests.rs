@@ -137,7 +137,7 @@ fn find_queued_precommit(node: &Node) -> Option<SignedVote> {
     })
 }
 
-/// A node fsyncs a body and its precommit, and crashes before the send. A bit flip truncates its block
+/// A node fsyncs a body and its precommit, and crashes before the send. Damage truncates its block
 /// log, `edit_node` runs, and the next process sends the precommit without the body.
 fn send_precommit_after_truncation(simulation: &mut Simulation, edit_node: fn(&mut Node)) -> Checked {
     let find_signer = |simulation: &Simulation| {
@@ -158,7 +158,7 @@ fn send_precommit_after_truncation(simulation: &mut Simulation, edit_node: fn(&m
     let node = &mut simulation.nodes[index];
     let mut files = node.disk.list_file_sizes().into_iter();
     let (path, size) = files.find(|(path, _)| path.starts_with("blocks/")).unwrap();
-    node.disk.edit_file(&path, |bytes| bytes[size / 4] ^= 1).unwrap();
+    node.disk.edit_file(&path, |bytes| bytes.truncate(size / 4)).unwrap();
     edit_node(node);
     simulation.run_until(|it| it.nodes[index].process.is_some())?;
     let start_height = simulation.get_process_mut(index).durable.commit_height;

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_types::{ChangeProof, Epoch, SignedChange, ValidatorHistory, ValidatorIndex};
+use jonquil_types::limits::MAX_PROOFS_PER_PAGE;
+use jonquil_types::{ChangeProof, Epoch, Height, SignedChange, ValidatorHistory, ValidatorIndex};
 
 use super::Engine;
 use crate::consensus::Consensus;
 use crate::peers::RateLimit;
-use crate::{Message, SyncResponse};
+use crate::{HaltReason, Message, SyncResponse};
 
 const PROOF_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(200), burst: 2 };
 
@@ -50,6 +51,28 @@ impl Engine {
             self.send_change_proofs(vec![peer], epoch);
         }
         is_behind
+    }
+
+    /// After conflicting changes, each side fails to verify the other's messages, and only the proofs show why.
+    pub(super) fn send_last_proofs(&mut self, to: ValidatorIndex) {
+        let (epoch, now) = (self.context.get_committee().epoch, self.context.now.monotonic);
+        let peer = self.context.peers.get_peer_mut(to);
+        if epoch.0 > 0 && !peer.has_last_proofs && peer.proof_limiter.try_acquire(PROOF_LIMIT, now) {
+            peer.has_last_proofs = true;
+            self.send_change_proofs(vec![to], epoch - MAX_PROOFS_PER_PAGE as u32);
+        }
+    }
+
+    /// Retired keys can certify a conflicting change, so the node halts only if an honest validator presents one.
+    pub(super) fn handle_conflicting_change(&mut self, from: ValidatorIndex, height: Height) {
+        self.context.metrics.invalid_messages += 1;
+        self.context.peers.get_peer_mut(from).has_conflicting_change = true;
+        self.send_last_proofs(from);
+        let validators = self.context.get_committee().validators.iter_indexes();
+        let reporters = validators.filter(|index| self.context.peers.get_peer(*index).has_conflicting_change);
+        if reporters.count() > self.context.get_fault_tolerance() {
+            self.context.halt_node(HaltReason::ConflictingChain { height });
+        }
     }
 
     fn send_change_proofs(&mut self, to: Vec<ValidatorIndex>, first_epoch: Epoch) {

@@ -155,8 +155,10 @@ impl Engine {
                 }
             }
             Event::InvalidMessage { from, signed_at } => {
-                consensus.handle_invalid_message(from, signed_at, context)
+                consensus.handle_invalid_message(from, signed_at, context);
+                self.send_last_proofs(from);
             }
+            Event::ConflictingChange { from, height } => self.handle_conflicting_change(from, height),
             Event::Submit { token, transactions } => self.call_ingress(|it, conditions, context| {
                 it.handle_submission(token, transactions, conditions, context)
             }),

@@ -53,7 +53,7 @@ impl PhaseTracker {
             NodePhase::Syncing
         } else if context.config.is_above_halt_height(height + 1) {
             NodePhase::Halted
-        } else if is_fresh && synchronized_count > 0 {
+        } else if is_fresh && synchronized_count > 0 && upstreams.has_active_upstream() {
             NodePhase::Active
         } else {
             NodePhase::Stalled

@@ -46,6 +46,11 @@ impl Upstreams {
         context.peers.list_connected().into_iter().filter(is_synchronized).count()
     }
 
+    /// Whether an upstream claims to accept submissions. A stalled one may still receive every block.
+    pub(super) fn has_active_upstream(&self) -> bool {
+        self.phases.contains(&NodePhase::Active)
+    }
+
     pub(super) fn get_body_source(&self) -> Option<ValidatorIndex> {
         self.body_source
     }

@@ -69,6 +69,23 @@ fn one_honest_upstream_suffices_across_power_losses() {
 }
 
 #[test]
+fn follower_is_stalled_while_no_upstream_accepts_submissions() {
+    let chain = Chain::new(40, 100);
+    let mut source = chain.boot_node(&SimulatedDisk::new());
+    let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), build_options(&[Honest; 2], 1000));
+    simulation.follow_source(&mut source, 10);
+    for (upstream, phase, height, expected_phase) in [
+        (0, NodePhase::Stalled, 20, NodePhase::Active),
+        (1, NodePhase::Stalled, 30, NodePhase::Stalled),
+        (0, NodePhase::Active, 40, NodePhase::Active),
+    ] {
+        simulation.queue_heartbeat(ValidatorIndex(upstream), phase);
+        simulation.follow_source(&mut source, height);
+        assert_eq!(simulation.follower.get_status().phase, expected_phase, "height {height}");
+    }
+}
+
+#[test]
 fn source_of_a_forged_snapshot_is_reported() {
     let chain = Chain::new(50, 100);
     for behavior in [ForgedChunks, FalseChunkCount] {

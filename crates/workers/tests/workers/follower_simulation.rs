@@ -86,10 +86,7 @@ impl<'a> Simulation<'a> {
         };
         for (upstream, _) in simulation.list_connected() {
             simulation.queue_event(Queue::Upstream(upstream), Event::PeerConnected(upstream));
-            simulation.queue_event(
-                Queue::Upstream(upstream),
-                FollowerEvent::Heartbeat(upstream, NodePhase::Active),
-            );
+            simulation.queue_heartbeat(upstream, NodePhase::Active);
         }
         simulation
     }
@@ -102,6 +99,10 @@ impl<'a> Simulation<'a> {
     fn queue_event(&mut self, queue: Queue, event: impl Into<FollowerEvent>) {
         let time = self.now.monotonic + Duration::from_millis(self.random.random_range(1..=MAX_DELAY_MS));
         self.queues.entry(queue).or_default().push_back((time, event.into()));
+    }
+
+    pub fn queue_heartbeat(&mut self, from: ValidatorIndex, phase: NodePhase) {
+        self.queue_event(Queue::Upstream(from), FollowerEvent::Heartbeat(from, phase));
     }
 
     pub fn queue_message(&mut self, from: ValidatorIndex, message: Message) {

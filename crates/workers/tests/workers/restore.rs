@@ -39,3 +39,15 @@ fn restored_nonces_remove_their_pending_transactions() {
     mempool.restore_nonces(&[nonce], time);
     assert_eq!(mempool.get_transaction_count(), 0);
 }
+
+#[test]
+fn checkpoint_that_a_peer_is_reading_outlasts_the_manifest_requests_of_others() {
+    let chain = Chain::new(50, 100);
+    let mut node = chain.boot_node(&chain.build_disk(10));
+    assert!(node.request_chunk(10, 0).is_some());
+    for height in (15..=50).step_by(5) {
+        node.advance_to(height).unwrap();
+        assert_eq!(node.request_manifest().unwrap().checkpoint.header.height.0, height);
+    }
+    assert!(node.request_chunk(10, 0).is_some());
+}
