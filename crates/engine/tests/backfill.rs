@@ -1,6 +1,6 @@
 //! The choice of peers, the rate and the end of a backfill. The test stands in for the peers and the worker.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -401,4 +401,30 @@ fn backfill_pauses_while_the_node_is_behind() {
     harness.is_caught_up = false;
     harness.run_for(2);
     assert_eq!(harness.requests, []);
+}
+
+#[test]
+fn backfill_ends_on_a_link_that_needs_longer_than_the_timeout_for_each_page() {
+    const TRANSFER_DURATION: Duration = Duration::from_secs(35);
+    let mut harness = Harness::new([Peer::Honest, Peer::Disconnected, Peer::Disconnected], 1000, 20);
+    // The link sends the responses in turn, each with its time of arrival.
+    let mut responses = VecDeque::<(MonotonicTime, SyncResponse)>::new();
+    while harness.now < MonotonicTime(0) + TRANSFER_DURATION * 30 {
+        harness.now = harness.now + TICK_INTERVAL;
+        if let Some((_, response)) = responses.pop_front_if(|(arrival, _)| *arrival <= harness.now) {
+            harness.backfill.handle_response(ValidatorIndex(0), response, harness.now);
+        }
+        match harness.backfill.poll_action(&harness.build_context()) {
+            Some(BackfillAction::RunJob(job)) => {
+                let report = harness.run_job(job);
+                harness.backfill.finish_job(report);
+            }
+            Some(BackfillAction::SendRequest(_, SyncRequest::Page { height, offset })) => {
+                let arrival = responses.back().map_or(harness.now, |last| last.0) + TRANSFER_DURATION;
+                responses.push_back((arrival, harness.answer_request(Peer::Honest, height, offset).unwrap()));
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(harness.get_progress(), (0, false));
 }

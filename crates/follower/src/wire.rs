@@ -11,7 +11,7 @@ use jonquil_engine::{SyncRequest, SyncResponse};
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{Block, Certificate, ChainId, NodePhase, Transaction, encode_value};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
@@ -22,8 +22,9 @@ pub const FEED_VERSION: u16 = 2;
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Both ends send a frame at least this often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A connection on which one frame takes longer to arrive or to leave is closed.
-const FRAME_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is closed if in this time neither a frame ends nor `MIN_PROGRESS_BYTES` of it are transferred.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_PROGRESS_BYTES: usize = 64 << 10;
 
 /// The first frame in each direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,10 +57,10 @@ pub enum Reply {
     Admission(Admission),
 }
 
-pub struct FrameReader(FramedRead<OwnedReadHalf, LengthDelimitedCodec>);
+pub struct FrameReader<Stream = OwnedReadHalf>(FramedRead<Stream, LengthDelimitedCodec>);
 
 /// It has no buffer, so that all connections share one copy of a block.
-pub struct FrameWriter(OwnedWriteHalf);
+pub struct FrameWriter<Stream = OwnedWriteHalf>(Stream);
 
 /// Exchanges `Hello` frames. The reader refuses frames above `max_read_bytes`.
 pub async fn open_connection(
@@ -68,6 +69,9 @@ pub async fn open_connection(
     max_read_bytes: usize,
 ) -> Result<(FrameReader, FrameWriter)> {
     stream.set_nodelay(true)?;
+    // A writer otherwise sees no progress until a third of the socket's buffer is free. Sandboxed kernels lack the option.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * MIN_PROGRESS_BYTES as u32);
     let (read_half, write_half) = stream.into_split();
     let codec = LengthDelimitedCodec::builder().max_frame_length(max_read_bytes).new_codec();
     let mut reader = FrameReader(FramedRead::new(read_half, codec));
@@ -84,15 +88,23 @@ pub async fn open_connection(
     Ok((reader, writer))
 }
 
-impl FrameReader {
+impl<Stream: AsyncRead + Unpin> FrameReader<Stream> {
     pub async fn read_message<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let frame = timeout(FRAME_TIMEOUT, self.0.next()).await;
-        let frame = frame.with_context(|| format!("no frame arrived within {FRAME_TIMEOUT:?}"))?;
+        let frame = loop {
+            let min_bytes = self.0.read_buffer().len() + MIN_PROGRESS_BYTES;
+            if let Ok(frame) = timeout(PROGRESS_TIMEOUT, self.0.next()).await {
+                break frame;
+            }
+            anyhow::ensure!(
+                self.0.read_buffer().len() >= min_bytes,
+                "no frame and less than {MIN_PROGRESS_BYTES} bytes arrived within {PROGRESS_TIMEOUT:?}"
+            );
+        };
         borsh::from_slice(&frame.context("the peer closed the connection")??).context("malformed frame")
     }
 }
 
-impl FrameWriter {
+impl<Stream: AsyncWrite + Unpin> FrameWriter<Stream> {
     pub async fn write_message(&mut self, message: &impl BorshSerialize) -> Result<()> {
         self.write_frame(encode_value(message).into()).await
     }
@@ -100,7 +112,53 @@ impl FrameWriter {
     pub(crate) async fn write_frame(&mut self, frame: Bytes) -> Result<()> {
         anyhow::ensure!(frame.len() <= MAX_MESSAGE_BYTES, "a frame exceeds {MAX_MESSAGE_BYTES} bytes");
         let prefix = (frame.len() as u32).to_be_bytes();
-        let result = timeout(FRAME_TIMEOUT, self.0.write_all_buf(&mut prefix.chain(frame))).await;
-        Ok(result.with_context(|| format!("the peer read no frame within {FRAME_TIMEOUT:?}"))??)
+        let mut unsent = prefix.chain(frame);
+        loop {
+            let initial_bytes = unsent.remaining();
+            if let Ok(result) = timeout(PROGRESS_TIMEOUT, self.0.write_all_buf(&mut unsent)).await {
+                return Ok(result?);
+            }
+            anyhow::ensure!(
+                initial_bytes - unsent.remaining() >= MIN_PROGRESS_BYTES,
+                "the peer read less than {MIN_PROGRESS_BYTES} bytes within {PROGRESS_TIMEOUT:?}"
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::DuplexStream;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// Returns the two ends of a link that carries `bytes_per_second` in steps of one second.
+    fn open_link(bytes_per_second: usize) -> (FrameWriter<DuplexStream>, FrameReader<DuplexStream>) {
+        let (sender, mut link_input) = tokio::io::duplex(bytes_per_second);
+        let (mut link_output, receiver) = tokio::io::duplex(bytes_per_second);
+        tokio::spawn(async move {
+            let mut buffer = vec![0; bytes_per_second];
+            while let Ok(count @ 1..) = tokio::io::AsyncReadExt::read(&mut link_input, &mut buffer).await
+                && link_output.write_all(&buffer[..count]).await.is_ok()
+            {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        (FrameWriter(sender), FrameReader(FramedRead::new(receiver, LengthDelimitedCodec::new())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_frame_times_out_only_below_the_minimum_rate() {
+        let message = vec![7u8; 4 << 20];
+        let (mut writer, mut reader) = open_link(20_000);
+        let (written, read) = tokio::join!(writer.write_message(&message), reader.read_message::<Vec<u8>>());
+        written.unwrap();
+        assert!(read.unwrap() == message);
+
+        let ((mut writer, mut reader), started_at) = (open_link(5000), Instant::now());
+        let (written, read) = tokio::join!(writer.write_message(&message), reader.read_message::<Vec<u8>>());
+        assert!(written.is_err() && read.is_err());
+        assert_eq!(started_at.elapsed(), PROGRESS_TIMEOUT);
     }
 }

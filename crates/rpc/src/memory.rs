@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 use std::io;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -19,7 +20,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::limits::{HUGE_VALUE_BYTES, HUGE_VALUE_RETRY_DELAY, HUGE_VALUE_TIMEOUT};
+use crate::limits::{HUGE_VALUE_BYTES, HUGE_VALUE_GRACE_PERIOD, HUGE_VALUE_RETRY_DELAY, HUGE_VALUE_TIMEOUT};
 
 /// An eviction frees this fraction of the limit, because it visits every connection.
 const EVICTION_DIVISOR: usize = 16;
@@ -45,6 +46,9 @@ pub struct MemoryAccount {
     client: Arc<ByteLimit>,
     used_bytes: AtomicUsize,
     huge_value_count: AtomicUsize,
+    /// The size of the newest huge value, and the bytes that the socket has accepted since it was added.
+    huge_value_bytes: AtomicUsize,
+    sent_bytes: AtomicUsize,
     /// Cancelling it ends the connection, which drops all of its charges.
     pub close_signal: CancellationToken,
 }
@@ -100,8 +104,16 @@ impl MemoryPool {
         client: Arc<ByteLimit>,
         close_signal: CancellationToken,
     ) -> Arc<MemoryAccount> {
-        let (pool, used_bytes, huge_value_count) = (self.clone(), 0.into(), 0.into());
-        let account = Arc::new(MemoryAccount { pool, client, used_bytes, huge_value_count, close_signal });
+        let (used_bytes, huge_value_count, huge_value_bytes, sent_bytes) = Default::default();
+        let account = Arc::new(MemoryAccount {
+            pool: self.clone(),
+            client,
+            used_bytes,
+            huge_value_count,
+            huge_value_bytes,
+            sent_bytes,
+            close_signal,
+        });
         let mut accounts = self.accounts.lock();
         if accounts.len() == accounts.capacity() {
             accounts.retain(|account| account.strong_count() > 0);
@@ -134,10 +146,10 @@ impl MemoryPool {
             *huge_value_time = Some(Instant::now());
             return Ok(());
         };
-        if time.elapsed() > HUGE_VALUE_TIMEOUT {
+        if time.elapsed() > HUGE_VALUE_GRACE_PERIOD {
             let accounts = self.accounts.lock();
             let holders = accounts.iter().filter_map(Weak::upgrade);
-            holders.filter(|it| it.huge_value_count.load(Relaxed) > 0).for_each(|it| it.evict_connection());
+            holders.filter(|it| it.is_too_slow(time.elapsed())).for_each(|it| it.evict_connection());
         }
         Err(io::Error::other(format!("another message of over {HUGE_VALUE_BYTES} bytes is being sent")))
     }
@@ -189,6 +201,19 @@ impl MemoryAccount {
         Charge { account: self.clone(), owned_bytes: 0, shared_bytes: 0, huge_value_count: 0 }
     }
 
+    pub fn record_sent_bytes(&self, byte_count: usize) {
+        self.sent_bytes.fetch_add(byte_count, Relaxed);
+    }
+
+    /// Whether it holds the huge value of age `elapsed`, and at its rate will not receive it in time. A higher minimum
+    /// rate would let two slow clients close each other's connections for ever.
+    fn is_too_slow(&self, elapsed: Duration) -> bool {
+        let due_fraction = (elapsed - HUGE_VALUE_GRACE_PERIOD).div_duration_f64(HUGE_VALUE_TIMEOUT);
+        let due_bytes = self.huge_value_bytes.load(Relaxed) as f64 * due_fraction;
+        self.huge_value_count.load(Relaxed) > 0
+            && (elapsed > HUGE_VALUE_TIMEOUT || (self.sent_bytes.load(Relaxed) as f64) < due_bytes)
+    }
+
     fn add_bytes(&self, byte_count: usize) {
         self.used_bytes.fetch_add(byte_count, Relaxed);
         self.client.used_bytes.fetch_add(byte_count, Relaxed);
@@ -222,6 +247,8 @@ impl Charge {
     pub fn add_json(&mut self, json: &Json) {
         if json.is_huge() {
             self.huge_value_count += 1;
+            self.account.huge_value_bytes.store(json.get_size(), Relaxed);
+            self.account.sent_bytes.store(0, Relaxed);
             self.account.huge_value_count.fetch_add(1, Relaxed);
         } else {
             self.shared_bytes += json.get_size();
@@ -337,6 +364,20 @@ mod tests {
         assert!(!charges.iter().any(is_closed));
         charges[0].add_json(&json);
         assert!(is_closed(&charges[0]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_holder_of_a_huge_value_is_closed_once_it_is_too_slow_to_finish() {
+        let (pool, text) = (MemoryPool::new(1600), "a".repeat(HUGE_VALUE_BYTES));
+        let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
+        let json = pool.encode_json(&text).unwrap();
+        charge.add_json(&json);
+        charge.account.record_sent_bytes(HUGE_VALUE_BYTES / 10);
+        for is_too_slow in [false, true] {
+            tokio::time::advance(Duration::from_secs(7)).await;
+            assert!(pool.encode_json(&text).is_err());
+            assert_eq!(is_closed(&charge), is_too_slow);
+        }
     }
 
     #[tokio::test(start_paused = true)]

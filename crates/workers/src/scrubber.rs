@@ -6,7 +6,7 @@ use jonquil_types::Height;
 /// At the engine's interval, this is faster than a chain grows at 20,000 transactions a second.
 const STEP_BYTES: usize = 2 << 20;
 /// A smaller commit costs about as much as one of this size, in system calls and disk operations.
-const MIN_COMMIT_BYTES: usize = 64 << 10;
+const MIN_COMMIT_BYTES: usize = 8 << 10;
 
 pub(crate) struct Scrubber {
     /// The heights below this one are next.

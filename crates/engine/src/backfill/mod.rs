@@ -39,7 +39,7 @@ const V1_PAGE_BYTES_PER_BODY_BYTE: usize = 32;
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Requests may be this far ahead of their pacing, because a paced request waits for the caller's next tick.
 const PACING_BURST: Duration = Duration::from_millis(50);
-/// Long, because peers serve pages at low priority and in turn.
+/// Long, because peers serve pages at low priority and in turn. `Sources` extends it for a slow link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval of `BackfillJob::Scrub` between passes.
 const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
@@ -183,8 +183,11 @@ impl Backfill {
     pub fn poll_action(&mut self, context: &BackfillContext) -> Option<BackfillAction> {
         self.enter_epoch(context.epoch);
         if let Some(Page { source, requested_at: Some(requested_at), .. }) = self.page {
-            if context.now - requested_at < REQUEST_TIMEOUT && context.connected_peers.contains(&source) {
-                return None;
+            if context.connected_peers.contains(&source) {
+                if context.now - requested_at < self.sources.get_timeout(source) {
+                    return None;
+                }
+                self.sources.record_timeout(source);
             }
             self.record_failure();
         }
@@ -273,6 +276,7 @@ impl Backfill {
 
     /// Ignores a response that does not answer the open request.
     pub fn handle_response(&mut self, from: ValidatorIndex, response: SyncResponse, now: MonotonicTime) {
+        self.sources.record_response(from, matches!(response, SyncResponse::Page(_)), now);
         let Some(page) = self.page.as_mut().filter(|page| page.source == from) else { return };
         let Some(requested_at) = page.requested_at else { return };
         let mut transfer_micros = 0;

@@ -13,6 +13,8 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(100);
 const LATENCY_FACTOR: u32 = 2;
 /// The received parts of a page are discarded only for a peer that is also faster by this much.
 const SWITCH_MARGIN: Duration = Duration::from_secs(1);
+/// Bounds the time for which a peer that has answered slowly can hold up a pass.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(160);
 
 #[derive(Default)]
 pub(super) struct Sources(BTreeMap<ValidatorIndex, Source>);
@@ -22,6 +24,10 @@ struct Source {
     /// The smoothed time from a request to its response.
     latency: Option<Duration>,
     requested_at: MonotonicTime,
+    /// When the oldest request that has timed out since the last response was sent.
+    late_request_at: Option<MonotonicTime>,
+    /// The time that its last part of a page took, also after a timeout.
+    part_duration: Duration,
     /// The size that it announced for the current page, if that is above `MAX_UNPROVEN_PAGE_BYTES`.
     announced_bytes: usize,
     claim: Claim,
@@ -104,6 +110,24 @@ impl Sources {
     pub(super) fn record_latency(&mut self, peer: ValidatorIndex, sample: Duration) {
         let latency = &mut self.get_source_mut(peer).latency;
         *latency = Some((latency.unwrap_or(sample) + sample) / 2);
+    }
+
+    pub(super) fn get_timeout(&self, peer: ValidatorIndex) -> Duration {
+        (2 * self.get_source(peer).part_duration).clamp(REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT)
+    }
+
+    pub(super) fn record_timeout(&mut self, peer: ValidatorIndex) {
+        let source = self.get_source_mut(peer);
+        source.late_request_at.get_or_insert(source.requested_at);
+    }
+
+    /// Takes every response, because only a late one shows that the link is slow and the peer not silent.
+    pub(super) fn record_response(&mut self, peer: ValidatorIndex, is_part: bool, now: MonotonicTime) {
+        let Some(source) = self.0.get_mut(&peer) else { return };
+        let requested_at = source.late_request_at.take().unwrap_or(source.requested_at);
+        if is_part {
+            source.part_duration = now - requested_at;
+        }
     }
 
     pub(super) fn record_failure(&mut self, peer: ValidatorIndex) {

@@ -16,6 +16,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::io::InspectWriter;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::Connection;
@@ -103,7 +104,9 @@ pub async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
 
 async fn serve_connection(stream: TcpStream, service: Arc<Service>, connection: Arc<Connection>) {
     let Ok(()) = configure_stream(&stream) else { return };
-    let mut socket = TimeoutWriter::new(stream);
+    let memory = connection.memory.clone();
+    let inspect = move |bytes: &[u8]| memory.record_sent_bytes(bytes.len());
+    let mut socket = TimeoutWriter::new(InspectWriter::new(stream, inspect));
     socket.set_timeout(Some(TRANSFER_TIMEOUT));
     if let Some(socket) = Box::pin(http::serve_requests(Box::pin(socket), &service, &connection)).await {
         websocket::serve_messages(socket, service, connection).await;

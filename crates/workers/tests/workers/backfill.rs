@@ -395,3 +395,13 @@ fn import_fills_a_gap_above_the_height_of_the_last_start() {
     assert_eq!(report, ImportReport { imported_count: 1, missing_count: 0 });
     assert_eq!(chain.boot_node(&disk).get_checked_height(), 60);
 }
+
+#[test]
+fn scrub_verifies_a_thousand_small_commits_in_four_steps() {
+    let mut chain = Chain::new(1000, 3);
+    (chain.config.segment_bytes, chain.config.checkpoint_interval) = (1 << 30, None);
+    let disk = chain.build_disk(1000);
+    let mut node = chain.boot_node(&disk);
+    damage_file(&disk, &find_segment_file(&disk, 0, ".log"));
+    assert_eq!(scrub_log(&mut node), 1);
+}
