@@ -45,7 +45,7 @@ pub(crate) struct Signer {
     /// The last height of the previous epoch, while `state` may hold its signatures for later heights.
     ended_epoch_height: Option<Height>,
     is_stopped: bool,
-    /// Whether this process has logged the current rollback. A start on a copied log only assumes one.
+    /// Whether this process has logged the current rollback. A start on a lost log only assumes one.
     is_rollback_logged: bool,
     awaiting_block_log: VecDeque<WaitingWrite>,
     awaiting_vote_log: VecDeque<(u64, SignedMessage)>,
@@ -107,6 +107,12 @@ impl Signer {
             vote_log_sequence: 0,
             synced_vote_log_sequence: 0,
         };
+        // A further copy must not pass for the first one, which may have been a backup.
+        if signer.state.is_rolled_back && signer.state.bounds_before_copy.is_some() {
+            let boot_state = signer.boot_state.take();
+            signer.log_rollback();
+            signer.boot_state = boot_state;
+        }
         signer.enter_epoch(own_index, history);
         signer
     }

@@ -231,6 +231,17 @@ fn an_adoption_lifts_only_the_bounds_that_a_copy_alone_caused() {
     }
 }
 
+/// Otherwise a restored backup that is then moved looks like a single copy, which an operator may adopt.
+#[test]
+fn a_start_on_a_copy_logs_that_before_any_answer() {
+    let mut node = Node::start_validator(Disk::for_new_key());
+    node.disk.signing_state.as_mut().unwrap().record_copy();
+    node.restart_process();
+    // Only a write by the engine adds the key.
+    let state = node.disk.signing_state.unwrap();
+    assert!(state.public_key.is_some() && state.is_rolled_back && state.bounds_before_copy.is_some());
+}
+
 /// The validator is the proposer of rounds 0 and 4 of height 1.
 #[test]
 fn a_rebuilt_log_proposes_only_above_its_round_bound() {
