@@ -228,6 +228,49 @@ fn handshake_is_repeated_only_if_the_next_epoch_may_have_begun() {
     }
 }
 
+/// Validator 3 is replaced by one that is down. No time passes, so the node never counts itself after the delay.
+#[test]
+fn repeated_handshake_waits_only_for_connected_peers_if_the_change_committed_after_the_first() {
+    for (has_log, certified_height, is_connected, expected) in [
+        (true, LAST_HEIGHT - 1, false, true),
+        (true, LAST_HEIGHT - 1, true, false),
+        (true, LAST_HEIGHT, false, false),
+        (false, LAST_HEIGHT - 1, false, false),
+    ] {
+        let fixture = Fixture::new();
+        let history = Arc::new(ValidatorHistory::from_genesis(&fixture.genesis));
+        let mut engine = fixture.boot_engine(history, has_log.then(SigningState::default), Vec::new());
+        let deliver_answers = |engine: &mut Engine, peers: &[u16]| {
+            let challenge = find_challenge(&engine.drain_actions()).unwrap();
+            // An own signature in it would reveal a rollback.
+            let vote = build_commit(&fixture.old, certified_height).vote;
+            let certificate =
+                Some(sign_certificate(0, fixture.old.epoch_id, vote, (1..4).map(ValidatorIndex)));
+            let answer = Box::new(ChallengeAnswer {
+                challenge,
+                certificate,
+                votes: Vec::new(),
+                proposals: Vec::new(),
+            });
+            peers.iter().for_each(|peer| {
+                fixture.deliver_message(engine, *peer, Message::ChallengeAnswer(answer.clone()))
+            });
+        };
+        deliver_answers(&mut engine, &[1, 2, 3]);
+        engine.drain_actions();
+        fixture.deliver_message(&mut engine, 1, fixture.build_proof_message());
+        if is_connected {
+            engine.handle_event(Event::PeerConnected(ValidatorIndex(3)), Now::default());
+        }
+        deliver_answers(&mut engine, &[1, 2]);
+        // An unfinished handshake challenges each peer that connects.
+        engine.drain_actions();
+        engine.handle_event(Event::PeerConnected(ValidatorIndex(3)), Now::default());
+        let is_finished = find_challenge(&engine.drain_actions()).is_none();
+        assert_eq!(is_finished, expected, "{has_log}, {certified_height}, {is_connected}");
+    }
+}
+
 /// Runs a tick at `seconds`, and returns the mesh indexes that the engine has quarantined.
 fn list_quarantined(engine: &mut Engine, seconds: u64) -> Vec<u16> {
     let monotonic = MonotonicTime(0) + Duration::from_secs(seconds);
