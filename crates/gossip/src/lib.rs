@@ -1,7 +1,8 @@
 //! Spreads admitted transactions: from the origin to one relay in each group, and from there to its group.
 //! The number of frames depends on the tick, and on the load only once the frames are large.
 //!
-//! Delivery is best effort; block repair covers what gossip loses. The crate is deterministic and free of I/O.
+//! Delivery is best effort, and block repair covers what gossip loses. One origin's pending transactions are released
+//! only in their order. The crate is deterministic and free of I/O.
 
 mod message;
 mod publisher;
@@ -19,7 +20,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-pub use self::message::{Batch, Delivery, Digest, GossipAction, GossipMessage};
+pub use self::message::{Batch, Delivery, Digest, GossipAction, GossipMessage, Pull};
 use self::message::{MAX_BATCH_BYTES, MAX_MESSAGE_ITEMS};
 use self::publisher::Publisher;
 use self::relay::Relay;
@@ -147,6 +148,35 @@ impl Gossip {
         }
     }
 
+    /// Tells the receivers that they need not wait for the own batches without a pending transaction.
+    /// Call it after each commit.
+    pub fn settle_batches(&mut self, is_pending: impl Fn(&Transaction) -> bool) {
+        self.publisher.settle_batches(is_pending);
+    }
+
+    /// Yields, in order, the own transactions that are queued, not settled, or possibly still in transit.
+    pub fn iter_recent_publications(&self, now: MonotonicTime) -> impl Iterator<Item = &Transaction> {
+        self.publisher.iter_recent_publications(now)
+    }
+
+    /// Whether the delivered `batch` is released as soon as it is confirmed.
+    pub fn is_next_batch(&self, batch: &Batch) -> bool {
+        self.streams[batch.origin.to_usize()].is_next_batch(batch)
+    }
+
+    /// Records that the owner has stored `delivery`. Call it before the next message or timeout.
+    pub fn confirm_delivery(
+        &mut self,
+        delivery: &Delivery,
+        now: MonotonicTime,
+        actions: &mut Vec<GossipAction>,
+    ) {
+        let origin = delivery.batch.origin;
+        let stream = &mut self.streams[origin.to_usize()];
+        stream.add_batch(delivery.digest, &delivery.batch, now, actions);
+        self.stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, origin)));
+    }
+
     /// `is_avoided` is indexed by validator. Such a validator relays only if its group has no other.
     pub fn avoid_relays(&mut self, is_avoided: &[bool]) {
         is_avoided.clone_into(&mut self.publisher.is_avoided);
@@ -166,14 +196,15 @@ impl Gossip {
         reachable: &[bool],
         actions: &mut Vec<GossipAction>,
     ) {
-        let Self { membership, statistics, publisher, relay, streams, stream_deadlines, rng } = self;
+        let Self { membership, statistics, publisher, relay, streams, rng, .. } = self;
         if from == membership.own_index || from.to_usize() >= streams.len() {
             return;
         }
         let context = &mut Context { membership, now: now.monotonic, reachable, actions, statistics };
-        if let GossipMessage::Pull(digests) = &message {
-            return publisher.answer_pull(from, digests, context);
+        if let GossipMessage::Pull(pull) = &message {
+            return publisher.answer_pull(from, pull, context);
         }
+        let mut message_digests = BTreeSet::new();
         for batch in message.get_batches().iter().take(MAX_MESSAGE_ITEMS) {
             if !context.check_batch(from, batch) {
                 continue;
@@ -184,7 +215,7 @@ impl Gossip {
                 stream.relayed.add_digest(digest);
                 relay.enqueue_batch(batch.clone(), context);
             }
-            if stream.received.contains_digest(digest) {
+            if stream.contains_batch(digest) || !message_digests.insert((batch.origin, digest)) {
                 context.statistics.gossip_duplicate_batches += 1;
                 continue;
             }
@@ -195,8 +226,11 @@ impl Gossip {
                 return context.report_forgery(from);
             }
             publisher.record_received_batch(batch, membership);
-            stream.handle_batch(digest, Delivery { sender: from, batch: batch.clone() }, context);
-            stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, batch.origin)));
+            context.actions.push(GossipAction::Deliver(Delivery {
+                sender: from,
+                digest,
+                batch: batch.clone(),
+            }));
         }
     }
 

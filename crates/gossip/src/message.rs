@@ -25,6 +25,8 @@ pub struct Batch {
     pub origin: ValidatorIndex,
     /// Names the origin's preceding batch, which shows a receiver what it lacks.
     pub previous_digest: Option<Digest>,
+    /// No batch before this many predecessors had a pending transaction when the origin signed this one.
+    pub pending_predecessor_count: u32,
     #[borsh(deserialize_with = "jonquil_types::deserialize_transactions")]
     pub transactions: Vec<Transaction>,
     pub signature: Signature,
@@ -37,9 +39,18 @@ pub enum GossipMessage {
     /// Sent from a relay to its group.
     Forward(Vec<Arc<Batch>>),
     /// Asks the origin for batches that no relay has delivered.
-    Pull(Vec<Digest>),
+    Pull(Pull),
     /// Answers a `Pull`, or carries the empty batches of an origin that has stopped publishing.
     Reply(Vec<Arc<Batch>>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pull {
+    pub digests: Vec<Digest>,
+    /// Also asks for the pending batches between the newest of `released_digests` and the oldest of `digests`.
+    pub includes_predecessors: bool,
+    /// The batches that the sender has released last. Some may be late or forged.
+    pub released_digests: Vec<Digest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +59,19 @@ pub enum GossipAction {
         to: Vec<ValidatorIndex>,
         message: GossipMessage,
     },
+    /// The owner stores the batch and calls `Gossip::confirm_delivery`, or else the batch counts as lost.
+    /// Its transactions must not be proposed before its `Release`.
     Deliver(Delivery),
+    /// Every earlier batch of `origin` is released or has no pending transaction.
+    Release {
+        origin: ValidatorIndex,
+        digest: Digest,
+    },
+    /// The stored batch will not be released, unless it is delivered again.
+    Discard {
+        origin: ValidatorIndex,
+        digest: Digest,
+    },
     /// The peer sent a batch that its origin did not sign.
     ReportForgery(ValidatorIndex),
     /// The relay has withheld an own batch from most of its group.
@@ -63,10 +86,12 @@ pub enum GossipAction {
 pub struct Delivery {
     /// The authenticated peer that sent the batch.
     pub sender: ValidatorIndex,
+    pub digest: Digest,
     pub batch: Arc<Batch>,
 }
 
 impl Batch {
+    /// Returns a batch that is released only after its predecessor.
     pub fn sign_transactions(
         transactions: Vec<Transaction>,
         previous_digest: Option<Digest>,
@@ -74,16 +99,15 @@ impl Batch {
         key: &SigningKey,
         committee: &Committee,
     ) -> Self {
-        let mut batch = Self {
-            epoch: committee.epoch,
-            origin,
-            previous_digest,
-            transactions,
-            signature: Signature([0; 64]),
-        };
-        batch.signature =
-            key.sign_message(SignatureDomain::GossipBatch, committee.epoch_id, &batch.compute_hash().0);
-        batch
+        let (epoch, signature) = (committee.epoch, Signature([0; 64]));
+        Self { epoch, origin, previous_digest, pending_predecessor_count: u32::MAX, transactions, signature }
+            .add_signature(key, committee)
+    }
+
+    pub fn add_signature(self, key: &SigningKey, committee: &Committee) -> Self {
+        let signature =
+            key.sign_message(SignatureDomain::GossipBatch, committee.epoch_id, &self.compute_hash().0);
+        Self { signature, ..self }
     }
 
     pub fn get_size(&self) -> usize {
@@ -95,7 +119,8 @@ impl Batch {
         self.transactions.iter().for_each(Transaction::prefetch_header);
         let ids_hash = hash_fragment(self.transactions.iter().map(Transaction::get_id));
         let previous_digest = self.previous_digest.map(Digest::to_le_bytes);
-        hash_parts(&[b"gossip-batch", &ids_hash.0, previous_digest.as_slice().as_flattened()])
+        let count = self.pending_predecessor_count.to_le_bytes();
+        hash_parts(&[b"gossip-batch", &ids_hash.0, &count, previous_digest.as_slice().as_flattened()])
     }
 
     pub(crate) fn compute_digest(&self) -> Digest {

@@ -1,26 +1,32 @@
 //! The origin role: signs the locally admitted transactions in batches, chooses their relays, and avoids
 //! relays whose groups keep having to pull.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_TRANSACTION_BYTES;
 use jonquil_types::{
-    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, SigningKey, Topology, Transaction,
-    ValidatorIndex,
+    Backoff, MonotonicTime, Now, PeerRateLimit, PeerRateLimiter, Signature, SigningKey, Topology,
+    Transaction, ValidatorIndex,
 };
 
-use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS};
+use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
 use crate::relay::Relay;
 use crate::{Context, Membership};
 
 /// After its last transactions an origin sends empty batches, which reveal the loss of the ones before.
 const TRAILING_BATCH_COUNT: u8 = 3;
 const TRAILING_BATCH_INTERVAL: Duration = Duration::from_millis(150);
-/// Sent batches answer pulls until either limit drops them, oldest first.
+/// Settled batches answer pulls until either limit drops them, oldest first.
 const MAX_HISTORY_AGE: Duration = Duration::from_secs(4);
 const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// Replaces `MAX_HISTORY_BYTES` for the batches that are not settled. It exceeds what admission leaves pending.
+const MAX_UNSETTLED_HISTORY_BYTES: usize = 256 << 20;
+/// A batch that was sent this recently may not have reached every receiver.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(1);
+/// Replies with one batch to one peer. More than the retries after lost replies need would only fill the uplink.
+const MAX_REPLY_COUNT: u8 = 4;
 /// Limit on the pull replies. The excess is not answered.
 const REPLY_LIMIT: PeerRateLimit = PeerRateLimit {
     peer_bytes_per_second: 4 << 20,
@@ -50,7 +56,8 @@ struct SentBatch {
     digest: Digest,
     sent_at: MonotonicTime,
     relays: Vec<ValidatorIndex>,
-    requesters: Vec<ValidatorIndex>,
+    /// The number of replies to each peer that has pulled the batch.
+    reply_counts: BTreeMap<ValidatorIndex, u8>,
 }
 
 pub(crate) struct Publisher {
@@ -60,6 +67,8 @@ pub(crate) struct Publisher {
     queue: VecDeque<Transaction>,
     history: VecDeque<SentBatch>,
     history_bytes: usize,
+    /// The batches of `history` before this index have no pending transaction.
+    settled_count: usize,
     suspensions: Vec<Suspension>,
     /// The flags are indexed by validator. The list is empty until the election sets it.
     pub(crate) is_avoided: Vec<bool>,
@@ -87,6 +96,7 @@ impl Publisher {
             queue: VecDeque::new(),
             history: VecDeque::new(),
             history_bytes: 0,
+            settled_count: 0,
             suspensions: vec![
                 Suspension { ends_at: MonotonicTime(0), backoff: SUSPENSION_BACKOFF };
                 validator_count
@@ -139,11 +149,24 @@ impl Publisher {
         } else {
             self.broadcast_trailing_batches(context);
         }
-        while let Some(sent) = self.history.pop_front_if(|sent| {
-            self.history_bytes > MAX_HISTORY_BYTES || context.now - sent.sent_at > MAX_HISTORY_AGE
+        while let Some(sent) = self.history.pop_front_if(|sent| match self.settled_count {
+            0 => self.history_bytes > MAX_UNSETTLED_HISTORY_BYTES,
+            _ => self.history_bytes > MAX_HISTORY_BYTES || context.now - sent.sent_at > MAX_HISTORY_AGE,
         }) {
             self.history_bytes -= sent.batch.get_size();
+            self.settled_count = self.settled_count.saturating_sub(1);
         }
+    }
+
+    pub(crate) fn settle_batches(&mut self, is_pending: impl Fn(&Transaction) -> bool) {
+        let is_settled = |sent: &&SentBatch| !sent.batch.transactions.iter().rev().any(&is_pending);
+        self.settled_count += self.history.range(self.settled_count..).take_while(is_settled).count();
+    }
+
+    pub(crate) fn iter_recent_publications(&self, now: MonotonicTime) -> impl Iterator<Item = &Transaction> {
+        let old_count = self.history.partition_point(|sent| now - sent.sent_at > MAX_TRANSIT_TIME);
+        let batches = self.history.range(old_count.min(self.settled_count)..);
+        batches.flat_map(|sent| &sent.batch.transactions).chain(&self.queue)
     }
 
     /// Sends the empty batches directly to all peers, because each of their relays may have dropped them.
@@ -184,13 +207,15 @@ impl Publisher {
             transactions.push(transaction);
         }
         let Membership { committee, own_index, .. } = context.membership;
-        let batch = Arc::new(Batch::sign_transactions(
+        let batch = Batch {
+            epoch: committee.epoch,
+            origin: *own_index,
+            previous_digest: self.previous_digest,
+            pending_predecessor_count: (self.history.len() - self.settled_count) as u32,
             transactions,
-            self.previous_digest,
-            *own_index,
-            &self.key,
-            committee,
-        ));
+            signature: Signature([0; 64]),
+        };
+        let batch = Arc::new(batch.add_signature(&self.key, committee));
         let digest = *self.previous_digest.insert(batch.compute_digest());
         context.send_message(relays.iter().copied(), GossipMessage::Publish(batch.clone()));
         if relays.contains(own_index) {
@@ -205,7 +230,7 @@ impl Publisher {
             digest,
             sent_at: context.now,
             relays,
-            requesters: Vec::new(),
+            reply_counts: BTreeMap::new(),
         });
     }
 
@@ -235,21 +260,29 @@ impl Publisher {
         now < self.suspensions[relay.to_usize()].ends_at
     }
 
-    pub(crate) fn answer_pull(
-        &mut self,
-        requester: ValidatorIndex,
-        digests: &[Digest],
-        context: &mut Context,
-    ) {
-        let (digests, mut batches) = (&digests[..digests.len().min(MAX_MESSAGE_ITEMS)], Vec::new());
-        for index in 0..self.history.len() {
-            if !digests.contains(&self.history[index].digest) {
-                continue;
-            }
+    /// Returns the indexes in `history` of the batches that a pull asks for, in ascending order.
+    fn find_pulled_batches(&self, pull: &Pull) -> Vec<usize> {
+        let [digests, released_digests] = [&pull.digests, &pull.released_digests]
+            .map(|digests| BTreeSet::from_iter(digests.iter().take(MAX_MESSAGE_ITEMS)));
+        let mut indexes =
+            (0..self.history.len()).filter(|index| digests.contains(&self.history[*index].digest));
+        let Some(first_index) = indexes.next() else { return Vec::new() };
+        let released_index = self.history.iter().rposition(|sent| released_digests.contains(&sent.digest));
+        let start = released_index.map_or(0, |index| index + 1).max(self.settled_count);
+        let start = if pull.includes_predecessors { start.min(first_index) } else { first_index };
+        (start..=first_index).chain(indexes).take(MAX_MESSAGE_ITEMS).collect()
+    }
+
+    pub(crate) fn answer_pull(&mut self, requester: ValidatorIndex, pull: &Pull, context: &mut Context) {
+        let mut batches = Vec::new();
+        for index in self.find_pulled_batches(pull) {
             self.record_miss(requester, index, context);
-            if self.reply_limiter.has_quota(requester, context.now) {
-                self.reply_limiter.charge_bytes(requester, self.history[index].batch.get_size(), context.now);
-                batches.push(self.history[index].batch.clone());
+            let SentBatch { batch, reply_counts, .. } = &mut self.history[index];
+            let reply_count = reply_counts.entry(requester).or_default();
+            if *reply_count < MAX_REPLY_COUNT && self.reply_limiter.has_quota(requester, context.now) {
+                *reply_count += 1;
+                self.reply_limiter.charge_bytes(requester, batch.get_size(), context.now);
+                batches.push(batch.clone());
             }
         }
         if !batches.is_empty() {
@@ -266,15 +299,15 @@ impl Publisher {
         let can_suspend =
             group.iter().filter(|member| self.is_suspended(**member, now)).count() < group.len().div_ceil(2);
         let sent = &mut self.history[history_index];
-        if sent.requesters.contains(&requester) {
+        if sent.reply_counts.contains_key(&requester) {
             return;
         }
-        sent.requesters.push(requester);
+        sent.reply_counts.insert(requester, 0);
         let Some(relay) = sent.relays.iter().find(|relay| group.contains(relay)) else { return };
         let recipients = group.iter().filter(|member| {
             context.reachable[member.to_usize()] && ![*relay, context.membership.own_index].contains(member)
         });
-        if 2 * recipients.clone().filter(|member| sent.requesters.contains(member)).count()
+        if 2 * recipients.clone().filter(|member| sent.reply_counts.contains_key(member)).count()
             > recipients.count()
             && let Suspension { ends_at, backoff } = &mut self.suspensions[relay.to_usize()]
             && can_suspend

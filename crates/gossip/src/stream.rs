@@ -1,16 +1,18 @@
 //! The receiver role for one origin: restores the order of its batches, and pulls those that a relay has withheld.
 //!
+//! A batch is released only after every earlier one that has a pending transaction. No timeout overrides that.
 //! Each batch names its predecessor. A forged batch therefore displaces nothing: it only has another digest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter;
 use std::time::Duration;
 
 use jonquil_types::{MonotonicTime, ValidatorIndex};
 
-use crate::{Context, Delivery, Digest, GossipAction, GossipMessage};
+use crate::{Batch, Context, Digest, GossipAction, GossipMessage, Pull};
 
-/// How long a batch waits for a predecessor that it has overtaken.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(60);
+/// A batch that is still held after this long is discarded. It then counts as missing.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(4);
 /// A batch is withheld, and not merely late, once it has been missing for this long. A block that needs it
 /// sooner has its own repair.
 const PULL_DELAY: Duration = Duration::from_millis(400);
@@ -18,9 +20,10 @@ const PULL_DELAY: Duration = Duration::from_millis(400);
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(200);
 /// Pulls for one gap, which are shared by retries and by the predecessors that the replies reveal.
 const MAX_PULL_COUNT: u8 = 6;
-/// Beyond either limit, the held batches are delivered without their predecessors.
-const MAX_HELD_BYTES: usize = 512 << 10;
-const MAX_HELD_COUNT: usize = 64;
+/// Length of `Pull::released_digests`.
+const PULL_RELEASED_COUNT: usize = 16;
+/// Beyond this limit, the oldest held batch is discarded.
+const MAX_HELD_COUNT: usize = 1024;
 const MAX_GAP_COUNT: usize = 64;
 /// Ten seconds of batches at the default tick.
 const MAX_RECENT_COUNT: usize = 256;
@@ -33,11 +36,9 @@ struct Gap {
 }
 
 struct HeldBatch {
-    digest: Digest,
-    delivery: Delivery,
-    size: usize,
-    /// Later gaps do not extend the wait, because any group member can open them by replaying old batches.
-    expires_at: MonotonicTime,
+    previous_digest: Digest,
+    /// The lowest `Batch::pending_predecessor_count` that the batch or one of its held descendants implies.
+    pending_predecessor_count: u32,
 }
 
 /// The newest digest is first.
@@ -63,83 +64,150 @@ impl RecentDigests {
 
 #[derive(Default)]
 pub(crate) struct Stream {
-    pub(crate) received: RecentDigests,
-    /// Separate from `received`, so that a member's earlier copy cannot stop this relay from forwarding a batch.
+    released: RecentDigests,
+    /// Separate from `released`, so that a member's earlier copy cannot stop this relay from forwarding a batch.
     pub(crate) relayed: RecentDigests,
     gaps: Vec<Gap>,
     pulled_at: MonotonicTime,
-    /// The batches behind a recent gap, in their order.
-    held: Vec<HeldBatch>,
-    release_at: MonotonicTime,
+    held: BTreeMap<Digest, HeldBatch>,
+    /// The previous digest and the digest of each held batch.
+    links: BTreeSet<(Digest, Digest)>,
+    /// When each held batch is discarded, in ascending order. Entries of released batches are removed lazily.
+    expiries: VecDeque<(MonotonicTime, Digest)>,
     deadline: Option<MonotonicTime>,
 }
 
 impl Stream {
-    pub(crate) fn handle_batch(&mut self, digest: Digest, delivery: Delivery, context: &mut Context) {
-        self.received.add_digest(digest);
-        let (filled_gap, now) = (self.gaps.extract_if(.., |gap| gap.digest == digest).next(), context.now);
-        if let Some(digest) =
-            delivery.batch.previous_digest.filter(|digest| !self.received.contains_digest(*digest))
-            && self.gaps.len() < MAX_GAP_COUNT
-            && self.gaps.iter().all(|gap| gap.digest != digest)
-        {
-            // A predecessor has been missing for at least as long as its successor.
-            let (detected_at, pull_count) =
-                filled_gap.map_or((now, 0), |gap| (gap.detected_at, gap.pull_count));
-            self.gaps.push(Gap {
-                digest,
-                detected_at,
-                pull_at: now.max(detected_at + PULL_DELAY),
-                pull_count,
-            });
-        }
-        let size = delivery.batch.get_size();
-        self.hold_batch(HeldBatch { digest, size, expires_at: now + HOLD_TIMEOUT, delivery });
-        self.release_at = self.gaps.iter().map(|gap| gap.detected_at + HOLD_TIMEOUT).max().unwrap_or(now);
-        self.release_batches(context);
+    pub(crate) fn contains_batch(&self, digest: Digest) -> bool {
+        self.released.contains_digest(digest) || self.held.contains_key(&digest)
     }
 
-    /// Inserts `batch` before its successor, together with those of its ancestors that arrived after that.
-    fn hold_batch(&mut self, batch: HeldBatch) {
-        let is_successor = |held: &HeldBatch| held.delivery.batch.previous_digest == Some(batch.digest);
-        let Some(successor_index) = self.held.iter().position(is_successor) else {
-            return self.held.push(batch);
-        };
-        let mut chain = VecDeque::from([batch]);
-        for index in (successor_index..self.held.len()).rev() {
-            if chain[0].delivery.batch.previous_digest == Some(self.held[index].digest) {
-                chain.push_front(self.held.remove(index));
+    pub(crate) fn is_next_batch(&self, batch: &Batch) -> bool {
+        batch.previous_digest.is_none_or(|digest| self.released.contains_digest(digest))
+    }
+
+    fn iter_successors(&self, digest: Digest) -> impl Iterator<Item = Digest> {
+        self.links.range((digest, Digest::MIN)..=(digest, Digest::MAX)).map(|link| link.1)
+    }
+
+    pub(crate) fn add_batch(
+        &mut self,
+        digest: Digest,
+        batch: &Batch,
+        now: MonotonicTime,
+        actions: &mut Vec<GossipAction>,
+    ) {
+        let filled_gap = self.gaps.extract_if(.., |gap| gap.digest == digest).next();
+        let first_digest = match batch.previous_digest.filter(|_| !self.is_next_batch(batch)) {
+            None => Some(digest),
+            Some(previous_digest) => {
+                // A predecessor has been missing for at least as long as its successor.
+                let (detected_at, pull_count) =
+                    filled_gap.map_or((now, 0), |gap| (gap.detected_at, gap.pull_count));
+                let pull_at = now.max(detected_at + PULL_DELAY);
+                self.add_gap(Gap { digest: previous_digest, detected_at, pull_at, pull_count });
+                self.held.insert(digest, HeldBatch { previous_digest, pending_predecessor_count: u32::MAX });
+                self.links.insert((previous_digest, digest));
+                self.expiries.push_back((now + HOLD_TIMEOUT, digest));
+                self.propagate_count(digest, batch.pending_predecessor_count)
             }
+        };
+        if let Some(first_digest) = first_digest {
+            self.release_batches(first_digest, batch.origin, actions);
         }
-        self.held.splice(successor_index..successor_index, chain);
+        self.discard_batches(batch.origin, now, actions);
     }
 
-    fn release_batches(&mut self, context: &mut Context) {
-        let is_full = self.held.len() > MAX_HELD_COUNT
-            || self.held.iter().map(|held| held.size).sum::<usize>() > MAX_HELD_BYTES;
-        let is_due = |held: &HeldBatch| is_full || held.expires_at.min(self.release_at) <= context.now;
-        if let Some(last_index) = self.held.iter().rposition(is_due) {
-            let deliveries = self.held.drain(..=last_index).map(|held| held.delivery);
-            context.actions.extend(deliveries.map(GossipAction::Deliver));
+    fn add_gap(&mut self, gap: Gap) {
+        if !self.contains_batch(gap.digest)
+            && self.gaps.len() < MAX_GAP_COUNT
+            && self.gaps.iter().all(|other| other.digest != gap.digest)
+        {
+            self.gaps.push(gap);
+        }
+    }
+
+    /// Applies the `count` of the new held batch `digest` to its held ancestors. Returns the oldest of them if
+    /// the gap before it has no pending transaction.
+    fn propagate_count(&mut self, mut digest: Digest, count: u32) -> Option<Digest> {
+        let successor_counts =
+            self.iter_successors(digest).map(|it| self.held[&it].pending_predecessor_count);
+        let mut count = successor_counts.map(|count| count.saturating_sub(1)).fold(count, u32::min);
+        while count > 0 {
+            let held = self.held.get_mut(&digest).filter(|held| held.pending_predecessor_count > count)?;
+            held.pending_predecessor_count = count;
+            (digest, count) = (held.previous_digest, count - 1);
+        }
+        let ancestors = iter::successors(Some(digest), |it| self.held.get(it).map(|it| it.previous_digest));
+        // The limit ends a cycle of digests.
+        ancestors.take_while(|it| self.held.contains_key(it)).take(self.held.len()).last()
+    }
+
+    /// Releases the batch `first_digest` and its held descendants.
+    fn release_batches(
+        &mut self,
+        first_digest: Digest,
+        origin: ValidatorIndex,
+        actions: &mut Vec<GossipAction>,
+    ) {
+        let mut pending_digests = VecDeque::from([first_digest]);
+        while let Some(digest) = pending_digests.pop_front() {
+            self.remove_held(digest);
+            self.released.add_digest(digest);
+            actions.push(GossipAction::Release { origin, digest });
+            pending_digests.extend(self.iter_successors(digest));
+        }
+    }
+
+    fn remove_held(&mut self, digest: Digest) -> Option<HeldBatch> {
+        let held = self.held.remove(&digest)?;
+        self.links.remove(&(held.previous_digest, digest));
+        Some(held)
+    }
+
+    /// Applies `HOLD_TIMEOUT` and `MAX_HELD_COUNT`.
+    fn discard_batches(
+        &mut self,
+        origin: ValidatorIndex,
+        now: MonotonicTime,
+        actions: &mut Vec<GossipAction>,
+    ) {
+        while let Some(&(expires_at, digest)) = self.expiries.front()
+            && (expires_at <= now || self.expiries.len() > MAX_HELD_COUNT || !self.held.contains_key(&digest))
+        {
+            self.expiries.pop_front();
+            let Some(held) = self.remove_held(digest) else { continue };
+            actions.push(GossipAction::Discard { origin, digest });
+            self.gaps.retain(|gap| gap.digest != held.previous_digest);
+            if self.iter_successors(digest).next().is_some() {
+                self.add_gap(Gap {
+                    digest,
+                    detected_at: expires_at - HOLD_TIMEOUT,
+                    pull_at: now,
+                    pull_count: 0,
+                });
+            }
         }
     }
 
     /// Returns when to call `handle_timeout`, unless no call is needed or one is scheduled by then.
     pub(crate) fn schedule_timeout(&mut self) -> Option<MonotonicTime> {
         let pull_times = self.gaps.iter().map(|gap| gap.pull_at.max(self.pulled_at + MIN_PULL_INTERVAL));
-        let release_times = self.held.iter().map(|held| held.expires_at.min(self.release_at));
-        let time = pull_times.chain(release_times).min()?;
+        let time = pull_times.chain(self.expiries.front().map(|expiry| expiry.0)).min()?;
         self.deadline.is_none_or(|deadline| time < deadline).then(|| *self.deadline.insert(time))
     }
 
     pub(crate) fn handle_timeout(&mut self, origin: ValidatorIndex, context: &mut Context) {
         let now = context.now;
         self.deadline.take_if(|deadline| *deadline <= now);
-        self.release_batches(context);
+        self.discard_batches(origin, now, context.actions);
         if now < self.pulled_at + MIN_PULL_INTERVAL {
             return;
         }
         self.gaps.retain(|gap| gap.pull_at > now || gap.pull_count < MAX_PULL_COUNT);
+        // Before a later gap there are held batches, which the origin would count against their relays.
+        let oldest_gap = self.gaps.iter().min_by_key(|gap| gap.detected_at);
+        let includes_predecessors = oldest_gap.is_some_and(|gap| gap.pull_at <= now);
         let mut digests = Vec::new();
         for gap in self.gaps.iter_mut().filter(|gap| gap.pull_at <= now) {
             (gap.pull_at, gap.pull_count, self.pulled_at) = (now + PULL_DELAY, gap.pull_count + 1, now);
@@ -147,7 +215,9 @@ impl Stream {
         }
         if !digests.is_empty() {
             context.statistics.gossip_pulls += 1;
-            context.send_message([origin], GossipMessage::Pull(digests));
+            let released_digests = self.released.digests.iter().copied().take(PULL_RELEASED_COUNT).collect();
+            let pull = Pull { digests, includes_predecessors, released_digests };
+            context.send_message([origin], GossipMessage::Pull(pull));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jonquil_engine::{Message, Progress, SyncRequest, SyncResponse};
-use jonquil_gossip::{Batch, GossipMessage};
+use jonquil_gossip::{Batch, GossipMessage, Pull};
 use jonquil_propagation::{
     BlockKey, EncodedFragment, FragmentReply, FragmentRequest, PropagationMessage, Shard, ShardBundle,
 };
@@ -141,7 +141,11 @@ impl LyingEngine {
             GossipMessage::Publish(batch.clone()),
             GossipMessage::Reply(vec![batch.clone(); length]),
             GossipMessage::Forward(vec![batch; length]),
-            GossipMessage::Pull(vec![digest; length]),
+            GossipMessage::Pull(Pull {
+                digests: vec![digest; length],
+                includes_predecessors: true,
+                released_digests: vec![digest; length],
+            }),
         ])
     }
 

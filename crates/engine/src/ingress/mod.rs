@@ -3,6 +3,7 @@
 mod calls;
 mod credit;
 mod queue;
+mod resends;
 mod submissions;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use jonquil_types::{
 use self::calls::OpenCalls;
 use self::credit::Credit;
 use self::queue::{SubmissionQueue, Ticket};
+use self::resends::Resends;
 use self::unverified::UnverifiedGossip;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -35,6 +37,8 @@ const BASE_WINDOW_DURATION: Duration = Duration::from_millis(400);
 /// An origin's gossip is dropped above this multiple of `Conditions::max_work_rate`. Origins measure that rate
 /// differently, and dropping honest gossip would cause repair.
 const ORIGIN_RATE_SLACK: f64 = 4.0;
+/// A transaction that becomes valid later than this holds back no gossip, because it could do so for minutes.
+const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
 
 /// Returns whether a gossiped transaction is received. Fault tests use it to lose some.
 pub type GossipFilter = Box<dyn FnMut(&Transaction) -> bool + Send>;
@@ -72,13 +76,17 @@ pub(crate) struct Ingress {
     granted: VecDeque<(Ticket, Transaction)>,
     verifying: Vec<Ticket>,
     verified: VecDeque<Ticket>,
-    /// What was published since a validator change arrived. The end of the epoch loses the gossip in progress.
-    late_publications: Option<Vec<Transaction>>,
+    resends: Resends,
 }
 
 /// Returns the time for which the total window holds the chain's capacity.
 pub(crate) fn get_window_duration(context: &Context) -> Duration {
     BASE_WINDOW_DURATION + context.block_interval * 2
+}
+
+/// Whether every validator must get `transaction` before the later ones of its origin.
+fn needs_ordering(transaction: &Transaction, context: &Context) -> bool {
+    transaction.get_window().valid_from <= context.now.wall + MAX_ORDERED_LEAD
 }
 
 fn start_gossip(mempool: &mut Mempool, key: &SigningKey, context: &Context) -> Gossip {
@@ -108,7 +116,7 @@ impl Ingress {
             granted: VecDeque::new(),
             verifying: Vec::new(),
             verified: VecDeque::new(),
-            late_publications: None,
+            resends: Resends::default(),
         }
     }
 
@@ -132,16 +140,15 @@ impl Ingress {
         self.gossip.set_upcoming_proposers(schedules.map(|it| it.get_proposer(Round(0))).collect());
     }
 
-    pub(crate) fn prepare_epoch_end(&mut self) {
-        self.late_publications.get_or_insert_default();
-    }
-
+    /// The receivers drop the gossip of the old epoch, so the new one starts with the own pending transactions.
     pub(crate) fn enter_epoch(&mut self, context: &Context) {
-        self.gossip = start_gossip(&mut self.mempool, &self.key, context);
+        let old_gossip =
+            std::mem::replace(&mut self.gossip, start_gossip(&mut self.mempool, &self.key, context));
         self.credit.enter_epoch(context.get_topology_index(), context.get_committee().validators.get_count());
-        for transaction in self.late_publications.take().into_iter().flatten() {
+        self.unverified.discard_unreleased(&mut self.mempool);
+        for transaction in old_gossip.iter_recent_publications(context.now.monotonic) {
             if context.is_validator() && self.mempool.get_arrival_time(&transaction.get_id()).is_some() {
-                self.gossip.publish_transaction(transaction, context.now);
+                self.gossip.publish_transaction(transaction.clone(), context.now);
             }
         }
     }
@@ -172,6 +179,13 @@ impl Ingress {
         let height = self.mempool.get_committed_height();
         let has_committed = !self.mempool.has_unfinished_commit()
             && std::mem::replace(&mut self.refunded_height, height) != height;
+        if has_committed {
+            self.resends.remove_finished(&self.mempool);
+            self.gossip.settle_batches(|transaction| {
+                self.mempool.get_arrival_time(&transaction.get_id()).is_some()
+                    && needs_ordering(transaction, context)
+            });
+        }
         if has_committed || is_tick {
             self.serve_queue(has_committed, conditions, context);
         }
@@ -192,6 +206,12 @@ impl Ingress {
             match action {
                 GossipAction::Send { to, message } => context.send_message(to, Message::Gossip(message)),
                 GossipAction::Deliver(delivery) => self.hold_delivery(delivery, conditions, context),
+                GossipAction::Release { origin, digest } => {
+                    self.unverified.release_batch(origin, digest, context.now.monotonic)
+                }
+                GossipAction::Discard { origin, digest } => {
+                    self.unverified.discard_batch(origin, digest, &mut self.mempool)
+                }
                 GossipAction::ReportSuspension { relay, ends_at } => {
                     context.peers.get_peer_mut(relay).relay_suspension_ends_at = ends_at
                 }
@@ -202,12 +222,13 @@ impl Ingress {
         }
     }
 
+    /// A batch that is dropped here counts as lost, so the later ones of its origin do not overtake it.
     fn hold_delivery(&mut self, delivery: Delivery, conditions: &Conditions, context: &mut Context) {
         let (origin, now) = (delivery.batch.origin, context.now.monotonic);
         if conditions.is_far_behind || context.is_quarantined(origin) {
             return;
         }
-        if !self.unverified.has_capacity(origin)
+        if !self.unverified.has_capacity(origin, self.gossip.is_next_batch(&delivery.batch))
             || self.credit.get_demand(origin, now) > conditions.max_work_rate * ORIGIN_RATE_SLACK
         {
             context.metrics.verification_dropped_txs += delivery.batch.transactions.len() as u64;
@@ -220,7 +241,10 @@ impl Ingress {
         if let Some(filter) = &mut self.gossip_filter {
             transactions.retain(filter);
         }
+        let mut actions = Vec::new();
+        self.gossip.confirm_delivery(&delivery, now, &mut actions);
         self.unverified.hold_batch(delivery, transactions, &mut self.mempool, now);
+        self.perform_gossip_actions(actions, conditions, context);
     }
 
     /// Runs after each event.

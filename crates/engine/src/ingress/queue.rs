@@ -127,9 +127,15 @@ impl SubmissionQueue {
             .collect()
     }
 
+    /// Also removes the later submissions of the same accounts. A removed one may be pending at another origin, or
+    /// be resent there, and they would overtake it.
     pub(super) fn remove_submissions(&mut self, is_removed: impl Fn(&Submission) -> bool) -> Vec<Ticket> {
-        let tickets: Vec<_> =
-            self.submissions.extract_if(.., |it| is_removed(it)).map(|it| it.ticket).collect();
+        let mut accounts = BTreeSet::new();
+        let is_refused = |submission: &mut Submission| {
+            let account = submission.transaction.get_signer();
+            accounts.contains(&account) || is_removed(submission) && accounts.insert(account)
+        };
+        let tickets: Vec<_> = self.submissions.extract_if(.., is_refused).map(|it| it.ticket).collect();
         self.work -= tickets.iter().map(|ticket| ticket.work).sum::<u64>();
         tickets
     }

@@ -22,8 +22,6 @@ const MAX_UNDECIDED_COUNT: usize = 65_536;
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// A longer backlog of the verifier stays in the queue, where cancels go first and the timeouts apply.
 const MAX_GRANTED_COUNT: usize = 2 * MAX_JOB_SIGNATURES;
-/// Further transactions are not published again in the next epoch; their clients resend them.
-const MAX_REPUBLISHED_TRANSACTIONS: usize = 16_384;
 
 impl Ingress {
     pub(crate) fn handle_submission(
@@ -46,6 +44,7 @@ impl Ingress {
             let ticket = Ticket { call_number, index, work: self.mempool.compute_work(&transaction) };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = self.mempool.find_known_result(&transaction) {
+                self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {
                 let (priority, arrived_at) =
@@ -186,8 +185,15 @@ impl Ingress {
                 self.publish_transaction(transaction.into_inner(), ticket.work, context);
                 self.calls.record_result(ticket, Ok(Inserted::New), context);
             } else {
+                self.record_resend(&transaction, context);
                 self.finish_unpublished(ticket, result.map_err(Refusal::Refused), context);
             }
+        }
+    }
+
+    fn record_resend(&mut self, transaction: &Transaction, context: &Context) {
+        if super::needs_ordering(transaction, context) {
+            self.resends.record_resend(transaction, &self.mempool);
         }
     }
 
@@ -205,10 +211,8 @@ impl Ingress {
         let is_post_dated = transaction.get_window().valid_from > context.now.wall;
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
         self.credit.record_publication(transaction.get_id(), work, release_at, context.now.monotonic);
-        if let Some(publications) = &mut self.late_publications
-            && publications.len() < MAX_REPUBLISHED_TRANSACTIONS
-        {
-            publications.push(transaction.clone());
+        for resend in self.resends.take_unpublished(transaction.get_signer()) {
+            self.gossip.publish_transaction(resend, context.now);
         }
         self.gossip.publish_transaction(transaction, context.now);
     }

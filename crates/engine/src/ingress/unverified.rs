@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_gossip::Delivery;
+use jonquil_gossip::{Delivery, Digest};
 use jonquil_mempool::Mempool;
 use jonquil_types::{
     Height, MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
@@ -23,8 +23,9 @@ const MAX_JOB_BYTES: usize = 2 << 20;
 /// This many jobs are enough to occupy the verification threads.
 const MAX_JOB_COUNT: usize = 4;
 const MAX_ORIGIN_BYTES: usize = 32 << 20;
-/// Beyond this total, only origins below `RESERVED_ORIGIN_BYTES` may add batches.
-const MAX_SHARED_BYTES: usize = 96 << 20;
+/// An origin may also hold no more than is left of this total, so that floods leave room for the others.
+const MAX_SHARED_BYTES: usize = 128 << 20;
+/// An origin may always hold this much.
 const RESERVED_ORIGIN_BYTES: usize = 256 << 10;
 
 struct HeldBatch {
@@ -49,7 +50,11 @@ struct Job {
 
 #[derive(Default)]
 struct OriginQueue {
+    /// The released batches, in their order.
     batches: VecDeque<HeldBatch>,
+    /// The batches behind a missing one. They serve only reconstruction.
+    unreleased: BTreeMap<Digest, HeldBatch>,
+    /// The size of both kinds.
     byte_count: usize,
 }
 
@@ -57,17 +62,22 @@ struct OriginQueue {
 pub(super) struct UnverifiedGossip {
     queues: BTreeMap<ValidatorIndex, OriginQueue>,
     byte_count: usize,
+    /// The transactions of the released batches.
     transaction_count: usize,
-    /// When `queues` last stopped being empty.
+    /// When `transaction_count` last stopped being 0.
     waiting_since: Option<MonotonicTime>,
     jobs: BTreeMap<u64, Job>,
     job_count: u64,
 }
 
 impl UnverifiedGossip {
-    pub(super) fn has_capacity(&self, origin: ValidatorIndex) -> bool {
-        let limit = if self.byte_count < MAX_SHARED_BYTES { MAX_ORIGIN_BYTES } else { RESERVED_ORIGIN_BYTES };
-        self.queues.get(&origin).is_none_or(|queue| queue.byte_count < limit)
+    /// The batch that `is_next` in the order of `origin` is not refused for the batches that wait for it.
+    pub(super) fn has_capacity(&self, origin: ValidatorIndex, is_next: bool) -> bool {
+        let limit =
+            MAX_SHARED_BYTES.saturating_sub(self.byte_count).clamp(RESERVED_ORIGIN_BYTES, MAX_ORIGIN_BYTES);
+        self.queues
+            .get(&origin)
+            .is_none_or(|queue| queue.byte_count < limit || is_next && queue.batches.is_empty())
     }
 
     /// A transaction that several origins gossip waits in each of their queues. Otherwise a flooding origin could
@@ -87,10 +97,41 @@ impl UnverifiedGossip {
             (self.queues.entry(delivery.batch.origin).or_default(), delivery.batch.get_size());
         queue.byte_count += size;
         self.byte_count += size;
-        self.transaction_count += transactions.len();
-        self.waiting_since.get_or_insert(now);
-        let height = mempool.get_committed_height();
-        queue.batches.push_back(HeldBatch { delivery, transactions, received_at: now, height });
+        let (digest, height) = (delivery.digest, mempool.get_committed_height());
+        queue.unreleased.insert(digest, HeldBatch { delivery, transactions, received_at: now, height });
+    }
+
+    pub(super) fn release_batch(&mut self, origin: ValidatorIndex, digest: Digest, now: MonotonicTime) {
+        if let Some(queue) = self.queues.get_mut(&origin)
+            && let Some(batch) = queue.unreleased.remove(&digest)
+        {
+            self.transaction_count += batch.transactions.len();
+            self.waiting_since.get_or_insert(now);
+            queue.batches.push_back(batch);
+        }
+    }
+
+    pub(super) fn discard_batch(&mut self, origin: ValidatorIndex, digest: Digest, mempool: &mut Mempool) {
+        if let Some(queue) = self.queues.get_mut(&origin)
+            && let Some(batch) = queue.unreleased.remove(&digest)
+        {
+            let size = batch.delivery.batch.get_size();
+            queue.byte_count -= size;
+            self.byte_count -= size;
+            batch
+                .transactions
+                .iter()
+                .for_each(|transaction| mempool.release_unverified(&transaction.get_id()));
+        }
+    }
+
+    pub(super) fn discard_unreleased(&mut self, mempool: &mut Mempool) {
+        let batches = self.queues.values().flat_map(|queue| queue.unreleased.values());
+        for (origin, digest) in
+            Vec::from_iter(batches.map(|it| (it.delivery.batch.origin, it.delivery.digest)))
+        {
+            self.discard_batch(origin, digest, mempool);
+        }
     }
 
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
@@ -142,10 +183,10 @@ impl UnverifiedGossip {
                 batches.push(batch);
             }
         }
-        self.queues.retain(|_, queue| !queue.batches.is_empty());
+        self.queues.retain(|_, queue| queue.byte_count > 0);
         self.transaction_count -= taken_count;
         self.byte_count -= taken_bytes;
-        self.waiting_since.take_if(|_| self.queues.is_empty());
+        self.waiting_since.take_if(|_| self.transaction_count == 0);
         batches
     }
 

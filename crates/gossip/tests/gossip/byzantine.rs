@@ -19,30 +19,27 @@ fn sign_batch(network: &Network, origin: usize, previous_digest: Option<Digest>,
     Batch::sign_transactions(transactions, previous_digest, index, &key, &network.committee)
 }
 
+/// The owner stores the batches, and so bounds their bytes.
 #[test]
-fn flood_behind_gaps_holds_bounded_memory() {
+fn flood_behind_gaps_holds_a_bounded_number_of_batches_and_releases_none() {
     for tick_ms in list_ticks_ms() {
-        for (transaction_count, max_held_bytes) in [(0, 16 << 10), (1000, 512 << 10)] {
-            let (mut network, mut sent_bytes, mut peak_bytes) = (Network::new(16, tick_ms), 0, 0);
-            let template = sign_batch(&network, BYZANTINE_INDEX, None, &vec![u64::MAX; transaction_count]);
-            for digest in 0..1000 {
-                let batch = Arc::new(Batch { previous_digest: Some(digest), ..template.clone() });
-                sent_bytes += batch.get_size();
-                network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
-                if digest % 10 == 9 {
-                    network.run_for(Duration::from_millis(3));
-                    peak_bytes = peak_bytes.max(sent_bytes - network.delivered_bytes);
-                }
-            }
-            assert!((1..=max_held_bytes).contains(&peak_bytes), "peak_bytes {peak_bytes}");
-            network.run_until_idle();
-            assert_eq!(network.delivered_bytes, sent_bytes);
+        let (mut network, mut peak_count) = (Network::new(16, tick_ms), 0);
+        network.filter = Box::new(|from, _, message| Vec::from_iter((from != 8).then_some(message)));
+        network.publish_transaction(8);
+        let template = sign_batch(&network, BYZANTINE_INDEX, None, &[0]);
+        for digest in 0..3000 {
+            let batch = Arc::new(Batch { previous_digest: Some(digest), ..template.clone() });
+            network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
+            network.run_for(Duration::from_micros(300));
+            peak_count = peak_count.max(network.held_batches.len());
         }
+        network.run_until_idle();
+        assert_eq!((peak_count, network.latencies.len()), (1024, 0));
     }
 }
 
 #[test]
-fn replayed_batches_delay_an_origin_by_at_most_one_hold() {
+fn replayed_batches_do_not_delay_an_origin() {
     for tick_ms in list_ticks_ms() {
         let (mut network, recorded_batches) = (Network::new(16, tick_ms), Rc::new(RefCell::new(Vec::new())));
         let recorder = recorded_batches.clone();
@@ -58,8 +55,9 @@ fn replayed_batches_delay_an_origin_by_at_most_one_hold() {
             network.run_load(&[8], 1000 / tick_ms, 2 * tick_ms);
         }
         network.run_until_idle();
-        assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 30));
-        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + 60);
+        assert_eq!((network.count_missing(), network.reordered_count), (0, 0));
+        assert!(network.duplicate_count <= 1, "only the first batch has no predecessor to wait for");
+        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms));
     }
 }
 
@@ -68,7 +66,8 @@ fn earlier_copy_from_a_member_does_not_stop_the_relay() {
     for tick_ms in list_ticks_ms() {
         let mut network = Network::new(16, tick_ms);
         network.publish_transaction(8);
-        let batch = Arc::new(sign_batch(&network, 8, None, &[0]));
+        let batch = Batch { pending_predecessor_count: 0, ..sign_batch(&network, 8, None, &[0]) };
+        let batch = Arc::new(batch.add_signature(&derive_key(8), &network.committee));
         // The schedule gives this tick to validator 0.
         network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
         network.run_for(Duration::from_millis(compute_latency_limit_ms(tick_ms) as u64));

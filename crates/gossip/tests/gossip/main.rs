@@ -6,14 +6,11 @@ mod network;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Batch, GossipConfig, GossipMessage};
+use jonquil_gossip::{Batch, GossipConfig, GossipMessage, Pull};
 use jonquil_types::{Epoch, Signature, ValidatorIndex, encode_value};
 use network::{Network, derive_key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-
-/// No pull is sent sooner, and only a pulled batch may be delivered after its successors.
-const PULL_DELAY: Duration = Duration::from_millis(400);
 
 /// Each test runs with the default tick and with half of it.
 fn list_ticks_ms() -> [u32; 2] {
@@ -41,12 +38,6 @@ fn list_honest(count: usize) -> Vec<usize> {
 
 fn assert_exact_delivery(network: &Network) {
     assert_eq!((network.count_missing(), network.reordered_count, network.duplicate_count), (0, 0, 0));
-}
-
-/// Without duplicates, the pulled batches are exactly those that no relay has delivered.
-fn assert_only_lost_batches_are_reordered(network: &Network) {
-    assert_eq!((network.unpulled_reordered_count, network.duplicate_count), (0, 0));
-    assert!(network.min_reordered_latency >= PULL_DELAY);
 }
 
 /// Offers 20,000 tx/s evenly, and returns the frames per validator and second after a warm-up.
@@ -150,10 +141,8 @@ fn dropped_batches_are_pulled_and_their_relays_suspended() {
             network.run_load(&origins, 2000, 1500);
             network.run_until_idle();
             network.print_summary(&format!("{count} validators, a third drop"));
-            assert_eq!(network.count_missing(), 0);
-            assert_only_lost_batches_are_reordered(&network);
+            assert_exact_delivery(&network);
             network.latencies.clear();
-            network.reordered_count = 0;
             network.run_load(&origins, 2000, 600);
             network.run_until_idle();
             assert_exact_delivery(&network);
@@ -204,9 +193,7 @@ fn lossy_links_lose_almost_nothing_and_replay_exactly() {
             network.run_until_idle();
             network.print_summary(&format!("{count} validators, 5% loss"));
             assert!(network.count_missing() * 500 <= network.latencies.len());
-            assert_only_lost_batches_are_reordered(&network);
-            // A batch crosses at most two links.
-            assert!(network.reordered_count * 10 <= network.latencies.len());
+            assert_eq!((network.reordered_count, network.duplicate_count), (0, 0));
             (network.frame_count, network.latencies)
         };
         for count in [4, 16, 100] {
@@ -216,9 +203,10 @@ fn lossy_links_lose_almost_nothing_and_replay_exactly() {
 }
 
 #[test]
-fn an_unrecoverable_gap_blocks_briefly() {
+fn an_unrecoverable_gap_blocks_until_its_transactions_commit() {
     for tick_ms in list_ticks_ms() {
         let mut network = Network::new(16, tick_ms);
+        network.commit_delay = Duration::from_millis(300);
         network.filter = Box::new(|_, _, message| {
             let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
             Vec::from_iter(
@@ -228,8 +216,44 @@ fn an_unrecoverable_gap_blocks_briefly() {
         network.run_load(&[0], 1000 / tick_ms, 100 * tick_ms);
         network.run_until_idle();
         assert_eq!((network.count_missing(), network.reordered_count), (15, 0));
-        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + 60);
+        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + 320);
         assert!(network.get_latency_ms(0.8) <= compute_latency_limit_ms(tick_ms));
+    }
+}
+
+#[test]
+fn no_timeout_releases_a_batch_before_a_pending_predecessor() {
+    for tick_ms in list_ticks_ms() {
+        let mut network = Network::new(4, tick_ms);
+        network.commit_delay = Duration::MAX;
+        network.filter = Box::new(|_, to, message| {
+            let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
+            let is_lost = to == 3 && transactions.any(|transaction| transaction.get_nonce() == 5);
+            Vec::from_iter((!is_lost).then(|| message.clone()))
+        });
+        network.run_load(&[0], 1000 / tick_ms, 10_000);
+        network.run_for(Duration::from_secs(30));
+        network.run_until_idle();
+        assert_eq!(network.count_missing(), (10_000 / tick_ms - 5) as usize);
+    }
+}
+
+#[test]
+fn one_pull_recovers_all_batches_of_an_outage_in_order() {
+    for (tick_ms, is_restarted) in list_ticks_ms().into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut network = Network::new(4, tick_ms);
+        network.commit_delay = Duration::MAX;
+        network.run_load(&[0], 100, 1000);
+        network.reachable[3] = false;
+        network.run_load(&[0], 100, 5000);
+        network.reachable[3] = true;
+        if is_restarted {
+            network.nodes[3] = network.build_node(3);
+        }
+        network.run_load(&[0], 100, 1000);
+        network.run_until_idle();
+        assert_eq!((network.count_missing(), network.reordered_count), (0, 0));
+        assert_eq!(network.sum_counter("gossip_pulls"), 1);
     }
 }
 
@@ -298,12 +322,13 @@ fn arbitrary_messages_wedge_no_stream_and_convict_only_their_sender() {
                 epoch: Epoch(rng.random_range(0..2)),
                 origin: ValidatorIndex(rng.random_range(0..18)),
                 previous_digest: Some(rng.random()),
+                pending_predecessor_count: rng.random_range(0..3),
                 transactions: vec![filler.clone(); rng.random_range(0..1100)],
                 signature: Signature([0xff; 64]),
             });
             let message = match rng.random_range(0..6) {
                 0 => GossipMessage::Publish(batch),
-                1 => GossipMessage::Pull(vec![rng.random(); 3]),
+                1 => GossipMessage::Pull(Pull { digests: vec![rng.random(); 3], ..Pull::default() }),
                 2 => GossipMessage::Reply(vec![batch]),
                 _ => GossipMessage::Forward(vec![batch]),
             };

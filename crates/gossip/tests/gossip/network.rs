@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Gossip, GossipAction, GossipConfig, GossipMessage, Membership};
+use jonquil_gossip::{Batch, Digest, Gossip, GossipAction, GossipConfig, GossipMessage, Membership};
 use jonquil_types::testing::{build_genesis, get_reference_delay, sign_transaction};
 use jonquil_types::*;
 use rand::{RngExt, SeedableRng};
@@ -12,6 +12,8 @@ use rand_chacha::ChaCha8Rng;
 
 const NONCE_RANGE: std::ops::Range<usize> = 33..41;
 const MAX_JITTER_MICROS: u64 = 1000;
+/// Longer than a pull takes, so that the order does not depend on commits.
+const DEFAULT_COMMIT_DELAY: Duration = Duration::from_secs(2);
 
 /// Takes the sender, the recipient and the message, and returns the messages that arrive instead.
 pub type Filter = Box<dyn FnMut(usize, usize, GossipMessage) -> Vec<GossipMessage>>;
@@ -31,20 +33,20 @@ pub struct Network {
     pub reachable: Vec<bool>,
     pub clock_offsets: Vec<Duration>,
     pub filter: Filter,
+    /// A transaction is pending for this long after its publication.
+    pub commit_delay: Duration,
     pub time: MonotonicTime,
     pub frame_count: usize,
     /// Transaction bytes by sender and recipient.
     pub link_bytes: Vec<Vec<usize>>,
-    /// From publication to the first delivery at each validator.
+    /// From publication to the first release at each validator.
     pub latencies: Vec<Duration>,
     pub duplicate_count: usize,
     pub reordered_count: usize,
-    /// The part of `reordered_count` that no reply to a pull has carried.
-    pub unpulled_reordered_count: usize,
-    /// The lowest latency among the deliveries of `reordered_count`.
-    pub min_reordered_latency: Duration,
     /// The summed sizes of the delivered batches, including the forged ones.
     pub delivered_bytes: usize,
+    /// The delivered batches that are neither released nor discarded, by validator, origin and digest.
+    pub held_batches: BTreeMap<(usize, ValidatorIndex, Digest), Arc<Batch>>,
     /// The validators that some node has reported for a forged batch.
     pub forgers: BTreeSet<usize>,
     pub committee: Arc<Committee>,
@@ -56,8 +58,6 @@ pub struct Network {
     timers: Vec<Option<MonotonicTime>>,
     /// By nonce: the time of publication and the validators that have the transaction.
     published: Vec<(MonotonicTime, Vec<bool>)>,
-    /// The pairs of a validator and a nonce that it has received in a reply.
-    pulled_nonces: BTreeSet<(usize, u64)>,
     /// The nonces are indexed by validator and origin.
     highest_nonces: Vec<Vec<u64>>,
     template: Vec<u8>,
@@ -76,15 +76,15 @@ impl Network {
             reachable: vec![true; count],
             clock_offsets: vec![Duration::ZERO; count],
             filter: Box::new(|_, _, message| vec![message]),
+            commit_delay: DEFAULT_COMMIT_DELAY,
             time: MonotonicTime(0),
             frame_count: 0,
             link_bytes: vec![vec![0; count]; count],
             latencies: Vec::new(),
             duplicate_count: 0,
             reordered_count: 0,
-            unpulled_reordered_count: 0,
-            min_reordered_latency: Duration::MAX,
             delivered_bytes: 0,
+            held_batches: BTreeMap::new(),
             forgers: BTreeSet::new(),
             committee: committee.clone(),
             topology: Arc::new(Topology::new(validators)),
@@ -96,7 +96,6 @@ impl Network {
             event_count: 0,
             timers: vec![None; count],
             published: Vec::new(),
-            pulled_nonces: BTreeSet::new(),
             highest_nonces: vec![vec![0; count]; count],
             template: sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &[0; 129]).as_bytes().to_vec(),
             rng: ChaCha8Rng::seed_from_u64(1),
@@ -156,6 +155,7 @@ impl Network {
     pub fn run_until_idle(&mut self) {
         self.run_for(Duration::from_secs(6));
         assert!(self.events.is_empty() && self.nodes.iter().all(|node| node.get_next_deadline().is_none()));
+        assert!(self.held_batches.is_empty());
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -164,11 +164,8 @@ impl Network {
             let ((time, _), (index, event)) = entry.remove_entry();
             self.time = time;
             let (now, mut actions) = (self.get_now(index), Vec::new());
-            if let Event::Message(_, GossipMessage::Reply(batches)) = &event {
-                let transactions = batches.iter().flat_map(|batch| &batch.transactions);
-                self.pulled_nonces.extend(transactions.map(|transaction| (index, transaction.get_nonce())));
-            }
             let node = &mut self.nodes[index];
+            node.settle_batches(|it| time - self.published[it.get_nonce() as usize].0 < self.commit_delay);
             match event {
                 Event::Message(from, message) => node.handle_message(
                     ValidatorIndex(from as u16),
@@ -213,9 +210,20 @@ impl Network {
                 }
                 GossipAction::Deliver(delivery) => {
                     self.delivered_bytes += delivery.batch.get_size();
-                    for transaction in &delivery.batch.transactions {
-                        self.record_delivery(index, delivery.batch.origin, transaction.get_nonce());
+                    let mut actions = Vec::new();
+                    self.nodes[index].confirm_delivery(&delivery, self.time, &mut actions);
+                    self.held_batches.insert((index, delivery.batch.origin, delivery.digest), delivery.batch);
+                    self.apply_actions(index, actions);
+                }
+                GossipAction::Release { origin, digest } => {
+                    for transaction in
+                        &self.held_batches.remove(&(index, origin, digest)).unwrap().transactions
+                    {
+                        self.record_delivery(index, origin, transaction.get_nonce());
                     }
+                }
+                GossipAction::Discard { origin, digest } => {
+                    self.held_batches.remove(&(index, origin, digest)).unwrap();
                 }
                 GossipAction::ReportForgery(peer) => _ = self.forgers.insert(peer.to_usize()),
                 GossipAction::ReportSuspension { .. } => {}
@@ -237,11 +245,7 @@ impl Network {
         }
         self.latencies.push(self.time - *published_at);
         let highest_nonce = &mut self.highest_nonces[index][origin.to_usize()];
-        if nonce < *highest_nonce {
-            self.reordered_count += 1;
-            self.unpulled_reordered_count += usize::from(!self.pulled_nonces.contains(&(index, nonce)));
-            self.min_reordered_latency = self.min_reordered_latency.min(self.time - *published_at);
-        }
+        self.reordered_count += usize::from(nonce < *highest_nonce);
         *highest_nonce = nonce.max(*highest_nonce);
     }
 

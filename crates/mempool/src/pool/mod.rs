@@ -260,6 +260,12 @@ impl Mempool {
         self.find_by_id(id).map(|slot| self.queues.entries[slot].arrived_at)
     }
 
+    /// Returns the position in the order of arrival of a pending transaction that another origin has admitted.
+    pub fn get_gossip_arrival_index(&self, id: &TransactionId) -> Option<u64> {
+        let entry = &self.queues.entries[self.find_by_id(id)?];
+        (self.own_index != Some(entry.origin)).then_some(entry.arrival_index)
+    }
+
     /// Checks `transaction` against the committed chain.
     fn check_replay(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let committed_time = self.replay_set.get_committed_time();

@@ -2,13 +2,14 @@
 
 mod admission;
 mod gossip;
+mod order;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Batch, Delivery};
+use jonquil_gossip::{Batch, Delivery, GossipMessage};
 use jonquil_mempool::{FeeJob, FundingList, Inserted, Mempool, MempoolConfig};
 use jonquil_types::testing::{build_genesis, derive_validator_key, sign_transaction};
 use jonquil_types::*;
@@ -16,7 +17,7 @@ use jonquil_types::*;
 use super::{Conditions, Ingress};
 use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
-use crate::{Action, EngineConfig, PeerTable, Refusal, TransactionSource};
+use crate::{Action, EngineConfig, Message, PeerTable, Refusal, TransactionSource};
 
 const VALIDATOR_COUNT: u16 = 10;
 /// The work of each transaction with a short payload.
@@ -37,7 +38,7 @@ fn forge_transactions(template: &Transaction, nonces: Range<u64>) -> Vec<Transac
     nonces.map(replace_nonce).collect()
 }
 
-/// Validator 0.
+/// Validator 0 by default.
 struct Fixture {
     ingress: Ingress,
     context: Context,
@@ -47,13 +48,18 @@ struct Fixture {
     /// The results of the answered calls, by token.
     answers: BTreeMap<u64, Vec<Result<Inserted, Refusal>>>,
     call_count: u64,
+    sent_gossip: Vec<GossipMessage>,
 }
 
 impl Fixture {
     /// The total window holds `window_count` transactions.
     fn new(window_count: u64) -> Self {
+        Self::create_validator(0, window_count)
+    }
+
+    fn create_validator(index: u16, window_count: u64) -> Self {
         let genesis = build_genesis(0, VALIDATOR_COUNT.into(), Duration::from_millis(200), Hash::default());
-        let key = derive_validator_key(0, ValidatorIndex(0));
+        let key = derive_validator_key(0, ValidatorIndex(index));
         let history = Arc::new(ValidatorHistory::from_genesis(&genesis));
         let table = PeerTable::new(history, key.get_public_key(), Height(0));
         let context = Context::new(EngineConfig::default(), &genesis, table, 0, Now::default());
@@ -75,6 +81,7 @@ impl Fixture {
             balance: u64::MAX.into(),
             answers: BTreeMap::new(),
             call_count: 0,
+            sent_gossip: Vec::new(),
         }
     }
 
@@ -103,7 +110,7 @@ impl Fixture {
     }
 
     fn deliver_batch(&mut self, sender: u16, batch: impl Into<Arc<Batch>>) {
-        let delivery = Delivery { sender: ValidatorIndex(sender), batch: batch.into() };
+        let delivery = Delivery { sender: ValidatorIndex(sender), digest: 0, batch: batch.into() };
         self.ingress.hold_delivery(delivery, &self.conditions, &mut self.context);
         self.ingress.start_due_jobs(false, &mut self.context);
     }
@@ -152,6 +159,7 @@ impl Fixture {
                 ingress.mempool.finish_audit(&read_funding(&transactions), context.now.monotonic);
             }
             Action::Admitted { token, results, .. } => assert_eq!(answers.insert(token, results), None),
+            Action::Send { message: Message::Gossip(message), .. } => self.sent_gossip.push(message),
             action => panic!("unexpected action {action:?}"),
         }
     }

@@ -1,0 +1,25 @@
+# Lost gossip reordered one signer's transactions
+
+**Found by** a model tester of the core, and by a model's reading of the eased gossip tests.
+
+**Symptom.** After the restart of another validator, a payment executed before its predecessor. On virtual time, 9% of the deliveries were out of
+order at 5% frame loss, and 20% while a third of the relays dropped batches.
+
+**Cause.** A receiver delivered the batches behind a missing one after 60 ms, and pulled the missing one after 400 ms, one predecessor per round trip.
+A batch that the engine dropped (far behind, no capacity) counted as received. A proposal in between had the later transaction without the earlier one.
+
+**Fix.** Each batch states how many of its predecessors may have a pending transaction. A receiver stores a batch at once, for reconstruction, but
+verifies and proposes it only after those predecessors. The wait ends with a pull, which now returns the whole gap, or when a later batch shows that the gap
+has committed. After 4 s a held batch is discarded, never released. A dropped batch counts as lost. The origin keeps pending batches for pulls.
+
+**Tests.** `no_timeout_releases_a_batch_before_a_pending_predecessor`, `one_pull_recovers_all_batches_of_an_outage_in_order` and
+`gossip_behind_a_dropped_batch_serves_only_reconstruction_until_that_arrives_or_commits`. The tests with dropping relays and with 5% loss now allow no reordering.
+
+**Cost.** The validator messages have version 3, and a batch has 4 more bytes. After a loss, the receiver proposes nothing newer of that origin for 400 ms plus a
+round trip. With 100 validators and a third of the relays dropping, the time until a receiver may propose a transaction has a median of 587 ms and a p99 of 945 ms,
+until those relays are suspended.
+
+**Not restored.** The last batch before a silence is still recovered within 1,300 ms, not 800 ms. That needs pulls sooner than 400 ms, which
+[mistook late relays for faulty ones](transaction-path.md) under load. It affects no order.
+
+**Not covered.** A transaction that is more than 4 s before its `valid_from` holds back no gossip, because it could do so for two minutes.
