@@ -39,6 +39,7 @@ impl Node {
         let chain_id = home.genesis.compute_chain_id();
         let (base, boot_state, mut workers) = NodeBase::open_home(home, Normal)?;
         let trusted = load_trusted_checkpoint(home, config, &boot_state.history)?;
+        let trusted_height = trusted.first_height;
         let (handle, verifier) = (base.follower_feed.runtime.handle().clone(), base.verifier.clone());
         let (upstreams, upstream_events) = Upstreams::start_sessions(
             &config.upstreams,
@@ -103,7 +104,8 @@ impl Node {
             upstream_count,
             config.archive,
             clock.read_now(),
-        );
+        )
+        .with_trusted_height(trusted_height);
         node.spawn_task_thread("engine", &handle, &stop_signal, ports.drive_follower(follower, clock))?;
         node.spawn_task_thread("forwarding", &handle, &stop_signal, forwarder.forward_submissions())?;
         let rpc_address = node.get_rpc_address();

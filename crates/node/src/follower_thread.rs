@@ -48,7 +48,7 @@ impl FollowerPorts {
             follower.drain_actions().into_iter().try_for_each(|action| self.dispatch_action(action))?;
             for upstream in follower.drain_faulty_upstreams() {
                 self.upstreams
-                    .reject_upstream(upstream.to_usize(), anyhow!("a chunk of its snapshot is not valid"));
+                    .reject_upstream(upstream.to_usize(), anyhow!("it sent an invalid snapshot chunk, or a block that does not lead to the trusted checkpoint"));
             }
             follower.get_body_source().inspect(|source| self.upstreams.set_body_source(source.to_usize()));
             let status = follower.get_status();

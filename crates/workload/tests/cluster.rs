@@ -4,12 +4,16 @@
 mod ports;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_client::{Client, ClientConfig};
 use jonquil_node::{Home, Node, NodeConfig, load_home, write_home};
-use jonquil_types::testing::{build_genesis, derive_validator_key};
-use jonquil_types::{Genesis, Height, Timestamp};
+use jonquil_storage::{BlockLog, ChangeProofStore, DEFAULT_SEGMENT_BYTES, FileSystemDisk};
+use jonquil_types::testing::{
+    build_added_validator, build_genesis, certify_empty_block, derive_validator_key,
+};
+use jonquil_types::{BlockRecord, ExecutionOutput, Genesis, Height, Timestamp, ValidatorChange};
 use jonquil_workload::{Allocations, CheckArguments, LoadOptions, Shard, run_check, run_load};
 
 const NETWORK_SEED: u64 = 7;
@@ -97,4 +101,31 @@ fn two_shards_survive_a_node_restart_and_their_histories_pass_the_check() {
         assert_eq!((report.violations.len(), report.unchecked.len()), (0, unchecked_count), "{report}");
         assert!(report.to_string().contains("with the client's receipt: 1600 transactions"), "{report}");
     }
+}
+
+#[test]
+fn check_names_the_first_differing_height_of_homes_with_conflicting_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    let homes = create_homes(directory.path());
+    let committee = homes[0].genesis.to_committee();
+    let added = vec![build_added_validator(NETWORK_SEED, 4, "host:1".into())];
+    let change = ValidatorChange::new(&committee, Vec::new(), added);
+    for (home, change_height) in homes.iter().zip([5, 3]) {
+        let disk = Arc::new(FileSystemDisk::new(home.get_data_directory()));
+        let proofs = ChangeProofStore::open_store(disk.clone(), &home.genesis).unwrap();
+        let mut log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES).unwrap();
+        for height in 1..=change_height {
+            let change = (height == change_height).then(|| change.clone());
+            let certified = certify_empty_block(NETWORK_SEED, &committee, Height(height), change);
+            let output =
+                Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
+            proofs.insert_block(&certified).unwrap();
+            log.append_record(&BlockRecord::Commit { certified, output: Some(output) }).unwrap();
+        }
+        log.sync_records().unwrap();
+    }
+    let homes = homes[..2].iter().map(|home| home.directory.clone()).collect();
+    let arguments = CheckArguments { homes, ..Default::default() };
+    let error = tokio::runtime::Runtime::new().unwrap().block_on(run_check(&arguments)).unwrap_err();
+    assert!(error.to_string().ends_with("first differ at height 3"), "{error:#}");
 }

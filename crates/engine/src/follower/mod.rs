@@ -96,6 +96,12 @@ impl Follower {
         }
     }
 
+    /// `height` is the first of the validator set of a trusted checkpoint. Only its ancestors are accepted below it.
+    pub fn with_trusted_height(mut self, height: Height) -> Self {
+        self.sync.set_trusted_height(height);
+        self
+    }
+
     /// `history` is that of the `Verifier`, to which the driver adds the change proofs that a message needs.
     pub fn handle_event(&mut self, event: FollowerEvent, history: &ValidatorHistory, now: Now) {
         self.context.now = now;
@@ -158,7 +164,9 @@ impl Follower {
             Message::SyncResponse(
                 response @ (SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. }),
             ) => sync.get_backfill_mut().handle_response(from, response, context.now.monotonic),
-            Message::SyncResponse(response) => sync.handle_response(from, response, pipeline, context),
+            Message::SyncResponse(response) => {
+                self.faulty_upstreams.extend(sync.handle_response(from, response, pipeline, context))
+            }
             _ => {}
         }
     }
@@ -168,6 +176,7 @@ impl Follower {
         (next_height..next_height + get_block_window(&self.context)).contains(&height)
             && !self.context.config.is_above_halt_height(height)
             && !self.pipeline.is_state_stale()
+            && self.sync.is_trusted_height(height)
     }
 
     fn insert_certificate(&mut self, from: ValidatorIndex, certificate: &Certificate) {
@@ -259,7 +268,7 @@ impl Follower {
         self.context.drain_actions()
     }
 
-    /// Returns the upstreams that have sent a forged snapshot since the last call. The driver disconnects them.
+    /// Returns the upstreams that have sent a forged snapshot or block since the last call. The driver disconnects them.
     pub fn drain_faulty_upstreams(&mut self) -> Vec<ValidatorIndex> {
         std::mem::take(&mut self.faulty_upstreams)
     }

@@ -1,6 +1,7 @@
 //! Brings a node to the head of the chain and completes its history: the start-up handshake, block sync,
 //! snapshots and backfill.
 
+mod ancestors;
 mod blocks;
 mod catch_up;
 mod download;
@@ -8,8 +9,11 @@ mod handshake;
 mod history;
 mod snapshot;
 
+use std::ops::RangeInclusive;
+
 use jonquil_types::{CertifiedBlock, Epoch, Hash, Height, NodePhase, ValidatorIndex};
 
+use self::ancestors::TrustedAncestors;
 use self::blocks::BlockSync;
 pub(crate) use self::blocks::get_block_window;
 use self::catch_up::CatchUp;
@@ -38,6 +42,7 @@ pub(crate) struct Sync {
     handshake: Handshake,
     catch_up: CatchUp,
     downloader: Downloader,
+    ancestors: TrustedAncestors,
     blocks: BlockSync,
     snapshot: SnapshotSync,
     backfill: Backfill,
@@ -75,10 +80,20 @@ impl Sync {
             handshake: Handshake::new(context),
             catch_up: CatchUp::default(),
             downloader: build_downloader(context),
+            ancestors: TrustedAncestors::default(),
             blocks: BlockSync::default(),
             snapshot: SnapshotSync::default(),
             backfill: Backfill::new(&context.config.sync),
         }
+    }
+
+    /// Below `height`, a certificate then proves neither a block nor a snapshot.
+    pub(crate) fn set_trusted_height(&mut self, height: Height) {
+        self.ancestors = TrustedAncestors::new(height);
+    }
+
+    pub(crate) fn is_trusted_height(&self, height: Height) -> bool {
+        self.ancestors.is_trusted_height(height)
     }
 
     pub(crate) fn enter_epoch(&mut self, old_table: &PeerTable, is_rolled_back: bool, context: &mut Context) {
@@ -175,27 +190,30 @@ impl Sync {
         self.snapshot.get_history().map_or(pipeline.get_next_height(), |it| *it.get_missing_heights().start())
     }
 
+    /// Returns a peer that has provably sent a forged block.
     pub(crate) fn handle_response(
         &mut self,
         from: ValidatorIndex,
         response: SyncResponse,
         pipeline: &BlockPipeline,
         context: &mut Context,
-    ) {
-        let now = context.now.monotonic;
+    ) -> Option<ValidatorIndex> {
+        let (now, next_height) = (context.now.monotonic, pipeline.get_next_height());
         match response {
-            SyncResponse::Block(certified) => {
-                self.downloader.record_answer(SyncRequest::Block(certified.block.get_height()), from, now);
-                self.check_tip_child(&certified, pipeline, context);
-                self.blocks.insert_block(certified, self.get_window_start(pipeline), context);
-            }
+            SyncResponse::Block(certified) => return self.handle_block(from, certified, pipeline, context),
             SyncResponse::BlockUnavailable { height, earliest_height } => {
                 self.downloader.record_unavailable(SyncRequest::Block(height), from, now);
-                if height == pipeline.get_next_height() && earliest_height > height {
-                    self.blocks.record_pruned_block(from, height, now);
+                // Below a trusted checkpoint, the higher blocks are requested first.
+                let is_needed =
+                    height == next_height || height > next_height && !self.is_trusted_height(next_height);
+                if is_needed && earliest_height > height {
+                    self.blocks.record_pruned_block(from, next_height, now);
                 }
             }
-            SyncResponse::Manifest(manifest) => self.snapshot.handle_manifest(from, manifest, context),
+            SyncResponse::Manifest(manifest) => {
+                let manifest = manifest.filter(|it| self.is_trusted_height(it.checkpoint.header.height));
+                self.snapshot.handle_manifest(from, manifest, context)
+            }
             SyncResponse::Chunk { height, index, bytes: None } => {
                 self.downloader.record_unavailable(SyncRequest::Chunk { height, index }, from, now);
             }
@@ -206,6 +224,39 @@ impl Sync {
                 }
             }
             SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::ChangeProofs(_) => {}
+        }
+        None
+    }
+
+    fn handle_block(
+        &mut self,
+        from: ValidatorIndex,
+        certified: CertifiedBlock,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) -> Option<ValidatorIndex> {
+        let (block, now) = (&certified.block, context.now.monotonic);
+        self.downloader.record_answer(SyncRequest::Block(block.get_height()), from, now);
+        let forger = self.ancestors.insert_block(from, block, context);
+        if self.ancestors.check_block(block.get_height(), block.get_id()) == Some(true) {
+            self.check_tip_child(&certified, pipeline, context);
+            self.blocks.insert_block(certified, self.get_window_start(pipeline), context);
+        }
+        forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
+    }
+
+    /// Returns the height of the block for which `heights` wait, and the next requests for them.
+    fn list_block_requests(
+        &self,
+        heights: RangeInclusive<Height>,
+        pipeline: &BlockPipeline,
+        context: &Context,
+    ) -> (Height, Vec<SyncRequest>) {
+        let (first_height, lowest_height) = (*heights.start(), self.ancestors.get_lowest_height());
+        if first_height < lowest_height && !heights.is_empty() {
+            (lowest_height, self.ancestors.list_requests(first_height, context))
+        } else {
+            (first_height, self.blocks.list_requests(heights, pipeline, context))
         }
     }
 
@@ -254,17 +305,17 @@ impl Sync {
         if self.snapshot.is_restoring() {
             self.send_restore_requests(pipeline, context);
         } else if !is_choosing && !blocks::can_reconstruct(pipeline, context) {
-            let height = pipeline.get_next_height();
-            self.downloader.set_awaited_request(SyncRequest::Block(height));
-            for request in self.blocks.list_requests(height..=get_target_height(context), pipeline, context) {
-                self.downloader.send_request(request, context);
-            }
+            let heights = pipeline.get_next_height()..=get_target_height(context);
+            let (awaited_height, requests) = self.list_block_requests(heights, pipeline, context);
+            self.downloader.set_awaited_request(SyncRequest::Block(awaited_height));
+            requests.into_iter().for_each(|request| self.downloader.send_request(request, context));
         }
     }
 
     fn send_restore_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
         let child_request = SyncRequest::Block(pipeline.get_next_height());
-        let is_child_unobtainable = self.is_next_block_pruned(pipeline, context)
+        let is_child_unobtainable = !self.is_trusted_height(pipeline.get_next_height())
+            || self.is_next_block_pruned(pipeline, context)
             || self.downloader.has_failed_everywhere(child_request, context);
         let (chunk_requests, first_chunk_request) =
             (self.snapshot.list_chunk_requests(), self.snapshot.get_first_chunk_request());
@@ -274,14 +325,14 @@ impl Sync {
         }
         let (child_request, heights) =
             (history.needs_tip_child().then_some(child_request), history.get_missing_heights());
+        let (awaited_height, block_requests) = self.list_block_requests(heights.clone(), pipeline, context);
         let awaited_request = child_request
             // The first chunk reveals a false manifest, and makes its sender keep the checkpoint open.
             .or(first_chunk_request.filter(|request| matches!(request, SyncRequest::Chunk { index: 0, .. })))
-            .or((!heights.is_empty()).then_some(SyncRequest::Block(*heights.start())))
+            .or((!heights.is_empty()).then_some(SyncRequest::Block(awaited_height)))
             .or(first_chunk_request);
         let Some(awaited_request) = awaited_request else { return };
         self.downloader.set_awaited_request(awaited_request);
-        let block_requests = self.blocks.list_requests(heights, pipeline, context);
         for request in child_request.into_iter().chain(block_requests).chain(chunk_requests) {
             self.downloader.send_request(request, context);
         }

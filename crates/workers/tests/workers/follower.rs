@@ -86,6 +86,24 @@ fn follower_is_stalled_while_no_upstream_accepts_submissions() {
 }
 
 #[test]
+fn only_ancestors_of_the_trusted_height_are_accepted_below_it() {
+    let chain = Chain::new(100, 100);
+    // The history of the checkpoint at height 40 spans the trusted height 38, and that checkpoint precedes height 42.
+    for (snapshot_threshold, trusted_height) in [(1000, 38), (20, 38), (20, 42)] {
+        let options = build_options(&[ForgedAncestors, Honest], snapshot_threshold);
+        let options = Options { trusted_height: Height(trusted_height), ..options };
+        let mut simulation = Simulation::new(&chain, &SimulatedDisk::new(), options);
+        simulation.follow_source(&mut chain.boot_node(&chain.build_disk(40)), 100);
+        assert_eq!(simulation.node.get_checked_height(), 100);
+        assert!(!simulation.rejected_behaviors.contains(&Honest));
+        for height in 1..=100 {
+            let stored = simulation.node.workers.block_reader.read_block(Height(height)).unwrap();
+            assert!(stored.is_none_or(|stored| stored == chain.get_block(height)), "height {height}");
+        }
+    }
+}
+
+#[test]
 fn source_of_a_forged_snapshot_is_reported() {
     let chain = Chain::new(50, 100);
     for behavior in [ForgedChunks, FalseChunkCount] {

@@ -27,6 +27,8 @@ pub enum Behavior {
     FalsePruning,
     ForgedChunks,
     FalseChunkCount,
+    /// Serves other certified blocks below `Options::trusted_height`.
+    ForgedAncestors,
 }
 
 /// Each queue delivers its events in order.
@@ -48,6 +50,7 @@ pub struct Simulation<'a> {
     pub rejected_behaviors: Vec<Behavior>,
     chain: &'a Chain,
     behaviors: Vec<Behavior>,
+    trusted_height: Height,
     queues: BTreeMap<Queue, VecDeque<(MonotonicTime, FollowerEvent)>>,
     now: Now,
     random: ChaCha8Rng,
@@ -59,11 +62,13 @@ pub struct Options {
     pub behaviors: Vec<Behavior>,
     pub is_archive: bool,
     pub seed: u64,
+    pub trusted_height: Height,
 }
 
 impl<'a> Simulation<'a> {
     pub fn new(chain: &'a Chain, disk: &SimulatedDisk, options: Options) -> Self {
-        let (Options { config, behaviors, is_archive, seed }, now) = (options, Now::default());
+        let (Options { config, behaviors, is_archive, seed, trusted_height }, now) =
+            (options, Now::default());
         let boot_state = chain.boot_node(disk).boot_state;
         let mut simulation = Self {
             verifier: Verifier::from_history(boot_state.history.clone()),
@@ -74,12 +79,14 @@ impl<'a> Simulation<'a> {
                 behaviors.len() as u16,
                 is_archive,
                 now,
-            ),
+            )
+            .with_trusted_height(trusted_height),
             node: chain.boot_node(disk),
             executions: Vec::new(),
             rejected_behaviors: Vec::new(),
             chain,
             behaviors,
+            trusted_height,
             queues: BTreeMap::new(),
             now,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -170,7 +177,15 @@ impl<'a> Simulation<'a> {
     fn perform_action(&mut self, action: Action, source: &mut Node) {
         match action {
             Action::Send { to, message: Message::SyncRequest(request) } => {
-                let response = source.workers.serving.handle_request(request);
+                let response = match (self.behaviors[to[0].to_usize()], request) {
+                    (Behavior::ForgedAncestors, SyncRequest::Block(height))
+                        if height < self.trusted_height =>
+                    {
+                        let block = self.chain.build_block(height.0, b"forged");
+                        SyncResponse::Block(self.chain.certify_block(block, Hash::default()))
+                    }
+                    _ => source.workers.serving.handle_request(request),
+                };
                 if let Some(response) = alter_response(self.behaviors[to[0].to_usize()], response) {
                     self.queue_message(to[0], Message::SyncResponse(response));
                 }

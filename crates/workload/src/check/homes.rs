@@ -1,10 +1,10 @@
 //! Reads the records of stopped nodes from their home directories, and replays their chain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jonquil_exchange::{
     AssetId, ChainParametersQuery, Exchange, Operation, Query, Receipt, compute_asset_totals, decode_payload,
 };
@@ -13,7 +13,7 @@ use jonquil_state::{State, execute_block};
 use jonquil_storage::{
     BlockLog, BlockReader, ChangeProofStore, DEFAULT_SEGMENT_BYTES, EvidenceStore, FileSystemDisk, VoteLog,
 };
-use jonquil_types::{Block, CertifiedBlock, Genesis, Height, Receipts};
+use jonquil_types::{Block, BlockId, CertifiedBlock, Genesis, Height, Receipts};
 use jonquil_workers::read_genesis_state;
 use rayon::prelude::*;
 
@@ -75,9 +75,24 @@ pub(super) fn read_changes(directories: &[PathBuf], genesis: &Genesis, records: 
             Arc::new(FileSystemDisk::new(directory.join(DATA_DIRECTORY_NAME))),
             genesis,
         )?;
-        records.add_changes(&store.get_history()).with_context(|| format!("home {}", directory.display()))?;
+        if let Err(error) = records.add_changes(&store.get_history()) {
+            let describe_height = |height| format!("; the homes first differ at height {height}");
+            let detail = find_first_difference(directories, records)?.map(describe_height);
+            bail!("home {}: {error}{}", directory.display(), detail.unwrap_or_default());
+        }
     }
     Ok(())
+}
+
+/// Returns the lowest height at which two homes have different headers.
+fn find_first_difference(directories: &[PathBuf], records: &Records) -> Result<Option<Height>> {
+    let mut block_ids: BTreeMap<Height, BTreeSet<BlockId>> = BTreeMap::new();
+    for directory in directories {
+        for certified in read_home(directory, records)?.1.headers {
+            block_ids.entry(certified.header.height).or_default().insert(certified.header.compute_id());
+        }
+    }
+    Ok(block_ids.into_iter().find(|(_, ids)| ids.len() > 1).map(|(height, _)| height))
 }
 
 /// Needs no secret key, and changes no file. Fails for a running node, which holds the lock of its data directory.

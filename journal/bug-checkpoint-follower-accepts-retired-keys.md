@@ -1,0 +1,16 @@
+# A follower with a trusted checkpoint took blocks of retired keys
+
+**Found by:** A model tester, on the unchanged programs.
+
+**Symptom:** One upstream served a chain that only retired keys had certified. The follower committed it, and then either exited with 3 or restored the
+true chain and confirmed a payment that this lacks.
+
+**Cause:** The checkpoint constrained only the change proofs. Below its first height, a block or a manifest needed only its certificate.
+
+**Fix:** The follower first walks down the parent IDs from the first block of the trusted set, and below it takes only blocks with those IDs, no pushed
+block and no manifest. A block ID does not cover the result, so retired keys can still certify a false result for a true block: that stops a follower that
+executes the block, and misleads one that backfills its receipts.
+
+**Test:** `only_ancestors_of_the_trusted_height_are_accepted_below_it` in `crates/workers/tests/workers/follower.rs`.
+
+**Cost:** The blocks below the checkpoint are downloaded twice, and their IDs take 32 bytes each.
