@@ -2,7 +2,10 @@
 
 import re
 import signal
+import subprocess
 import sys
+import time
+from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 
 import pytest
@@ -62,3 +65,74 @@ def test_orders_of_a_killed_market_maker_are_cancelled(
         wait_until(lambda: client.get_open_orders(owner.address).orders)
         process.kill()
     wait_until(lambda: not client.get_open_orders(owner.address).orders)
+
+
+def start_market_maker(
+    localnet: Localnet, owner: Signer, key_path: Path, *options: object
+) -> AbstractContextManager["subprocess.Popen[str]"]:
+    """Grant a new trade key through the first endpoint, and quote with it."""
+    trade_key = SigningKey.generate_random()
+    trade_key.write_file(key_path)
+    with localnet.create_client(0) as node:
+        node.submit_transaction(owner.sign_operation(jonquil.GrantKey(trade_key.address)))
+        node.get_trade_keys(owner.address)
+    return start_process(
+        *(sys.executable, REPOSITORY / "examples/market_maker.py", "--genesis", localnet.genesis),
+        *("--endpoints", localnet.endpoints[0], "--key", key_path, "--account", owner.address, *options),
+    )
+
+
+def test_second_process_does_not_renew_the_deadline_of_the_account(
+    localnet: Localnet, client: Client, tmp_path: Path
+) -> None:
+    owner = Signer(localnet.allocate_trader(client), client.chain_id)
+    with start_market_maker(localnet, owner, tmp_path / "first.key", "--price", 1000) as first:
+        wait_until(lambda: client.get_open_orders(owner.address).orders)
+        with start_market_maker(localnet, owner, tmp_path / "second.key", "--price", 1000) as second:
+            wait_until(lambda: 1 in (first.poll(), second.poll()))
+    wait_until(lambda: not client.get_open_orders(owner.address).orders)
+
+
+def test_position_stays_within_its_limit_when_every_quote_is_taken(
+    localnet: Localnet, client: Client, signer: Signer, tmp_path: Path
+) -> None:
+    owner = Signer(localnet.allocate_trader(client), client.chain_id)
+    initial_amount = client.get_account(owner.address).get_balance(1).free
+    take = Place(market=0, order_id=1, side="buy", price=2000, quantity=1000, time_in_force="ioc")
+
+    def get_sold_amount() -> int:
+        balance = client.get_account(owner.address).get_balance(1)
+        return initial_amount - balance.free - balance.held
+
+    def take_quotes() -> bool:
+        # One order for each of the next blocks, because a confirmation takes several.
+        start_us = time.time_ns() // 1000
+        times_us = range(start_us, start_us + 10**6, 20_000)
+        client.submit_transactions([signer.sign_operation(take, valid_from_us=it) for it in times_us])
+        return get_sold_amount() >= 30
+
+    with start_market_maker(localnet, owner, tmp_path / "trade.key", "--price", 1000, "--max-position", 30):
+        wait_until(take_quotes)
+    assert get_sold_amount() == 30
+
+
+def test_quotes_follow_the_tick_size_and_the_block_interval(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        localnet = Localnet(stack, tmp_path / "net", "--block-interval", "100ms")
+        client, change = stack.enter_context(localnet.create_client()), tmp_path / "change.json"
+        market = jonquil.Market(0, tick_size=5, lot_size=10)
+        client.propose_parameter_change(change, markets=[market], block_interval=2.5)
+        approvals = [Path(home, "change.approval") for home in localnet.homes[:3]]
+        for path in approvals:
+            SigningKey.read_file(path.with_name("validator.key")).sign_change(change, path)
+        client.submit_change(change, approvals)
+        owner = Signer(SigningKey.derive_test_account(0), client.chain_id)
+
+        def list_prices() -> list[int]:
+            return sorted(order.price for order in client.get_open_orders(owner.address).orders)
+
+        with start_market_maker(
+            localnet, owner, tmp_path / "trade.key", "--price", 1001, "--levels", 2
+        ) as process:
+            wait_until(lambda: list_prices() == [985, 990, 1015, 1020])
+            process.kill()
