@@ -30,7 +30,8 @@ class BaseStream(Generic[T]):
 class Stream(BaseStream[T]):
     def receive_update(self, timeout: float | None = None) -> T:
         """Raise `TimeoutError` after `timeout` seconds without an update."""
-        while (update := self._native.take_update()) is None:
+        # A call between the removal of the update and `return` would let a signal handler discard it.
+        while (update := self._native.taken_update) is None:
             self._native.wait_for_update().wait_for_result(timeout)
         return update
 
@@ -46,9 +47,11 @@ class Stream(BaseStream[T]):
 
 class AsyncStream(BaseStream[T]):
     async def receive_update(self) -> T:
-        while (update := self._native.take_update()) is None:
+        while True:
+            # It waits even for a queued update, so that a backlog does not starve the event loop.
             await await_call(self._native.wait_for_update())
-        return update
+            if (update := self._native.taken_update) is not None:
+                return update
 
     def __aiter__(self) -> Self:
         return self

@@ -155,3 +155,31 @@ print(SigningKey.generate_random().address, nonce, client.get_status().chain_id)
     error, child, parent = run_script(localnet, script)
     assert "fork" in error
     assert [a == b for a, b in zip(child.split(), parent.split(), strict=True)] == [False, False, True]
+
+
+def test_forked_process_shares_no_cache_with_its_parent(localnet: Localnet) -> None:
+    """A thread of the parent may have locked the cache. Only a cached market needs no node."""
+    script = """
+import socket
+client.subscribe_market_fills(0, from_height=1)
+closed_port = socket.socket()
+closed_port.bind(("127.0.0.1", 0))
+is_parent = os.fork() and os.wait()
+try:
+    Client(sys.argv[1], "%s:%d" % closed_port.getsockname()).subscribe_market_fills(0, from_height=1)
+    print("cached")
+except UnreachableError:
+    print("not cached")
+"""
+    assert run_script(localnet, script) == ["not cached", "cached"]
+
+
+def test_stream_timeout_during_a_handshake_blocks_no_other_call(
+    localnet: Localnet, silent_server: socket.socket
+) -> None:
+    endpoint = get_endpoint(silent_server)
+    with ThreadPoolExecutor(1) as pool, Client(localnet.genesis, endpoint, connect_timeout=1) as client:
+        stream = client.subscribe_blocks(from_height=1)
+        with pytest.raises(TimeoutError):
+            stream.receive_update(timeout=0.2)
+        assert isinstance(pool.submit(client.get_status).exception(TIMEOUT_SECONDS), jonquil.UnreachableError)

@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
@@ -10,7 +12,7 @@ import pytest
 
 import jonquil
 from jonquil import AsyncClient, Client, LevelChange, Place, Signer, Stream, Transfer, Update
-from localnet import TIMEOUT_SECONDS, Localnet
+from localnet import TIMEOUT_SECONDS, Localnet, wait_until
 
 T = TypeVar("T")
 
@@ -108,3 +110,42 @@ def test_close_ends_an_iteration_in_another_thread(client: Client) -> None:
         iteration.result(TIMEOUT_SECONDS)
     with pytest.raises(jonquil.ClientClosedError):
         stream.receive_update()
+
+
+def test_interrupt_at_any_point_loses_no_block(client: Client) -> None:
+    remaining_count = 0
+
+    def interrupt_call(_frame: object, event: str, _argument: object) -> None:
+        """A signal handler runs when a Python function begins, and when a C function has returned."""
+        nonlocal remaining_count
+        remaining_count -= event in ("call", "c_return")
+        if remaining_count == 0:
+            raise KeyboardInterrupt
+
+    stream, heights = client.subscribe_blocks(from_height=1), []
+    for event_count in range(1, 25):
+        remaining_count, block = event_count, None
+        try:
+            sys.setprofile(interrupt_call)
+            block = stream.receive_update()
+            remaining_count = -1
+        except KeyboardInterrupt:
+            block = stream.receive_update()
+        finally:
+            sys.setprofile(None)
+        heights.append(block.height)
+    assert heights == list(range(1, 25))
+
+
+def test_polls_without_waiting_receive_the_blocks_between_them(client: Client) -> None:
+    stream = client.subscribe_blocks()
+
+    def poll_blocks() -> int:
+        time.sleep(1)
+        block_count = 0
+        with suppress(TimeoutError):
+            while stream.receive_update(timeout=0):
+                block_count += 1
+        return block_count
+
+    wait_until(lambda: poll_blocks() >= 5)

@@ -14,13 +14,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use jonquil_types::TokenBucket;
-use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::locks::Mutex;
 
 /// Mean time between two socket writes under load, and so the longest delay that coalescing adds.
 pub const FLUSH_INTERVAL: Duration = Duration::from_millis(4);

@@ -7,6 +7,7 @@ pub mod coalescing;
 mod encoding;
 mod error;
 pub mod limits;
+pub mod locks;
 mod options;
 mod parameters;
 mod results;

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use jonquil_api::locks::Mutex;
 use jonquil_exchange::MarketId;
 use jonquil_types::{ChainId, Committee, Genesis, Hash, Height, hash_value};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::confirmations::UnprovenStore;
@@ -29,6 +29,8 @@ pub struct Client {
     pub(crate) route: Arc<Route>,
     /// Where reads start, instead of at the active endpoint.
     pub(crate) first_endpoint: Option<EndpointIndex>,
+    /// Replaces that of the configuration.
+    pub(crate) max_read_attempt_count: usize,
     /// Selects the connections of reads.
     pub(crate) purpose: Purpose,
     min_height: Option<Height>,
@@ -66,13 +68,14 @@ pub(crate) struct ChainCache {
     pub markets: Mutex<BTreeSet<MarketId>>,
 }
 
-static CHAIN_CACHES: Mutex<BTreeMap<Hash, Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
+/// The key includes the process ID, because a thread of the parent may have locked a cache at the time of a fork.
+static CHAIN_CACHES: Mutex<BTreeMap<(u32, Hash), Weak<ChainCache>>> = Mutex::new(BTreeMap::new());
 
 /// Clients with different roots of trust share nothing.
 fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
     let mut caches = CHAIN_CACHES.lock();
     caches.retain(|_, cache| cache.strong_count() > 0);
-    let entry = caches.entry(hash_value("committee", &trusted)).or_default();
+    let entry = caches.entry((std::process::id(), hash_value("committee", &trusted))).or_default();
     entry.upgrade().unwrap_or_else(|| {
         let cache = Arc::new(ChainCache {
             verifier: Verifier::from_checkpoint(trusted),
@@ -144,11 +147,13 @@ impl Client {
             first_signing_number: get_signing_count(),
             highest_height: 0.into(),
         });
+        let max_read_attempt_count = context.config.max_read_attempt_count;
         let route = Route::new(&context.driver, (0..names.len()).collect());
         Ok(Self {
             context,
             route,
             first_endpoint: None,
+            max_read_attempt_count,
             purpose: Purpose::Interactive,
             min_height: None,
             required_height: Height(0),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use jonquil_api::coalescing::{FlushHandle, wrap_stream};
 use jonquil_api::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use jonquil_api::methods::{self, SubscriptionMethods};
-use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, Notification, RpcError};
+use jonquil_api::{ConfirmationBatch, ErrorData, ErrorKind, RpcError};
 use jsonrpsee::client_transport::ws::{Url, WsTransportClientBuilder};
 use jsonrpsee::core::client::{
     self as json_rpc, ClientT, Subscription, SubscriptionClientT, TransportSenderT,
@@ -22,6 +22,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 
+use crate::notification_queue::NotificationQueue;
 use crate::{ClientConfig, ClientError};
 
 /// Further calls wait for the socket.
@@ -33,7 +34,7 @@ const TRANSPORT_TIMEOUT: Duration = Duration::from_secs(86_400);
 /// A node may take this many times `request_timeout` to build the answer to a bulk read.
 const BULK_TIMEOUT_FACTOR: u32 = 8;
 /// A large message is arriving while the connection receives `MIN_TRANSFER_BYTES` in each such interval.
-const TRANSFER_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const TRANSFER_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const MIN_TRANSFER_BYTES: u64 = 512 << 10;
 
 /// Large answers have a connection of their own, so that they delay no submission, confirmation or probe.
@@ -164,7 +165,7 @@ impl Connection {
     }
 
     /// Awaits `message` for as long as the connection receives at the rate of a large transfer.
-    pub async fn wait_for_transfer<T>(&self, message: impl Future<Output = T>) -> Option<T> {
+    async fn wait_for_transfer<T>(&self, message: impl Future<Output = T>) -> Option<T> {
         let (mut message, limit) = (pin!(message), self.get_received_bytes() + u64::from(MAX_RESPONSE_BYTES));
         loop {
             let expected_bytes = self.get_received_bytes() + MIN_TRANSFER_BYTES;
@@ -175,14 +176,24 @@ impl Connection {
         }
     }
 
+    /// A task makes the call, because only the answer allows an unsubscribe, and the caller may not wait for it.
     pub async fn open_subscription(
-        &self,
+        self: &Arc<Self>,
         SubscriptionMethods { subscribe, unsubscribe, .. }: SubscriptionMethods,
-        parameters: impl Serialize + Send,
-    ) -> Result<Subscription<Notification>, ClientError> {
-        let answer = self.client.subscribe(subscribe, NamedParameters(parameters), unsubscribe);
-        let result = timeout(self.request_timeout, answer).await.map_err(|_| self.build_timeout_error())?;
-        result.map_err(|error| self.convert_error(error))
+        parameters: serde_json::Value,
+    ) -> Result<NotificationQueue, ClientError> {
+        let connection = self.clone();
+        let task = tokio::spawn(async move {
+            let answer = connection.client.subscribe(subscribe, NamedParameters(parameters), unsubscribe);
+            let result = timeout(connection.request_timeout, answer)
+                .await
+                .unwrap_or(Err(json_rpc::Error::RequestTimeout));
+            let subscription = result.map_err(|error| connection.convert_error(error))?;
+            let (writer, queue) = NotificationQueue::new();
+            tokio::spawn(writer.forward_notifications(subscription));
+            Ok(queue)
+        });
+        task.await.unwrap_or_else(|_| Err(self.build_timeout_error()))
     }
 
     fn convert_error(&self, error: json_rpc::Error) -> ClientError {

@@ -3,10 +3,10 @@
 use std::sync::{Arc, Weak};
 
 use jonquil_api::ConfirmationBatch;
+use jonquil_api::locks::Mutex;
 use jonquil_dial::HostDialer;
 use jsonrpsee::client_transport::ws::Url;
 use jsonrpsee::core::client::Subscription;
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Connection, Purpose};

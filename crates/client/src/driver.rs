@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use jonquil_api::locks::Mutex;
 use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction, TransactionId};
-use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};

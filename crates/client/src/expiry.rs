@@ -7,18 +7,22 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use jonquil_api::BlockDetail;
+use jonquil_api::locks::Mutex;
 use jonquil_types::{Epoch, Height, Timestamp, Transaction, ValidityWindow};
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::id_lists::get_prefix;
+use crate::routing::Router;
 use crate::{Client, ClientError, Outcome, TransactionLookup, VerifiedHeader};
 
 /// Time between two scans. The requests of that time share the next one.
 const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 /// Windows that start within this time are scanned together. A pruned block then fails no much later window.
 const GROUP_DURATION: Duration = Duration::from_secs(1);
+/// A scan that takes this many times `request_timeout` continues at the next endpoint, with the ID lists that are
+/// cached. A node could otherwise answer each of hundreds of calls just within its timeout.
+const TURN_TIMEOUT_FACTOR: u32 = 2;
 const CONCURRENT_LOOKUP_COUNT: usize = 64;
 
 /// The queue of the task, while one runs. Each request belongs to a future of the caller.
@@ -77,7 +81,8 @@ impl Client {
     }
 
     async fn serve_requests(self, mut receiver: mpsc::UnboundedReceiver<Request>) {
-        let mut requests = Vec::new();
+        let (mut requests, mut slow_endpoints) = (Vec::new(), Vec::new());
+        let mut turn_duration = self.context.config.request_timeout.saturating_mul(TURN_TIMEOUT_FACTOR);
         loop {
             let deadline = {
                 let mut queue = self.route.expiry_queue.0.lock();
@@ -87,7 +92,19 @@ impl Client {
                 };
                 deadline
             };
-            _ = timeout_at(deadline, self.scan_windows(&mut requests)).await;
+            let select_endpoint = |router: &Router| router.select_endpoint(self.route.id, &slow_endpoints);
+            let index = self.context.driver.query_router(select_endpoint).expect("an endpoint is not slow");
+            let client =
+                if slow_endpoints.is_empty() { self.clone() } else { self.with_first_endpoint(index) };
+            let timeout_duration = if self.route.order.len() == 1 { Duration::MAX } else { turn_duration };
+            let scan = timeout_at(deadline, client.scan_windows(&mut requests));
+            if timeout(timeout_duration, scan).await.is_err() {
+                slow_endpoints.push(index);
+                if self.route.order.iter().all(|index| slow_endpoints.contains(index)) {
+                    slow_endpoints.clear();
+                    turn_duration = turn_duration.saturating_mul(2);
+                }
+            }
             let now = Instant::now();
             for request in requests.extract_if(.., |request| request.is_finished(now)) {
                 _ = request.reply.send(request.outcome);

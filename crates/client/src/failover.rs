@@ -28,7 +28,7 @@ impl ReadAttempts<'_> {
     /// the next one is not known to have the required height.
     fn select_endpoint(&mut self) -> Option<EndpointIndex> {
         let (client, config) = (self.client, &self.client.context.config);
-        let max_count = config.max_read_attempt_count.max(1);
+        let max_count = client.max_read_attempt_count.max(1);
         if self.answer_count >= max_count {
             return None;
         }

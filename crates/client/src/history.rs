@@ -4,6 +4,7 @@ use jonquil_api::{AccountBatch, GetAccountHistoryParameters, HistoryResult, meth
 use jonquil_exchange::{Link, LinkedReceipt, ListHeadsQuery, Payload, Position, QueryError, Receipt};
 use jonquil_types::{Address, CertificateError, Transaction};
 
+use crate::connection::Purpose;
 use crate::links::check_consecutive;
 use crate::{Client, ClientError, Confirmation, VerificationError, Verified, Verifier};
 
@@ -130,7 +131,10 @@ impl Client {
             let verify = |min_height, result: HistoryResult| {
                 verifier.verify_history(&build_request(min_height), &result).map(Some)
             };
-            client.try_current_endpoints(methods::GET_ACCOUNT_HISTORY, build_request, verify).await
+            client
+                .with_purpose(Purpose::Bulk)
+                .try_current_endpoints(methods::GET_ACCOUNT_HISTORY, build_request, verify)
+                .await
         };
         let page = match cursor {
             Some(_) => read(self.clone()).await?,

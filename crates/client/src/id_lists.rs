@@ -3,18 +3,18 @@
 //! Block times increase with the height. So the blocks that may include a transaction are those from
 //! the first with `time >= valid_from` to the last before the first with `time >= expires_at`.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jonquil_api::BlockDetail;
+use jonquil_api::locks::Mutex;
 use jonquil_types::{Epoch, Height, Timestamp, TransactionId, ValidityWindow};
-use parking_lot::Mutex;
 
 use crate::{Client, ClientError};
 
-/// 64 MB. Past either limit, the lowest heights are evicted.
+/// 64 MB. Past either limit, the oldest insertions are evicted, so that a repeated scan finds its own lists.
 const MAX_CACHED_IDS: usize = 8 << 20;
 const MAX_CACHED_LISTS: usize = 4096;
 /// A window has hundreds of blocks, so one round trip for each could exceed `expiry_timeout`.
@@ -27,7 +27,15 @@ type PrefixList = Arc<[Prefix]>;
 
 /// The key includes the latest epoch that was known, because a change proof voids what the retired set signed after it.
 #[derive(Default)]
-pub(crate) struct IdListCache(Mutex<BTreeMap<(Epoch, Height), PrefixList>>);
+pub(crate) struct IdListCache(Mutex<CachedLists>);
+
+#[derive(Default)]
+struct CachedLists {
+    lists: HashMap<(Epoch, Height), PrefixList>,
+    /// The keys of `lists`, in order of insertion.
+    keys: VecDeque<(Epoch, Height)>,
+    id_count: usize,
+}
 
 pub(crate) fn get_prefix(id: &TransactionId) -> Prefix {
     u64::from_le_bytes(id.0.as_chunks().0[0])
@@ -35,18 +43,21 @@ pub(crate) fn get_prefix(id: &TransactionId) -> Prefix {
 
 impl IdListCache {
     fn get_list(&self, key: (Epoch, Height)) -> Option<PrefixList> {
-        self.0.lock().get(&key).cloned()
+        self.0.lock().lists.get(&key).cloned()
     }
 
     fn insert_list(&self, key: (Epoch, Height), ids: &[TransactionId]) -> PrefixList {
         let mut prefixes: Vec<_> = ids.iter().map(get_prefix).collect();
         prefixes.sort_unstable();
         let list = PrefixList::from(prefixes);
-        let mut lists = self.0.lock();
-        lists.insert(key, list.clone());
-        let mut id_count: usize = lists.values().map(|list| list.len()).sum();
-        while id_count > MAX_CACHED_IDS || lists.len() > MAX_CACHED_LISTS {
-            id_count -= lists.pop_first().map_or(0, |(_, evicted)| evicted.len());
+        let CachedLists { lists, keys, id_count } = &mut *self.0.lock();
+        if lists.insert(key, list.clone()).is_none() {
+            keys.push_back(key);
+            *id_count += list.len();
+        }
+        while *id_count > MAX_CACHED_IDS || lists.len() > MAX_CACHED_LISTS {
+            *id_count -=
+                keys.pop_front().and_then(|key| lists.remove(&key)).map_or(0, |evicted| evicted.len());
         }
         list
     }
@@ -111,5 +122,20 @@ impl Client {
             }
         }
         lower_error.map_or(Ok(upper), Err)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_cache_keeps_a_new_list_of_an_old_height() {
+        let cache = IdListCache::default();
+        for height in (1..=MAX_CACHED_LISTS as u64 + 1).rev() {
+            cache.insert_list((Epoch(0), Height(height)), &[]);
+        }
+        assert!(cache.get_list((Epoch(0), Height(1))).is_some());
+        assert_eq!(cache.0.lock().lists.len(), MAX_CACHED_LISTS);
     }
 }

@@ -20,6 +20,7 @@ mod id_lists;
 mod links;
 mod markets;
 mod method_pauses;
+mod notification_queue;
 mod reads;
 mod recency;
 pub mod routing;

@@ -1,5 +1,6 @@
 //! Verified reads with failover, and the unverified telemetry calls.
 
+use jonquil_api::locks::Mutex;
 use jonquil_api::{
     BlockDetail, EvidenceResult, GetAccountParameters, GetBlockParameters, GetBlockTimelinesParameters,
     GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters, NodeStatus, StateResult,
@@ -11,7 +12,6 @@ use jonquil_exchange::{
     TradeKeysQuery,
 };
 use jonquil_types::{Address, BlockTimeline, Evidence, Height, Timestamp, TransactionId};
-use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 

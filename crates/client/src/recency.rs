@@ -5,15 +5,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use jonquil_api::locks::Mutex;
 use jonquil_types::Timestamp;
-use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::{Client, ClientError, VerifiedHeader};
+
+/// A poll that has found a recent block is replaced after this time, because the chain has moved on.
+const RECENT_POLL_LIFETIME: Duration = Duration::from_millis(500);
 
 /// The newest block that a poll has verified.
 #[derive(Clone)]
@@ -22,7 +26,8 @@ pub(crate) struct Tip {
     header: Arc<VerifiedHeader>,
 }
 
-type TipPoll = Shared<BoxFuture<'static, Result<Option<Tip>, ClientError>>>;
+/// What a poll has found so far. Its sender is dropped when every endpoint has answered or failed.
+type TipPoll = watch::Receiver<Result<Option<Tip>, ClientError>>;
 
 /// At most two polls of one list of endpoints, with their start times, oldest first.
 #[derive(Default)]
@@ -43,8 +48,15 @@ impl Client {
     ) -> Result<T, ClientError> {
         let answer = read(self.clone()).await?;
         let header = get_header(&answer);
-        let Some(poll) = self.start_tip_poll(header) else { return Ok(answer) };
-        let Some(tip) = poll.await?.filter(|tip| self.is_superseded(header, &tip.header)) else {
+        let Some(mut poll) = self.start_tip_poll(header) else { return Ok(answer) };
+        // A recent block may be too close to the answer to supersede it, and an outdated one may be superseded itself.
+        let is_decisive =
+            |tip: &Tip| self.is_superseded(header, &tip.header) && !self.is_outdated(&tip.header);
+        _ = poll
+            .wait_for(|found| found.as_ref().map_or(true, |tip| tip.as_ref().is_some_and(is_decisive)))
+            .await;
+        let newest = poll.borrow().clone()?;
+        let Some(tip) = newest.filter(|tip| self.is_superseded(header, &tip.header)) else {
             return Ok(answer);
         };
         read(self.with_required_height(tip.header.get_height()).with_first_endpoint(tip.endpoint_index)).await
@@ -67,16 +79,25 @@ impl Client {
             return None;
         }
         let (mut polls, max_age) = (self.route.tip_polls.0.lock(), self.context.get_max_block_age());
+        let has_seen_progress = |(started_at, poll): &(Instant, TipPoll)| {
+            let start_time = Timestamp::read_system_clock() - started_at.elapsed();
+            started_at.elapsed() >= RECENT_POLL_LIFETIME
+                && matches!(&*poll.borrow(), Ok(Some(tip)) if start_time - tip.header.header.time <= max_age)
+        };
+        if polls.iter().any(has_seen_progress) {
+            polls.clear();
+        }
         polls.retain(|(started_at, _)| started_at.elapsed() < max_age);
         if polls.back().is_none_or(|(started_at, _)| started_at.elapsed() >= max_age / 2) {
-            let task = tokio::spawn(self.clone().poll_tips());
-            polls.push_back((Instant::now(), task.map(|result| result.unwrap_or(Ok(None))).boxed().shared()));
+            let (sender, poll) = watch::channel(Ok(None));
+            tokio::spawn(self.clone().poll_tips(sender));
+            polls.push_back((Instant::now(), poll));
         }
         polls.front().map(|(_, poll)| poll.clone())
     }
 
-    /// Asks every endpoint at once for its latest block, until one has a recent block or all have answered.
-    async fn poll_tips(self) -> Result<Option<Tip>, ClientError> {
+    /// Asks every endpoint at once for its latest block, and publishes the newest after each answer.
+    async fn poll_tips(self, newest: watch::Sender<Result<Option<Tip>, ClientError>>) {
         let fetch_tip = |endpoint_index: usize| {
             let endpoint = self.context.get_endpoint(endpoint_index);
             async move {
@@ -86,15 +107,19 @@ impl Client {
             }
         };
         let mut answers: FuturesUnordered<_> = self.route.order.iter().copied().map(fetch_tip).collect();
-        let mut newest: Option<Tip> = None;
+        let mut newest_height = None;
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(tip) if !self.is_outdated(&tip.header) => return Ok(Some(tip)),
-                Ok(tip) => newest = newest.into_iter().chain([tip]).max_by_key(|it| it.header.get_height()),
-                Err(error) if error.is_fork() => return Err(error),
-                Err(_) => {}
+                Ok(tip) if Some(tip.header.get_height()) > newest_height => {
+                    newest_height = Some(tip.header.get_height());
+                    _ = newest.send(Ok(Some(tip)));
+                }
+                Err(error) if error.is_fork() => {
+                    _ = newest.send(Err(error));
+                    return;
+                }
+                _ => {}
             }
         }
-        Ok(newest)
     }
 }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_api::limits::MAX_RESPONSE_BYTES;
 use jonquil_api::{Notification, PROGRESS_INTERVAL, RetryHint};
 use jonquil_types::{Backoff, Height, Timestamp};
-use jsonrpsee::core::client::{Subscription, SubscriptionCloseReason};
 use serde_json::json;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::connection::{Connection, MAX_QUEUED_NOTIFICATIONS, MIN_TRANSFER_BYTES, Purpose};
+use crate::connection::{Connection, MIN_TRANSFER_BYTES, Purpose, TRANSFER_INTERVAL};
+use crate::notification_queue::{NotificationQueue, SubscriptionEnd};
 use crate::routing::{EndpointIndex, Fault};
 use crate::topics::Topic;
 use crate::{Client, ClientError, VerificationError, Verified};
@@ -38,11 +39,9 @@ pub struct Stream<T> {
 
 struct Source {
     endpoint_index: usize,
-    subscription: Subscription<Notification>,
-    /// The deadline is not reset when the caller cancels a call.
-    deadline: Option<Instant>,
-    /// Notifications received since the transport dropped one, because its queue was full.
-    count_since_overflow: usize,
+    subscription: NotificationQueue,
+    /// It is not reset when the caller cancels a call.
+    wait: Option<Wait>,
     /// Block time of the previous update.
     block_time: Option<Timestamp>,
     /// By how much the waits for updates have exceeded the advance of their block times.
@@ -51,15 +50,27 @@ struct Source {
     activations: watch::Receiver<EndpointIndex>,
 }
 
+/// The wait for one notification.
+struct Wait {
+    started_at: Instant,
+    deadline: Instant,
+    /// What the connection had received when `deadline` was set.
+    byte_count: u64,
+    /// Whether `deadline` has been extended for a large message.
+    is_transferring: bool,
+}
+
 /// Why a source delivered no notification.
 enum Interruption {
     /// The route has another active endpoint.
     Failover,
     Timeout,
+    End(SubscriptionEnd),
 }
 
 struct Outage {
-    started_at: Instant,
+    /// `None` from a timeout of `receive_update` until the next call, which continues the round.
+    started_at: Option<Instant>,
     /// Rounds in which every endpoint failed.
     round_count: u32,
     /// The endpoints that have failed in this round.
@@ -69,35 +80,47 @@ struct Outage {
 }
 
 impl Source {
-    /// From `expected_at` on, the router probes the endpoints for lack of a notification.
+    /// After `probe_delay`, the router probes the endpoints for lack of a notification. While the connection receives
+    /// at the rate of a large transfer, `timeout` is extended up to `max_duration`.
     async fn wait_for_notification(
         &mut self,
         client: &Client,
-        expected_at: Instant,
-        deadline: Instant,
-    ) -> Result<Option<serde_json::Result<Notification>>, Interruption> {
-        let Self { subscription, connection, activations, endpoint_index, .. } = self;
-        let wait_for_failover = async {
-            while activations.changed().await.is_ok() && *activations.borrow() == *endpoint_index {}
-            activations.mark_changed();
-        };
-        let wait_for_deadline = async {
-            sleep_until(expected_at).await;
-            let _guard = client.context.start_wait(client.route.id);
-            sleep_until(deadline).await;
-        };
-        let byte_count = connection.get_received_bytes();
-        let interruption = tokio::select! {
-            biased;
-            notification = subscription.next() => return Ok(notification),
-            () = wait_for_failover => Interruption::Failover,
-            () = wait_for_deadline => Interruption::Timeout,
-        };
-        // A large notification delays the probes too, and would take as long from the next node.
-        if connection.get_received_bytes() < byte_count + MIN_TRANSFER_BYTES {
-            return Err(interruption);
+        probe_delay: Duration,
+        timeout: Duration,
+        max_duration: Duration,
+    ) -> Result<serde_json::Result<Notification>, Interruption> {
+        let Self { subscription, connection, activations, endpoint_index, wait, .. } = self;
+        let wait = wait.get_or_insert_with(|| Wait {
+            started_at: Instant::now(),
+            deadline: Instant::now() + timeout,
+            byte_count: connection.get_received_bytes(),
+            is_transferring: false,
+        });
+        loop {
+            let wait_for_failover = async {
+                while activations.changed().await.is_ok() && *activations.borrow() == *endpoint_index {}
+                activations.mark_changed();
+            };
+            let wait_for_deadline = async {
+                sleep_until(wait.started_at + probe_delay).await;
+                let _guard = (!wait.is_transferring).then(|| client.context.start_wait(client.route.id));
+                sleep_until(wait.deadline).await;
+            };
+            let interruption = tokio::select! {
+                biased;
+                received = subscription.receive_notification() => return received.map_err(Interruption::End),
+                () = wait_for_failover, if !wait.is_transferring => Interruption::Failover,
+                () = wait_for_deadline => Interruption::Timeout,
+            };
+            // A large notification delays the probes too, and would take as long from the next node.
+            let byte_count = connection.get_received_bytes();
+            if byte_count < wait.byte_count + MIN_TRANSFER_BYTES || wait.started_at.elapsed() >= max_duration
+            {
+                return Err(interruption);
+            }
+            (wait.deadline, wait.byte_count) = (Instant::now() + TRANSFER_INTERVAL, byte_count);
+            wait.is_transferring = true;
         }
-        connection.wait_for_transfer(subscription.next()).await.ok_or(interruption)
     }
 
     /// Returns the new `delay`. It needs no synchronized clock, and a slow caller does not raise it.
@@ -112,15 +135,6 @@ impl Source {
         let allowed_wait = if is_lagging { advance / MIN_CATCH_UP_SPEED } else { advance };
         self.delay = (self.delay + wait_duration).saturating_sub(allowed_wait);
         self.delay
-    }
-
-    /// Whether the notification just received is known to follow its predecessor. After an overflow the
-    /// transport may queue later ones, but only behind the full queue.
-    fn check_continuity(&mut self) -> bool {
-        let has_overflowed =
-            matches!(self.subscription.close_reason(), Some(SubscriptionCloseReason::Lagged));
-        self.count_since_overflow += usize::from(has_overflowed);
-        self.count_since_overflow < MAX_QUEUED_NOTIFICATIONS / 2
     }
 }
 
@@ -138,20 +152,39 @@ impl<T> Stream<T> {
     /// height, or none has for `stream_timeout`. Neither an error nor a cancelled call loses an update.
     pub async fn receive_update(&mut self) -> Result<Verified<T>, ClientError> {
         loop {
-            let index = match &self.source {
-                Some(source) => source.endpoint_index,
-                None => self.select_endpoint().await?,
-            };
-            match self.receive_from(index).await {
-                Ok(Some(update)) => {
-                    (self.next_height, self.outage) = (update.get_height() + 1, None);
-                    self.client.raise_highest_height(update.get_height());
-                    return Ok(update);
+            let max_duration = self.get_outage_timeout();
+            let started_at =
+                self.outage.as_mut().map(|outage| *outage.started_at.get_or_insert_with(Instant::now));
+            let remaining_time =
+                started_at.map_or(Duration::MAX, |time| max_duration.saturating_sub(time.elapsed()));
+            let result = timeout(remaining_time, self.try_next_source()).await;
+            match result {
+                Ok(Ok(None)) => {}
+                Ok(Ok(Some(update))) => return Ok(update),
+                Ok(Err(error)) => return Err(error),
+                Err(_) => {
+                    let outage = self.outage.as_mut().expect("only an outage has a deadline");
+                    outage.started_at = None;
+                    return Err(outage.error.clone());
                 }
-                Ok(None) => {}
-                Err(error) => self.record_failure(index, error)?,
             }
         }
+    }
+
+    /// Returns `None` if the source has failed or ended, and the stream can continue with another.
+    async fn try_next_source(&mut self) -> Result<Option<Verified<T>>, ClientError> {
+        let index = match &self.source {
+            Some(source) => source.endpoint_index,
+            None => self.select_endpoint().await?,
+        };
+        let update = self
+            .receive_from(index)
+            .await
+            .or_else(|error| self.record_failure(index, error).map(|()| None))?;
+        Ok(update.inspect(|update| {
+            (self.next_height, self.outage) = (update.get_height() + 1, None);
+            self.client.raise_highest_height(update.get_height());
+        }))
     }
 
     fn record_failure(&mut self, index: usize, error: ClientError) -> Result<(), ClientError> {
@@ -161,7 +194,7 @@ impl<T> Stream<T> {
         }
         tracing::debug!(%error, next_height = %self.next_height, "a stream changes its endpoint");
         let outage = self.outage.get_or_insert_with(|| Outage {
-            started_at: Instant::now(),
+            started_at: Some(Instant::now()),
             round_count: 0,
             tried: Vec::new(),
             is_permanent: true,
@@ -182,8 +215,9 @@ impl<T> Stream<T> {
                 return Ok(index);
             }
             let stream_timeout = self.client.context.config.stream_timeout;
-            let is_final =
-                |outage: &mut Outage| outage.is_permanent || outage.started_at.elapsed() >= stream_timeout;
+            let is_final = |outage: &mut Outage| {
+                outage.is_permanent || outage.started_at.is_some_and(|time| time.elapsed() >= stream_timeout)
+            };
             if let Some(outage) = self.outage.take_if(is_final) {
                 return Err(outage.error);
             }
@@ -195,13 +229,35 @@ impl<T> Stream<T> {
         }
     }
 
-    /// Returns how long a node may send nothing.
-    fn get_timeout(&self) -> Duration {
-        let round_count = self.outage.as_ref().map_or(0, |outage| outage.round_count);
+    fn get_round_count(&self) -> u32 {
+        self.outage.as_ref().map_or(0, |outage| outage.round_count)
+    }
+
+    /// Returns `stream_timeout`, but at least the time that one more endpoint may take.
+    fn get_outage_timeout(&self) -> Duration {
+        let config = &self.client.context.config;
+        let setup_time = config.connect_timeout.saturating_add(config.request_timeout);
+        config.stream_timeout.max(setup_time.saturating_add(self.get_timeout(0)))
+    }
+
+    /// Returns how long a node may send nothing, after `round_count` rounds in which every endpoint failed.
+    fn get_timeout(&self, round_count: u32) -> Duration {
         let min_timeout =
             self.client.context.config.scale_resend_timeout(self.client.get_block_interval()) * 2;
         let timeout = Backoff::new(min_timeout, min_timeout * MAX_TIMEOUT_FACTOR).compute_delay(round_count);
         if self.topic.is_sparse { timeout + PROGRESS_INTERVAL } else { timeout }
+    }
+
+    /// Returns how long a node may send data without a notification. The data may be padding, so this is the lag for
+    /// which a node is left. It doubles each time that every endpoint has failed, until the largest update arrives.
+    fn get_transfer_timeout(&self, timeout: Duration) -> Duration {
+        let max_duration = TRANSFER_INTERVAL * (u64::from(MAX_RESPONSE_BYTES) / MIN_TRANSFER_BYTES) as u32;
+        if self.client.route.order.len() == 1 {
+            return max_duration;
+        }
+        let factor = MAX_DELAY_TIMEOUT_COUNT
+            << self.get_round_count().saturating_sub(MAX_TIMEOUT_FACTOR.ilog2()).min(16);
+        timeout.saturating_mul(factor).min(max_duration)
     }
 
     /// Returns `None` if a failover came first.
@@ -227,8 +283,7 @@ impl<T> Stream<T> {
         Ok(Some(Source {
             endpoint_index,
             subscription,
-            deadline: None,
-            count_since_overflow: 0,
+            wait: None,
             block_time: None,
             delay: Duration::ZERO,
             connection,
@@ -238,7 +293,9 @@ impl<T> Stream<T> {
 
     /// Returns `None` if the stream must subscribe again through no fault of the node.
     async fn receive_from(&mut self, index: usize) -> Result<Option<Verified<T>>, ClientError> {
-        let (endpoint, timeout) = (self.client.context.get_endpoint(index), self.get_timeout());
+        let (endpoint, timeout) =
+            (self.client.context.get_endpoint(index), self.get_timeout(self.get_round_count()));
+        let transfer_timeout = self.get_transfer_timeout(timeout);
         let source = match &mut self.source {
             Some(source) => source,
             None => match self.open_source(index).await? {
@@ -246,25 +303,28 @@ impl<T> Stream<T> {
                 None => return Ok(None),
             },
         };
-        let deadline = *source.deadline.get_or_insert_with(|| Instant::now() + timeout);
-        let expected_at = deadline - timeout + self.topic.probe_delay;
-        let received = source.wait_for_notification(&self.client, expected_at, deadline).await;
-        // The wait is computed from the deadline, so that it includes the waits of cancelled calls.
-        let wait_duration = timeout.saturating_sub(deadline.saturating_duration_since(Instant::now()));
-        source.deadline = None;
-        if !source.check_continuity() || matches!(received, Err(Interruption::Failover)) {
-            self.source = None;
-            return Ok(None);
-        }
+        let received = source
+            .wait_for_notification(&self.client, self.topic.probe_delay, timeout, transfer_timeout)
+            .await;
+        // It includes the waits of cancelled calls.
+        let wait_duration = source.wait.take().map_or(timeout, |wait| wait.started_at.elapsed().min(timeout));
         let build_error = |reason| ClientError::NoResponse { endpoint: endpoint.get_name(), reason };
         let notification = match received {
-            Ok(Some(Ok(Notification::Error(error)))) => {
+            Ok(Ok(Notification::Error(error))) => {
                 return Err(ClientError::Rpc { endpoint: endpoint.get_name(), error });
             }
-            Ok(Some(Ok(notification))) => notification,
-            Ok(Some(Err(error))) => return Err(build_error(error.to_string())),
-            Ok(None) => return Err(build_error("the subscription has ended".into())),
-            Err(_) => return Err(build_error(format!("no notification within {timeout:?}"))),
+            Ok(Ok(notification)) => notification,
+            Ok(Err(error)) => return Err(build_error(error.to_string())),
+            Err(Interruption::Failover | Interruption::End(SubscriptionEnd::Overflow)) => {
+                self.source = None;
+                return Ok(None);
+            }
+            Err(Interruption::End(SubscriptionEnd::Disconnection)) => {
+                return Err(build_error("the subscription has ended".into()));
+            }
+            Err(Interruption::Timeout) => {
+                return Err(build_error(format!("no notification within {timeout:?}")));
+            }
         };
         let epoch = self.client.get_verifier().get_epoch();
         match self.verify_notification(&notification) {

@@ -6,8 +6,8 @@
 use std::sync::LazyLock;
 
 use foldhash::HashMap;
+use jonquil_api::locks::Mutex;
 use jonquil_types::{Timestamp, Transaction, TransactionId};
-use parking_lot::Mutex;
 
 /// The number of entries at which the expired ones are first removed.
 const MIN_PRUNING_COUNT: usize = 1024;

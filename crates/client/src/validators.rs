@@ -121,7 +121,9 @@ impl Client {
                     return Ok(proof.clone());
                 }
                 let verify = |result: ValidatorChangesResult| add_proofs(verifier, &result).map(Some);
-                let client = self.with_first_endpoint(*turns.next().expect("a route has an endpoint"));
+                let mut client = self.with_first_endpoint(*turns.next().expect("a route has an endpoint"));
+                // Each follower refuses the change, and a validator may be the last endpoint.
+                client.max_read_attempt_count = usize::MAX;
                 client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await?;
                 if verifier.get_epoch() <= epoch {
                     sleep(CHANGE_RESEND_INTERVAL).await;

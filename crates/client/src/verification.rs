@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use jonquil_api::locks::{Mutex, RwLock};
 use jonquil_api::{
     BlockDetail, BlockResult, ConfirmationBatch, DecodeError, EvidenceResult, OptionalHeader,
     ReceiptsCommitment, StateResult, TransactionResult, TransactionStatus,
@@ -15,7 +16,6 @@ use jonquil_types::{
     Evidence, ExecutionResult, Genesis, Header, Height, Receipts, SignedVote, TransactionId,
     ValidatorHistory, hash_fragment, hash_fragment_list, hash_receipt, merkle,
 };
-use parking_lot::{Mutex, RwLock};
 
 /// The lowest height is evicted first.
 const MAX_CACHED_HEADERS: usize = 4096;

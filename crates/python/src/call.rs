@@ -3,10 +3,10 @@
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Condvar};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use jonquil_api::locks::Mutex;
 use pyo3::exceptions::PyTimeoutError;
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
@@ -77,7 +77,10 @@ impl Call {
             };
             let interval = remaining.min(SIGNAL_CHECK_INTERVAL);
             py.detach(|| {
-                slot.completion.wait_while_for(&mut slot.state.lock(), |state| !state.is_complete, interval);
+                drop(
+                    slot.completion
+                        .wait_timeout_while(slot.state.lock(), interval, |state| !state.is_complete),
+                );
             });
             py.check_signals()?;
         }

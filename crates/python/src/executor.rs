@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
+use jonquil_api::locks::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
@@ -41,11 +41,7 @@ impl Executor {
         py: Python<'_>,
         build_future: impl FnOnce() -> F,
     ) -> PyResult<Call> {
-        if self.is_forked() {
-            return Err(PyRuntimeError::new_err(
-                "a client does not survive fork(); create one in each process",
-            ));
-        }
+        self.check_usability(py)?;
         let call = self.runtime.lock().as_ref().map(|runtime| {
             let _context = runtime.enter();
             let (future, is_closed) = (build_future(), self.is_closed.clone());
@@ -67,7 +63,17 @@ impl Executor {
         }
     }
 
-    fn is_forked(&self) -> bool {
+    /// Fails in a forked process, and after `shut_down`.
+    pub fn check_usability(&self, py: Python<'_>) -> PyResult<()> {
+        if self.is_forked() {
+            return Err(PyRuntimeError::new_err(
+                "a client does not survive fork(); create one in each process",
+            ));
+        }
+        if self.is_closed.load(Ordering::SeqCst) { Err(build_closed_error(py)) } else { Ok(()) }
+    }
+
+    pub fn is_forked(&self) -> bool {
         self.process_id != std::process::id()
     }
 }

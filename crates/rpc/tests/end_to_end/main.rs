@@ -3,6 +3,7 @@
 mod account_history;
 mod account_streams;
 mod backfill;
+mod bounded_calls;
 mod dispatch;
 mod early_receipts;
 mod envelopes;
