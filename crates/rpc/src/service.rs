@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::NodeStatus;
-use jonquil_types::Counters;
 use jonquil_types::metrics::RpcOverloadMetrics;
+use jonquil_types::{Counters, NodePhase};
 
 use crate::blocks::BlockStore;
 use crate::idle_streams::IdleStreams;
@@ -84,6 +84,11 @@ impl Service {
         self.memory.add_counters(&mut counters);
         RpcOverloadMetrics { rpc_shed_reads: self.state.get_shedder().get_refused_count() }
             .add_counters(&mut counters);
-        self.telemetry.get_status(counters, self.quotas.get_connection_count())
+        let mut status = self.telemetry.get_status(counters, self.quotas.get_connection_count());
+        // A client takes `active` to mean that the node admits submissions.
+        if status.engine.phase == NodePhase::Active && self.submissions.lacks_recent_index() {
+            status.engine.phase = NodePhase::Syncing;
+        }
+        status
     }
 }

@@ -77,7 +77,7 @@ impl Health {
             return Err(format!("halted: height {height}, engine.halt_height {halt_height}"));
         }
         let phase = match status.phase {
-            NodePhase::Active if self.lacks_recent_index => "indexing",
+            NodePhase::Active | NodePhase::Syncing if self.lacks_recent_index => "indexing",
             NodePhase::Active => return Ok(status),
             NodePhase::Recovering => "recovering",
             NodePhase::Syncing => "behind",

@@ -95,6 +95,7 @@ async fn a_follower_forwards_a_transaction_only_if_its_index_covers_the_window()
     assert_eq!(send_transaction(&recent).await, "pending");
     // A window that starts 5 s before the newest block includes the damaged one.
     assert!(node.server.get_feed().lacks_recent_index());
+    assert_eq!(node.server.get_feed().get_status().unwrap().engine.phase, jonquil_types::NodePhase::Syncing);
     chain.set_damaged_height(None);
     wait_until(async || send_transaction(&committed).await == "confirmed").await;
     assert_eq!(*node.backend.submitted_ids.lock(), [recent.get_id()]);
