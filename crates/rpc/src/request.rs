@@ -216,8 +216,11 @@ impl Request {
         let (mut response, mut streams) = (connection.create_message(), Vec::new());
         let (mut separator, suffix) = if self.is_batch { ("[", "}]") } else { ("", "}") };
         let mut time_slice = TimeSlice::new();
-        for Call { id, target } in self.calls {
-            time_slice.yield_if_expired().await;
+        for (index, Call { id, target }) in self.calls.into_iter().enumerate() {
+            // A yield before the first call would let a later request pass it.
+            if index > 0 {
+                time_slice.yield_if_expired().await;
+            }
             let result = async {
                 let (route, parameters) = match target {
                     Ok(target) => target,

@@ -142,22 +142,14 @@ async fn cached_notifications_leave_room_within_a_low_total_limit() {
     wait_until(async || get_counter(&node, "rpc_buffered_bytes") < MAX_BYTES as u64 / 2).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test]
 async fn continuous_input_does_not_starve_the_calls_of_its_connection() {
     let node = Chain::new(1).start_node().await;
     let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
-    let (mut reader, mut writer) = tokio::io::split(connection.0.get_mut());
     let call = br#"{"jsonrpc":"2.0","id":1,"method":"getStatus"}"#;
-    let (call_frame, pong_frames) =
-        ([&[0x81, call.len() as u8], &call[..]].concat(), [0x8a, 0].repeat(1 << 19));
-    let send_input = async {
-        writer.write_all(&[&pong_frames[..], &call_frame, &pong_frames].concat()).await.unwrap();
-        loop {
-            writer.write_all(&pong_frames).await.unwrap();
-        }
-    };
-    tokio::select! {
-        () = send_input => {}
-        result = timeout(Duration::from_secs(60), reader.read_u8()) => assert_eq!(result.unwrap().unwrap(), 0x81),
-    }
+    let (pong_frames, ping_frame) = ([0x8a, 0].repeat(16_000), [0x89, 0]);
+    let input = [&[0x81, call.len() as u8], &call[..], &pong_frames, &ping_frame].concat();
+    connection.0.get_mut().write_all(&input).await.unwrap();
+    // The response precedes the pong that answers the end of the input.
+    assert_eq!(connection.0.get_mut().read_u8().await.unwrap(), 0x81);
 }
