@@ -7,6 +7,7 @@
 mod message;
 mod publisher;
 mod relay;
+mod relay_quota;
 mod stream;
 
 use std::collections::BTreeSet;
@@ -62,6 +63,7 @@ jonquil_types::define_counters! {
         gossip_invalid_batches,
         gossip_pulls,
         gossip_relay_suspensions,
+        gossip_unrelayed_batches,
     }
 }
 
@@ -152,6 +154,12 @@ impl Gossip {
     /// Call it after each commit.
     pub fn settle_batches(&mut self, is_pending: impl Fn(&Transaction) -> bool) {
         self.publisher.settle_batches(is_pending);
+    }
+
+    /// Allows the relay more upload for `byte_count` bytes of transactions that the chain has accepted since the last
+    /// call. Call it after each commit.
+    pub fn refund_relay_bytes(&mut self, byte_count: u64, now: MonotonicTime) {
+        self.relay.quota.refund_bytes(byte_count, now);
     }
 
     /// Yields, in order, the own transactions that are queued, not settled, or possibly still in transit.

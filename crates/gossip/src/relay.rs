@@ -6,6 +6,7 @@ use std::time::Duration;
 use jonquil_types::{MonotonicTime, TokenBucket, ValidatorIndex, verify_signatures};
 
 use crate::message::{Batch, GossipMessage, MAX_MESSAGE_ITEMS};
+use crate::relay_quota::RelayQuota;
 use crate::{Context, Membership};
 
 /// How long a relay waits for the other batches of the same tick.
@@ -18,9 +19,7 @@ const MAX_FRAMES_PER_TICK: u32 = 21;
 const BURST_MESSAGE_COUNT: u32 = 6;
 /// A queue of this size is sent at once.
 const MAX_QUEUE_BYTES: usize = 1 << 20;
-/// Limit on the upload that one origin causes. The excess is not forwarded.
-const MAX_ORIGIN_BYTES_PER_SECOND: u64 = 256 << 20;
-/// Each batch also uses this much of that limit, for its signature check.
+/// The inverse of the rate of batches that one origin may send here, each of which needs a signature check.
 const BATCH_COST: Duration = Duration::from_micros(500);
 /// How far an origin may be ahead of that rate.
 const ORIGIN_BURST_DURATION: Duration = Duration::from_secs(1);
@@ -35,6 +34,7 @@ pub(crate) struct Relay {
     /// batches are not late. Each entry has the time of the last message, and whether its batches were late.
     forward_times: Vec<Option<(MonotonicTime, bool)>>,
     origin_limiters: Vec<TokenBucket>,
+    pub(crate) quota: RelayQuota,
     queue: Vec<Arc<Batch>>,
     queue_bytes: usize,
     pub(crate) upcoming_proposers: Vec<ValidatorIndex>,
@@ -50,6 +50,7 @@ impl Relay {
             late_interval: tick * 3 / 4,
             forward_times: vec![None; topology.get_groups().len()],
             origin_limiters: vec![TokenBucket::default(); topology.get_validator_count()],
+            quota: RelayQuota::new(topology.get_validator_count()),
             queue: Vec::new(),
             queue_bytes: 0,
             upcoming_proposers: Vec::new(),
@@ -61,10 +62,15 @@ impl Relay {
         let (size, now, limiter) =
             (batch.get_size(), context.now, &mut self.origin_limiters[batch.origin.to_usize()]);
         let peer_count = context.membership.topology.get_group(context.membership.own_index).len() - 1;
-        if peer_count == 0 || limiter.get_debt(now) > ORIGIN_BURST_DURATION {
+        if peer_count == 0 {
             return;
         }
-        limiter.add_bytes(size * peer_count, MAX_ORIGIN_BYTES_PER_SECOND, now);
+        if limiter.get_debt(now) > ORIGIN_BURST_DURATION
+            || !self.quota.try_charge(batch.origin, (size * peer_count) as u64)
+        {
+            context.statistics.gossip_unrelayed_batches += 1;
+            return;
+        }
         limiter.add_cost(BATCH_COST, now);
         let forwarded_at = self.forward_times[context.membership.topology.get_group_index(batch.origin)];
         self.queue.push(batch);

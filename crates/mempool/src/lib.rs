@@ -5,6 +5,6 @@
 mod pool;
 
 pub use pool::{
-    AdmissionError, BlockValidityError, CheckedBlock, FeeJob, FeeReport, FundingList, Inserted,
+    AdmissionError, BlockValidityError, Charge, CheckedBlock, FeeJob, FeeReport, FundingList, Inserted,
     MAX_PREFIX_CANDIDATES, Mempool, MempoolConfig, ProposalDraft, SelectionRequest,
 };

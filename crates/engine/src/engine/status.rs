@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use jonquil_types::limits::MAX_BLOCK_TRANSACTIONS;
+use jonquil_types::limits::{MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics};
 use jonquil_types::{Counters, EngineStatus, NodePhase, Round, scale_block_count};
 
 use super::Engine;
 use crate::Refusal;
 use crate::block_budget::TYPICAL_WORK;
-use crate::ingress::{Conditions, get_window_duration};
+use crate::ingress::{Conditions, count_window_blocks, get_window_duration};
 use crate::sync::{is_far_behind, is_syncing};
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +29,8 @@ pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
 /// The rest of the window is room for bursts. In a saturated chain it would be a standing queue, which the slowest
 /// third of the hosts could not work off.
 const SATURATED_WINDOW_FRACTION: f64 = 0.37;
+/// Each origin may exceed its credit by one transaction, which must not have to wait for a further block.
+const BLOCK_FILL_FRACTION: f64 = 0.95;
 
 impl Engine {
     pub fn get_phase(&self) -> NodePhase {
@@ -62,11 +64,14 @@ impl Engine {
             commit_gap.saturating_sub(context.block_interval + context.config.consensus.propose_timeout);
         let total_window =
             budget.get_admission_rate(now) * (get_window_duration(context) + overdue_time / 2).as_secs_f64();
+        let block_count =
+            count_window_blocks(context) + (overdue_time / 2).div_duration_f64(context.block_interval);
         Conditions {
             height: pipeline.get_executed_height(),
             refusal: Refusal::from_phase(self.get_phase()),
             total_window,
             saturated_window: total_window * SATURATED_WINDOW_FRACTION,
+            space_window: block_count * f64::from(MAX_BLOCK_COST) * BLOCK_FILL_FRACTION,
             max_work_rate: budget.get_max_work_rate(now),
             is_far_behind: is_far_behind(pipeline, context),
         }

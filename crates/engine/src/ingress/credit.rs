@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use jonquil_mempool::Mempool;
+use jonquil_mempool::{Charge, Mempool};
 use jonquil_types::{MonotonicTime, TransactionId, ValidatorIndex};
 
 use crate::decaying_sum::DecayingSum;
@@ -31,6 +31,8 @@ pub(super) struct Credit {
     demands: Vec<Demand>,
     /// The number of the transactions in all `demands`.
     transaction_count: Demand,
+    /// The block space of those transactions.
+    space: Demand,
     /// Until this time the origin keeps to its share.
     congested_until: MonotonicTime,
     /// The commits that have left the window full since the congestion began.
@@ -40,6 +42,7 @@ pub(super) struct Credit {
     outstanding_work: u64,
     /// The part of `outstanding_work` that is being verified.
     unpublished_work: u64,
+    unpublished_space: u64,
 }
 
 impl Credit {
@@ -49,16 +52,19 @@ impl Credit {
             own_index,
             demands,
             transaction_count: Demand::default(),
+            space: Demand::default(),
             congested_until: MonotonicTime(0),
             full_commit_count: 0,
             publications: Vec::new(),
             outstanding_work: 0,
             unpublished_work: 0,
+            unpublished_space: 0,
         }
     }
 
     pub(super) fn enter_epoch(&mut self, own_index: ValidatorIndex, validator_count: usize) {
         (self.own_index, self.demands) = (own_index, vec![Demand::default(); validator_count]);
+        self.space = Demand::default();
     }
 
     /// Returns the work per second that `origin` has recently gossiped.
@@ -75,6 +81,18 @@ impl Credit {
     ) {
         self.transaction_count.add_amount(count as u64, now);
         self.demands[origin.to_usize()].add_amount(work, now);
+    }
+
+    pub(super) fn record_space(&mut self, space: u64, now: MonotonicTime) {
+        self.space.add_amount(space, now);
+    }
+
+    /// Returns `window`, or the work with which the recent mix of transactions fills `space_window` if that is less.
+    pub(super) fn limit_window(&self, window: f64, space_window: f64, now: MonotonicTime) -> f64 {
+        let work = self.demands.iter().map(|demand| demand.get_rate(now)).sum::<f64>()
+            + self.unpublished_work as f64;
+        let space = self.space.get_rate(now) + self.unpublished_space as f64;
+        if space < 1.0 { window } else { window.min(space_window * work / space) }
     }
 
     /// Returns this origin's fraction of the window. The shares follow the demands, but no origin counts for more
@@ -127,25 +145,29 @@ impl Credit {
         self.full_commit_count = SATURATION_COMMIT_COUNT;
     }
 
-    pub(super) fn charge_work(&mut self, work: u64) {
-        self.outstanding_work += work;
-        self.unpublished_work += work;
+    pub(super) fn charge_work(&mut self, charge: Charge) {
+        self.outstanding_work += charge.work;
+        self.unpublished_work += charge.work;
+        self.unpublished_space += charge.space;
     }
 
-    pub(super) fn refund_work(&mut self, work: u64) {
-        self.outstanding_work -= work;
-        self.unpublished_work -= work;
+    pub(super) fn refund_work(&mut self, charge: Charge) {
+        self.outstanding_work -= charge.work;
+        self.unpublished_work -= charge.work;
+        self.unpublished_space -= charge.space;
     }
 
     /// Keeps charged `work` outstanding while `id` is pending, and at most until `release_at`.
     pub(super) fn record_publication(
         &mut self,
         id: TransactionId,
-        work: u64,
+        Charge { work, space }: Charge,
         release_at: Option<MonotonicTime>,
         now: MonotonicTime,
     ) {
         self.unpublished_work -= work;
+        self.unpublished_space -= space;
+        self.record_space(space, now);
         self.record_demand(self.own_index, work, 1, now);
         self.publications.push(Publication { id, work, release_at });
     }

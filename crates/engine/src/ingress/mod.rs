@@ -52,6 +52,8 @@ pub(crate) struct Conditions {
     pub(crate) total_window: f64,
     /// Replaces it while the chain is saturated.
     pub(crate) saturated_window: f64,
+    /// The block space that all origins together may have outstanding, in the units of `Charge::space`.
+    pub(crate) space_window: f64,
     /// The work per second that the recent commits would justify on the fastest machine.
     pub(crate) max_work_rate: f64,
     /// Such a node relays gossip but keeps none: it is committed before the node catches up.
@@ -82,6 +84,12 @@ pub(crate) struct Ingress {
 /// Returns the time for which the total window holds the chain's capacity.
 pub(crate) fn get_window_duration(context: &Context) -> Duration {
     BASE_WINDOW_DURATION + context.block_interval * 2
+}
+
+/// Returns the number of blocks that can take what is admitted now without a backlog: the next one, and those that
+/// are proposed until its commit returns the credit.
+pub(crate) fn count_window_blocks(context: &Context) -> f64 {
+    1.0 + BASE_WINDOW_DURATION.div_duration_f64(context.block_interval).round()
 }
 
 /// Whether every validator must get `transaction` before the later ones of its origin.
@@ -181,12 +189,18 @@ impl Ingress {
             && std::mem::replace(&mut self.refunded_height, height) != height;
         if has_committed {
             self.resends.remove_finished(&self.mempool);
+            self.gossip.refund_relay_bytes(self.mempool.take_accepted_byte_count(), context.now.monotonic);
             self.gossip.settle_batches(|transaction| {
                 self.mempool.get_arrival_time(&transaction.get_id()).is_some()
                     && needs_ordering(transaction, context)
             });
         }
         if has_committed || is_tick {
+            let now = context.now.monotonic;
+            self.unverified.resume_origins(
+                self.credit.limit_window(conditions.total_window, conditions.space_window, now),
+                now,
+            );
             self.serve_queue(has_committed, conditions, context);
         }
         if self.gossip.get_next_deadline().is_some_and(|deadline| deadline <= context.now.monotonic) {
@@ -236,14 +250,18 @@ impl Ingress {
         }
         // Known transactions are no demand, because any relay can replay the batches that an origin has signed.
         let mut transactions = self.mempool.filter_unverified(delivery.batch.transactions.clone());
-        let work = transactions.iter().map(|transaction| self.mempool.compute_work(transaction)).sum();
+        let (work, space) = transactions
+            .iter()
+            .map(|it| self.mempool.compute_charge(it))
+            .fold((0, 0), |sum, charge| (sum.0 + charge.work, sum.1 + charge.space));
         self.credit.record_demand(origin, work, transactions.len(), now);
+        self.credit.record_space(space, now);
         if let Some(filter) = &mut self.gossip_filter {
             transactions.retain(filter);
         }
         let mut actions = Vec::new();
         self.gossip.confirm_delivery(&delivery, now, &mut actions);
-        self.unverified.hold_batch(delivery, transactions, &mut self.mempool, now);
+        self.unverified.hold_batch(delivery, transactions, work, &mut self.mempool, now);
         self.perform_gossip_actions(actions, conditions, context);
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use jonquil_mempool::Charge;
 use jonquil_types::{Address, MonotonicTime, Priority, Transaction};
 
 use crate::block_budget::TYPICAL_WORK;
@@ -19,7 +20,7 @@ const MAX_SMALL_ACCOUNT_LENGTH: usize = 40;
 pub(super) struct Ticket {
     pub(super) call_number: u64,
     pub(super) index: usize,
-    pub(super) work: u64,
+    pub(super) charge: Charge,
 }
 
 pub(super) struct Submission {
@@ -53,7 +54,7 @@ impl SubmissionQueue {
     }
 
     pub(super) fn push_submission(&mut self, submission: Submission) {
-        self.work += submission.ticket.work;
+        self.work += submission.ticket.charge.work;
         self.submissions.push(submission);
     }
 
@@ -88,7 +89,7 @@ impl SubmissionQueue {
             };
             let submission = queue.submissions.pop_front().expect("a lane holds no empty queue");
             queue.high_count -= usize::from(submission.priority == Priority::High);
-            taken_work += submission.ticket.work;
+            taken_work += submission.ticket.charge.work;
             taken.push(submission);
             // The cancel of a small account does not wait one round per earlier transaction.
             if queue.is_small && queue.high_count > 0 {
@@ -136,7 +137,7 @@ impl SubmissionQueue {
             accounts.contains(&account) || is_removed(submission) && accounts.insert(account)
         };
         let tickets: Vec<_> = self.submissions.extract_if(.., is_refused).map(|it| it.ticket).collect();
-        self.work -= tickets.iter().map(|ticket| ticket.work).sum::<u64>();
+        self.work -= tickets.iter().map(|ticket| ticket.charge.work).sum::<u64>();
         tickets
     }
 }
@@ -167,7 +168,7 @@ mod tests {
         let arrivals = [(0, Normal), (0, Normal), (0, Normal), (1, Normal), (2, Normal), (2, High)];
         for (index, (account, priority)) in arrivals.into_iter().enumerate() {
             let transaction = sign_transaction(ChainId::default(), account, index as u64, Timestamp(0), b"");
-            let ticket = Ticket { call_number: 0, index, work: 1 };
+            let ticket = Ticket { call_number: 0, index, charge: Charge { work: 1, space: 1 } };
             queue.push_submission(Submission { ticket, transaction, priority, arrived_at: MonotonicTime(0) });
         }
         let mut take_indexes =

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use jonquil_mempool::{FeeJob, FundingList, Inserted};
+use jonquil_mempool::{Charge, FeeJob, FundingList, Inserted};
 use jonquil_types::{Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
@@ -41,7 +41,7 @@ impl Ingress {
         let is_waiting = !self.queue.is_empty();
         self.calls.set_height(conditions.height);
         for (index, transaction) in transactions.into_iter().enumerate() {
-            let ticket = Ticket { call_number, index, work: self.mempool.compute_work(&transaction) };
+            let ticket = Ticket { call_number, index, charge: self.mempool.compute_charge(&transaction) };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = self.mempool.find_known_result(&transaction) {
                 self.record_resend(&transaction, context);
@@ -72,6 +72,7 @@ impl Ingress {
         let pending_count = self.mempool.get_selectable_count() + self.mempool.get_unverified_count();
         let window =
             if self.credit.is_saturated() { conditions.saturated_window } else { conditions.total_window };
+        let window = self.credit.limit_window(window, conditions.space_window, context.now.monotonic);
         let available_work =
             self.credit.compute_available_work(window, pending_count, has_committed, context.now.monotonic);
         let max_work = MAX_GRANTED_COUNT.saturating_sub(self.granted.len()) as u64 * TYPICAL_WORK;
@@ -84,7 +85,7 @@ impl Ingress {
         for Submission { ticket, transaction, .. } in
             self.queue.take_submissions(available_work.min(max_work), urgent_work)
         {
-            self.credit.charge_work(ticket.work);
+            self.credit.charge_work(ticket.charge);
             self.granted.push_back((ticket, transaction));
         }
     }
@@ -182,7 +183,7 @@ impl Ingress {
         };
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
             if result == Ok(Inserted::New) {
-                self.publish_transaction(transaction.into_inner(), ticket.work, context);
+                self.publish_transaction(transaction.into_inner(), ticket.charge, context);
                 self.calls.record_result(ticket, Ok(Inserted::New), context);
             } else {
                 self.record_resend(&transaction, context);
@@ -203,14 +204,14 @@ impl Ingress {
         result: Result<Inserted, Refusal>,
         context: &mut Context,
     ) {
-        self.credit.refund_work(ticket.work);
+        self.credit.refund_work(ticket.charge);
         self.calls.record_result(ticket, result, context);
     }
 
-    fn publish_transaction(&mut self, transaction: Transaction, work: u64, context: &Context) {
+    fn publish_transaction(&mut self, transaction: Transaction, charge: Charge, context: &Context) {
         let is_post_dated = transaction.get_window().valid_from > context.now.wall;
         let release_at = is_post_dated.then(|| context.now.monotonic + super::get_window_duration(context));
-        self.credit.record_publication(transaction.get_id(), work, release_at, context.now.monotonic);
+        self.credit.record_publication(transaction.get_id(), charge, release_at, context.now.monotonic);
         for resend in self.resends.take_unpublished(transaction.get_signer()) {
             self.gossip.publish_transaction(resend, context.now);
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use jonquil_gossip::{Delivery, Digest};
 use jonquil_mempool::Mempool;
+use jonquil_types::limits::MAX_VALIDATOR_COUNT;
 use jonquil_types::{
     Height, MonotonicTime, Now, Transaction, TransactionId, ValidatorIndex, VerifiedTransaction,
 };
@@ -32,6 +33,8 @@ struct HeldBatch {
     delivery: Delivery,
     /// The transactions of the batch that needed verification when it arrived.
     transactions: Vec<Transaction>,
+    /// The work of `transactions`.
+    work: u64,
     received_at: MonotonicTime,
     /// The committed height at `received_at`.
     height: Height,
@@ -56,10 +59,20 @@ struct OriginQueue {
     unreleased: BTreeMap<Digest, HeldBatch>,
     /// The size of both kinds.
     byte_count: usize,
+    /// Set while the origin has its share of the pool. `UnverifiedGossip::transaction_count` then omits `batches`.
+    is_paused: bool,
+}
+
+impl OriginQueue {
+    fn count_transactions(&self) -> usize {
+        self.batches.iter().map(|batch| batch.transactions.len()).sum()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct UnverifiedGossip {
+    /// The work that all origins together may have outstanding. It is `None` before the first tick.
+    total_window: Option<f64>,
     queues: BTreeMap<ValidatorIndex, OriginQueue>,
     byte_count: usize,
     /// The transactions of the released batches.
@@ -86,6 +99,7 @@ impl UnverifiedGossip {
         &mut self,
         delivery: Delivery,
         transactions: Vec<Transaction>,
+        work: u64,
         mempool: &mut Mempool,
         now: MonotonicTime,
     ) {
@@ -98,15 +112,17 @@ impl UnverifiedGossip {
         queue.byte_count += size;
         self.byte_count += size;
         let (digest, height) = (delivery.digest, mempool.get_committed_height());
-        queue.unreleased.insert(digest, HeldBatch { delivery, transactions, received_at: now, height });
+        queue.unreleased.insert(digest, HeldBatch { delivery, transactions, work, received_at: now, height });
     }
 
     pub(super) fn release_batch(&mut self, origin: ValidatorIndex, digest: Digest, now: MonotonicTime) {
         if let Some(queue) = self.queues.get_mut(&origin)
             && let Some(batch) = queue.unreleased.remove(&digest)
         {
-            self.transaction_count += batch.transactions.len();
-            self.waiting_since.get_or_insert(now);
+            if !queue.is_paused {
+                self.transaction_count += batch.transactions.len();
+                self.waiting_since.get_or_insert(now);
+            }
             queue.batches.push_back(batch);
         }
     }
@@ -134,6 +150,16 @@ impl UnverifiedGossip {
         }
     }
 
+    /// Lets the paused origins use the room that commits have freed, or that a larger `total_window` gives.
+    pub(super) fn resume_origins(&mut self, total_window: f64, now: MonotonicTime) {
+        self.total_window = Some(total_window);
+        for queue in self.queues.values_mut().filter(|queue| queue.is_paused) {
+            queue.is_paused = false;
+            self.transaction_count += queue.count_transactions();
+            self.waiting_since.get_or_insert(now);
+        }
+    }
+
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
         let (_, delay) = JOB_DELAYS.into_iter().find(|(count, _)| self.transaction_count >= *count)?;
         Some(self.waiting_since.filter(|_| self.jobs.is_empty())? + delay)
@@ -145,7 +171,7 @@ impl UnverifiedGossip {
             || self.get_deadline().is_some_and(|deadline| is_eager || deadline <= context.now.monotonic)
         {
             let (mut batches, mut transactions) = (Vec::new(), Vec::new());
-            for mut batch in self.take_batches() {
+            for mut batch in self.take_batches(mempool, context.get_committee().validators.get_count()) {
                 let mut remaining = std::mem::take(&mut batch.transactions);
                 if batch.height != mempool.get_committed_height() {
                     remaining = mempool.filter_unverified(remaining);
@@ -166,16 +192,37 @@ impl UnverifiedGossip {
         }
     }
 
-    /// Serves the origins with the smallest backlogs first, so that a flood delays only itself.
-    fn take_batches(&mut self) -> Vec<HeldBatch> {
-        let mut queues: Vec<_> = self.queues.values_mut().collect();
-        queues.sort_by_key(|queue| queue.byte_count);
+    /// Returns the work in the pool and in the jobs, indexed by origin.
+    fn sum_origin_works(&self, mempool: &Mempool) -> Vec<u64> {
+        let mut works = mempool.get_origin_works().to_vec();
+        works.resize(MAX_VALIDATOR_COUNT.max(works.len()), 0);
+        for (batch, _) in self.jobs.values().flat_map(|job| &job.batches) {
+            works[batch.delivery.batch.origin.to_usize()] += batch.work;
+        }
+        works
+    }
+
+    /// Serves the origins with the smallest backlogs first, so that a flood delays only itself. An origin is paused
+    /// once its work exceeds both an equal share of the window and what all origins have left of two windows.
+    /// One origin can thus have a whole window, as its credit allows, and all together fewer than three.
+    fn take_batches(&mut self, mempool: &Mempool, validator_count: usize) -> Vec<HeldBatch> {
+        let (origin_works, window) =
+            (self.sum_origin_works(mempool), self.total_window.unwrap_or(f64::INFINITY));
+        let mut total_work: u64 = origin_works.iter().sum();
+        let mut queues: Vec<_> = self.queues.iter_mut().filter(|(_, queue)| !queue.is_paused).collect();
+        queues.sort_by_key(|(_, queue)| queue.byte_count);
         let (mut batches, mut taken_count, mut taken_bytes) = (Vec::new(), 0, 0);
-        for queue in queues {
-            while taken_count < MAX_JOB_SIGNATURES
-                && taken_bytes < MAX_JOB_BYTES
-                && let Some(batch) = queue.batches.pop_front()
-            {
+        for (origin, queue) in queues {
+            let mut origin_work = origin_works[origin.to_usize()];
+            while taken_count < MAX_JOB_SIGNATURES && taken_bytes < MAX_JOB_BYTES {
+                let max_work = (window / validator_count as f64).max(2.0 * window - total_work as f64);
+                let Some(batch) = queue.batches.pop_front_if(|_| origin_work as f64 <= max_work) else {
+                    queue.is_paused = !queue.batches.is_empty();
+                    self.transaction_count -= queue.count_transactions();
+                    break;
+                };
+                origin_work += batch.work;
+                total_work += batch.work;
                 let size = batch.delivery.batch.get_size();
                 queue.byte_count -= size;
                 taken_bytes += size;

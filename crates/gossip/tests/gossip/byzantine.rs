@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_gossip::{Batch, Digest, GossipMessage};
+use jonquil_gossip::{Batch, Digest, GossipMessage, Pull};
 use jonquil_types::ValidatorIndex;
 
 use crate::network::{Network, derive_key};
@@ -109,4 +109,66 @@ fn pulls_of_a_minority_suspend_no_relay() {
         assert!(network.sum_counter("gossip_pulls") >= 12);
         assert_eq!(network.sum_counter("gossip_relay_suspensions"), 0);
     }
+}
+
+/// Validator 0 relays for a flooding origin and for an honest one, whose transactions alone commit.
+#[test]
+fn relay_uploads_a_bounded_multiple_of_the_committed_bytes_and_keeps_serving_other_origins() {
+    const HONEST_INDEX: usize = 8;
+    let (mut network, honest_count) = (Network::new(16, 40), Rc::new(RefCell::new(0)));
+    let counter = honest_count.clone();
+    network.filter = Box::new(move |from, to, message| {
+        let is_honest = |batch: &&Arc<Batch>| (from, to, batch.origin.to_usize()) == (0, 2, HONEST_INDEX);
+        *counter.borrow_mut() += message.get_batches().iter().filter(is_honest).count();
+        vec![message]
+    });
+    let (flood, honest) = ([u64::MAX; 800], [u64::MAX; 8]);
+    let mut upload_bytes = Vec::new();
+    for digest in 0..400 {
+        for (origin, nonces) in [(BYZANTINE_INDEX, &flood[..]), (HONEST_INDEX, &honest)] {
+            let batch =
+                Batch { pending_predecessor_count: 0, ..sign_batch(&network, origin, Some(digest), nonces) };
+            let batch = Arc::new(batch.add_signature(&derive_key(origin), &network.committee));
+            network.send_message(origin, 0, GossipMessage::Publish(batch));
+        }
+        network.run_for(Duration::from_millis(50));
+        network.nodes[0].refund_relay_bytes(8 * 250, network.time);
+        upload_bytes.push(network.link_bytes[0].iter().sum::<usize>());
+    }
+    network.run_until_idle();
+    assert_eq!(*honest_count.borrow(), 400);
+    // The flood asks for 12 MB/s. The base rate is 262 kB/s, and the commits allow 160 kB/s.
+    assert!(
+        upload_bytes[99] < 20_000_000 && upload_bytes[399] - upload_bytes[199] < 5_000_000,
+        "{upload_bytes:?}"
+    );
+}
+
+#[test]
+fn relay_serves_one_origin_whose_large_load_commits() {
+    let mut network = Network::new(16, 40);
+    for _ in 0..50 {
+        network.run_load(&[0], 40_000, 100);
+        network.nodes.iter_mut().for_each(|node| node.refund_relay_bytes(4000 * 250, network.time));
+    }
+    network.run_until_idle();
+    assert_exact_delivery(&network);
+    assert_eq!(network.sum_counter("gossip_unrelayed_batches"), 0);
+}
+
+#[test]
+fn repeated_pulls_get_a_bounded_number_of_replies() {
+    let (mut network, digests) = (Network::new(4, 40), Rc::new(RefCell::new(Vec::new())));
+    let recorder = digests.clone();
+    network.filter = Box::new(move |_, _, message| {
+        recorder.borrow_mut().extend(message.get_batches().iter().filter_map(|batch| batch.previous_digest));
+        vec![message]
+    });
+    network.publish_transaction(0);
+    network.run_for(Duration::from_secs(1));
+    let (pull, published_bytes) =
+        (Pull { digests: digests.take(), ..Pull::default() }, network.link_bytes[0][1]);
+    (0..100).for_each(|_| network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Pull(pull.clone())));
+    network.run_until_idle();
+    assert_eq!(network.link_bytes[0][1] - published_bytes, 4 * 250);
 }

@@ -174,6 +174,7 @@ impl Mempool {
         for chunk in block.get_transactions().chunks(PREFETCH_COUNT) {
             self.prefetch_nonces(chunk);
             for transaction in chunk {
+                self.accepted_byte_count += transaction.get_size() as u64;
                 self.replay_set
                     .insert_nonce(transaction.get_nonce_key(), transaction.get_window().expires_at);
             }

@@ -45,7 +45,7 @@ impl Mempool {
         self.store_entry(Entry {
             origin,
             priority: Priority::Normal,
-            cost: 0,
+            cost: self.compute_cost(&transaction),
             arrived_at: now.monotonic,
             arrival_index: self.arrival_count,
             valid_from: transaction.get_window().valid_from,
@@ -98,6 +98,12 @@ impl Mempool {
         let (expires_at, quota) = (transaction.get_window().expires_at, self.get_quota_mut(location));
         let weight = quota.get_weight(transaction.get_size());
         quota.add_weight(origin, weight);
+        if location == Location::PostDated {
+            self.accepted_byte_count += transaction.get_size() as u64;
+        } else {
+            self.origin_works.resize(self.origin_works.len().max(origin.to_usize() + 1), 0);
+            self.origin_works[origin.to_usize()] += entry.get_work();
+        }
         let slot = self.queues.entries.insert_value(entry);
         self.prefix_index.insert_slot(prefix, slot);
         self.nonce_index.insert_slot(nonce_key, slot);
@@ -123,7 +129,6 @@ impl Mempool {
     fn classify_entry(&mut self, slot: Slot) {
         let entry = &mut self.queues.entries[slot];
         entry.priority = (self.classify)(entry.transaction.get_payload());
-        entry.cost = (self.cost_function)(entry.transaction.get_payload());
     }
 
     pub(super) fn enqueue_slot(&mut self, slot: Slot) {
@@ -136,6 +141,9 @@ impl Mempool {
         let (size, quota) = (transaction.get_size(), self.get_quota_mut(location));
         let weight = quota.get_weight(size);
         quota.subtract_weight(origin, weight);
+        if location != Location::PostDated {
+            self.origin_works[origin.to_usize()] -= self.queues.entries[slot].get_work();
+        }
         match location {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),

@@ -1,5 +1,5 @@
 //! The pool of pending transactions. No method does work in proportion to the size of the pool, except that a
-//! selection passes over the expired entries that no commit has removed yet.
+//! selection passes over the expired entries that no commit has removed yet, and the accounts of a flooding origin.
 //!
 //! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
 //! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
@@ -24,6 +24,7 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jonquil_types::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
 use jonquil_types::{
     Block, Height, MonotonicTime, NonceKey, Now, Priority, Transaction, TransactionId, ValidatorIndex,
     VerifiedTransaction,
@@ -117,6 +118,15 @@ pub enum AdmissionError {
     InsufficientFee,
 }
 
+/// What a transaction takes of the two resources that limit admission.
+#[derive(Clone, Copy, Debug)]
+pub struct Charge {
+    /// As in [`Mempool::compute_work`].
+    pub work: u64,
+    /// A block has `MAX_BLOCK_COST` of it.
+    pub space: u64,
+}
+
 pub struct Mempool {
     config: MempoolConfig,
     classify: fn(&[u8]) -> Priority,
@@ -141,12 +151,22 @@ pub struct Mempool {
     committed_height: Height,
     quota: Quota,
     post_dated_quota: Quota,
+    /// The work of the entries that are not post-dated, indexed by origin.
+    origin_works: Vec<u64>,
+    accepted_byte_count: u64,
     fees: Option<FeeState>,
 }
 
 /// Returns the part of [`Mempool::compute_work`] that needs no decoding of the payload.
 fn compute_base_work(transaction: &Transaction) -> u64 {
     BASE_WORK + (transaction.get_size() / BYTES_PER_WORK) as u64
+}
+
+/// Returns the largest fraction of a block's count, bytes and cost, times `MAX_BLOCK_COST`.
+fn compute_block_space(size: usize, cost: u32) -> u64 {
+    const BYTES_PER_SPACE: usize = MAX_BLOCK_BYTES / MAX_BLOCK_COST as usize;
+    const _: () = assert!(MAX_BLOCK_TRANSACTIONS == MAX_BLOCK_COST as usize);
+    u64::from(cost).max(size.div_ceil(BYTES_PER_SPACE) as u64)
 }
 
 impl Mempool {
@@ -173,6 +193,8 @@ impl Mempool {
             committed_height: Height(0),
             quota: Quota::new(config.max_transaction_count, config.max_bytes),
             post_dated_quota: Quota::new(config.max_post_dated_count, config.max_post_dated_bytes),
+            origin_works: Vec::new(),
+            accepted_byte_count: 0,
             fees: None,
             config,
         }
@@ -191,6 +213,12 @@ impl Mempool {
     /// Estimates the CPU time that `transaction` costs each validator, in the units of [`Self::compute_cost`].
     pub fn compute_work(&self, transaction: &Transaction) -> u64 {
         compute_base_work(transaction) + u64::from(self.compute_cost(transaction))
+    }
+
+    pub fn compute_charge(&self, transaction: &Transaction) -> Charge {
+        let cost = self.compute_cost(transaction);
+        let work = compute_base_work(transaction) + u64::from(cost);
+        Charge { work, space: compute_block_space(transaction.get_size(), cost) }
     }
 
     pub fn classify_transaction(&self, transaction: &Transaction) -> Priority {
@@ -215,6 +243,18 @@ impl Mempool {
     /// that [`Self::prepare_selection`] has found in undecided blocks.
     pub fn get_selectable_count(&self) -> usize {
         self.queues.queued_count + self.deferred.get_count()
+    }
+
+    /// Returns the work of the pending transactions that are not post-dated, indexed by origin. Trailing origins
+    /// without any may be left out.
+    pub fn get_origin_works(&self) -> &[u64] {
+        &self.origin_works
+    }
+
+    /// Returns the summed sizes of the transactions that have committed, or have entered the pool as post-dated,
+    /// since the last call.
+    pub fn take_accepted_byte_count(&mut self) -> u64 {
+        std::mem::take(&mut self.accepted_byte_count)
     }
 
     pub fn get_prefix_bits(&self) -> u32 {

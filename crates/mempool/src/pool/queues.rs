@@ -37,7 +37,7 @@ pub struct Entry {
     pub origin: ValidatorIndex,
     /// Computed when the entry enters its queue or the `PostDatedSet`.
     pub priority: Priority,
-    /// Computed with `priority`, so that selection reads no payload.
+    /// A copy, so that selection reads no payload.
     pub cost: u32,
     pub arrived_at: MonotonicTime,
     /// Position in the order of arrival.
@@ -93,6 +93,10 @@ pub struct AccountQueues {
 }
 
 impl Entry {
+    pub fn get_work(&self) -> u64 {
+        super::compute_base_work(&self.transaction) + u64::from(self.cost)
+    }
+
     pub fn get_sort_key(&self) -> SortKey {
         (self.valid_from, self.arrival_index)
     }

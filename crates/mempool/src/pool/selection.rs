@@ -1,5 +1,6 @@
-//! Chooses the transactions of a proposal in two steps. A round robin over the accounts allocates the space, and
-//! matured post-dated transactions get what it leaves. Then priority, arrival and `valid_from` decide the order.
+//! Chooses the transactions of a proposal in two steps. A round robin over the accounts allocates the space, within
+//! a share per origin, and matured post-dated transactions get what it leaves.
+//! Then priority, arrival and `valid_from` decide the order.
 
 use std::collections::VecDeque;
 use std::iter;
@@ -13,7 +14,7 @@ use jonquil_types::{MonotonicTime, Now, Timestamp, Transaction};
 use super::containers::Slot;
 use super::ordering::order_transactions;
 use super::queues::{Entry, Lane};
-use super::{CheckedBlock, Mempool, compute_base_work};
+use super::{CheckedBlock, Mempool, compute_block_space};
 
 /// `High` accounts that are served per `Normal` account, so that neither lane can starve the other.
 const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
@@ -72,6 +73,8 @@ struct Selection<'a> {
     selected_cost: u32,
     skipped_count: usize,
     oversized_count: usize,
+    /// The fraction of the block that the round robin has given to each origin.
+    origin_fractions: Vec<f64>,
 }
 
 impl Mempool {
@@ -94,6 +97,7 @@ impl Mempool {
             selected_cost: 0,
             skipped_count: 0,
             oversized_count: 0,
+            origin_fractions: vec![0.0; self.origin_works.len()],
         };
         let mut matured_slots = self.post_dated.iter_matured(request.block_time);
         selection.add_matured(
@@ -171,18 +175,28 @@ impl<'a> Selection<'a> {
         account_count
     }
 
-    /// Fills `selected`, and returns the number of accounts visited.
+    /// Fills `selected`, and returns the number of accounts visited. Accounts are free to create, so each origin
+    /// first gets an equal share of the block. The share doubles while space is left.
     fn allocate_space(&mut self) -> usize {
         let entries = &self.mempool.queues.entries;
         let mut first_entries = self.mempool.prefetch_entries(self.mempool.iter_scheduled_entries());
-        let mut cursors = VecDeque::new();
+        let (mut cursors, mut paused_cursors) = (VecDeque::new(), VecDeque::new());
         let mut account_count = 0;
+        let mut share = 1.0 / self.mempool.origin_works.iter().filter(|work| **work > 0).count() as f64;
         while self.has_space() {
             let new_cursor = first_entries.next().map(|slot| {
                 account_count += 1;
                 Cursor { slot, account_number: account_count - 1, owed_turn_count: 0 }
             });
+            if new_cursor.is_none() && cursors.is_empty() {
+                std::mem::swap(&mut cursors, &mut paused_cursors);
+                share *= 2.0;
+            }
             let Some(cursor) = new_cursor.or_else(|| cursors.pop_front()) else { break };
+            if share < 1.0 && self.origin_fractions[entries[cursor.slot].origin.to_usize()] >= share {
+                paused_cursors.push_back(cursor);
+                continue;
+            }
             if let Some(upcoming) = cursors.get(READ_AHEAD_COUNT) {
                 entries[upcoming.slot].transaction.prefetch_envelope();
             }
@@ -201,12 +215,18 @@ impl<'a> Selection<'a> {
         match self.offer_entry(entry) {
             Offer::Selected => {
                 self.selected.push((cursor.account_number, entry));
+                self.origin_fractions[entry.origin.to_usize()] += self.compute_block_fraction(entry);
                 cursor.owed_turn_count = (entry.transaction.get_size() - 1) / TURN_BYTES;
             }
             Offer::Skipped => {}
             Offer::Postponed => return None,
         }
         Some(Cursor { slot: entry.links.next?, ..cursor })
+    }
+
+    fn compute_block_fraction(&self, entry: &Entry) -> f64 {
+        let space = compute_block_space(entry.transaction.get_size(), entry.cost);
+        (space as f64 / f64::from(MAX_BLOCK_COST)).max(entry.get_work() as f64 / self.request.max_work as f64)
     }
 
     /// Charges the size and the cost of `entry` to the block if the result is `Selected`.
@@ -233,7 +253,7 @@ impl<'a> Selection<'a> {
             Offer::Postponed
         } else {
             self.selected_bytes += size;
-            self.selected_work += compute_base_work(&entry.transaction) + u64::from(cost);
+            self.selected_work += entry.get_work();
             self.selected_cost += cost;
             Offer::Selected
         }

@@ -1,6 +1,9 @@
 //! Age, fairness and order of selected transactions.
 
+use std::ops::Range;
+
 use jonquil_mempool::{MempoolConfig, SelectionRequest};
+use jonquil_types::limits::MAX_BLOCK_COST;
 
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -165,4 +168,18 @@ fn expired_queue_entries_displace_no_valid_one() {
     (0..EXPIRED_COUNT).for_each(|account| fixture.insert_new(&sign_with_window(account, 0, NORMAL, 0..100)));
     fixture.insert_new(&sign_payload(EXPIRED_COUNT, 1, NORMAL));
     assert_eq!(get_nonces(&fixture.select_at(200, 1000)), [1]);
+}
+
+#[test]
+fn accounts_of_a_flooding_origin_leave_each_other_origin_an_equal_share() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool = fixture.mempool.with_cost_function(|_| MAX_BLOCK_COST / 64);
+    for (origin, nonces, payload) in [(1, 0..200, HIGH), (2, 200..204, NORMAL), (3, 204..228, NORMAL)] {
+        nonces
+            .for_each(|nonce| _ = fixture.try_insert(&sign_payload(nonce, nonce, payload), origin).unwrap());
+    }
+    let block = fixture.commit_next_block(1000);
+    let count_selected =
+        |nonces: Range<u64>| get_nonces(&block).iter().filter(|it| nonces.contains(it)).count();
+    assert_eq!([0..200, 200..204, 204..228].map(count_selected), [38, 4, 22]);
 }

@@ -238,3 +238,15 @@ fn cancels_of_many_small_accounts_overdraw_the_share_by_at_most_40_percent() {
     let results = fixture.answers.values().flatten();
     assert_eq!(results.filter(|result| **result == Err(Refusal::Overloaded)).count(), 160);
 }
+
+#[test]
+fn block_space_limits_the_window_of_costly_transactions() {
+    for (cost_function, expected_count) in [((|_| 1) as fn(&[u8]) -> u32, 1000), (|_| 200, 100)] {
+        let (mut fixture, transactions) = (Fixture::new(1_000_000), sign_payloads(0, 0..1000, b""));
+        fixture.ingress.mempool = fixture.ingress.mempool.with_cost_function(cost_function);
+        fixture.conditions.space_window = 19_999.0;
+        fixture.submit_transactions(&transactions);
+        fixture.advance_time(Duration::from_millis(600));
+        assert_eq!(fixture.list_pending(&transactions).len(), expected_count);
+    }
+}

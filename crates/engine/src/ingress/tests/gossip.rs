@@ -118,3 +118,18 @@ fn jobs_that_finish_out_of_order_enter_the_pool_in_order() {
     fixture.perform_action(first_job);
     assert_eq!(fixture.list_pending(&transactions), transactions);
 }
+
+#[test]
+fn flooding_origin_gets_one_window_of_the_pool_and_resumes_in_order() {
+    let (mut fixture, flood) = (Fixture::new(100), sign_payloads(0, 0..1000, b""));
+    fixture.advance_time(TICK_INTERVAL);
+    flood.chunks(10).for_each(|chunk| fixture.deliver_transactions(1, chunk));
+    fixture.run_jobs();
+    assert_eq!((fixture.list_pending(&flood).len(), count_held(&fixture, &flood)), (100, 900));
+    let honest = sign_payloads(1, 0..50, b"");
+    honest.chunks(10).for_each(|chunk| fixture.deliver_transactions(2, chunk));
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!((fixture.list_pending(&flood).len(), fixture.list_pending(&honest).len()), (100, 50));
+    fixture.commit_block(&[&flood[..30], &honest].concat());
+    assert_eq!(fixture.list_pending(&flood), flood[30..130]);
+}
