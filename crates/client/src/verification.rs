@@ -392,7 +392,7 @@ impl Verifier {
 
     pub fn verify_evidence(&self, result: &EvidenceResult) -> Result<Evidence, VerificationError> {
         let evidence @ Evidence { first, second } = result.votes.decode_value()?;
-        let committee = self.get_history().get_committee(first.vote.height).cloned();
+        let committee = self.get_history().find_signing_committee(&first).cloned();
         let is_signed = |vote: SignedVote| {
             committee
                 .as_ref()
@@ -402,11 +402,7 @@ impl Verifier {
         let is_conflict = first.signer == second.signer
             && first.vote.get_position() == second.vote.get_position()
             && first.vote != second.vote;
-        if is_conflict && is_signed(first) && is_signed(second) {
-            Ok(evidence)
-        } else {
-            Err(VerificationError::InvalidEvidence)
-        }
+        if is_conflict && is_signed(second) { Ok(evidence) } else { Err(VerificationError::InvalidEvidence) }
     }
 }
 
