@@ -12,3 +12,6 @@ checkpoints, could erase the only copy.
 **Test:** `long_replay_that_must_end_at_a_gap_is_omitted_unless_the_node_restores_no_snapshot` in `crates/workers/tests`.
 
 **Cost:** If every validator has such damage at once, none has a state to offer. `recover blocks` then repairs each log from another.
+
+A model tester found that the first fix, and that command, overlooked the kept blocks once the node had committed a lower one. Both now use the
+highest stored height: `import_fills_a_gap_above_the_height_of_the_last_start`.

@@ -335,8 +335,8 @@ fn load_checkpoint<A: Application>(
     if cursor.parent_id != Some(certified.header.compute_id()) {
         let height = cursor.next_height;
         // The read is repeated, because its failure may have been transient.
-        let is_gap =
-            Some(height) < blocks.get_last_height() && !matches!(blocks.read_block(height), Ok(Some(_)));
+        let is_gap = height < blocks.find_stored_height(Height(u64::MAX))
+            && !matches!(blocks.read_block(height), Ok(Some(_)));
         return Ok(LoadedCheckpoint::Unusable { gap_height: is_gap.then_some(height) });
     }
     let committed = CommittedState { state: state?, certified: Some(Arc::new(certified.clone())) };

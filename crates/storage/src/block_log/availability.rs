@@ -11,6 +11,8 @@ use crate::error::{StorageResult, skip_file_fault};
 
 /// An eviction also drops what the kernel has read ahead.
 const EVICTION_INTERVAL_HEIGHTS: u64 = 8;
+/// Small commits are evicted after about this many bytes, or the same pages would be read again and again.
+const EVICTION_INTERVAL_BYTES: usize = 256 << 10;
 
 fn find_included_height(heights: &RangeSet<Height>, limit: Height) -> Height {
     let ranges = heights.iter().take_while(|range| range.start <= limit);
@@ -80,7 +82,8 @@ impl BlockReader {
         // The block may be intact although its receipts are not.
         let extents = self.locate_commit(height).inspect_err(|_| _ = self.locate_block(height)).ok()??;
         // A scrub would otherwise fill the page cache with the whole log.
-        if height.0.is_multiple_of(EVICTION_INTERVAL_HEIGHTS)
+        let interval = (EVICTION_INTERVAL_BYTES / extents.get_size()).next_power_of_two() as u64;
+        if height.0.is_multiple_of(interval.max(EVICTION_INTERVAL_HEIGHTS))
             && let Some(Ok(file)) = extents.find_path().map(|path| self.disk.open_file(path))
         {
             file.evict_cached_pages();

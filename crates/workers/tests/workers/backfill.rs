@@ -391,6 +391,7 @@ fn import_fills_a_gap_above_the_height_of_the_last_start() {
     let mut node = chain.boot_node(&disk);
     assert_eq!(node.get_checked_height(), 0);
     node.advance_to(2).unwrap();
+    assert_eq!(chain.boot_node(&disk).get_checked_height(), 0);
     let report = import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
     assert_eq!(report, ImportReport { imported_count: 1, missing_count: 0 });
     assert_eq!(chain.boot_node(&disk).get_checked_height(), 60);
