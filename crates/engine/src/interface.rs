@@ -62,6 +62,7 @@ pub enum Event {
     /// Client transactions, answered by `Action::Admitted` with the same `token`.
     Submit {
         token: u64,
+        submitter: Submitter,
         transactions: Vec<Transaction>,
     },
     /// A change whose approvals the driver has verified. It is ignored unless it ends the current epoch.
@@ -239,6 +240,15 @@ pub enum Refusal {
     Refused(#[from] AdmissionError),
     #[error("the node has halted at its engine.halt_height")]
     ChainHalted,
+}
+
+/// What the driver knows about the call behind an `Event::Submit`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Submitter {
+    /// Submissions of different connections do not share a signer's turns or refusals.
+    pub connection_id: u64,
+    /// How long the call has waited in this node. It counts toward the wait for credit.
+    pub wait_time: std::time::Duration,
 }
 
 impl Refusal {

@@ -96,7 +96,7 @@ impl Cluster {
     }
 
     pub fn submit_transactions(&mut self, index: ValidatorIndex, transactions: Vec<Transaction>) {
-        self.handle_event(index, Event::Submit { token: 0, transactions });
+        self.handle_event(index, Event::Submit { token: 0, submitter: Default::default(), transactions });
     }
 
     pub fn run_tick(&mut self) {

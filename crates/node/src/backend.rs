@@ -6,7 +6,7 @@ use std::time::Duration;
 use jonquil_engine::{Event, Verifier, compute_stall_timeout};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
-use jonquil_rpc::{Admission, Backend, BackendError, StoredBlock, SubmissionSource};
+use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, StoredBlock, SubmissionSource};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::metrics::StateMetrics;
@@ -28,6 +28,7 @@ pub(crate) trait SubmissionSink: Send + Sync {
     fn queue_submission(
         &self,
         source: SubmissionSource,
+        arrival: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     );
@@ -77,25 +78,32 @@ impl SubmissionSink for Inbox {
     fn queue_submission(
         &self,
         _: SubmissionSource,
+        arrival: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.push_inputs([(Lane::Submission, Input::Submission { transactions, reply })]);
+        self.push_inputs([(Lane::Submission, Input::Submission { arrival, transactions, reply })]);
     }
 }
 
 impl Backend for NodeBackend {
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>) {
-        self.admission.queue_submission(SubmissionSource::Client, transactions, reply);
+        self.admission.queue_submission(
+            SubmissionSource::Client,
+            CallArrival::default(),
+            transactions,
+            reply,
+        );
     }
 
     fn submit_with_source(
         &self,
         source: SubmissionSource,
+        arrival: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.admission.queue_submission(source, transactions, reply);
+        self.admission.queue_submission(source, arrival, transactions, reply);
     }
 
     fn is_forwarding(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use jonquil_engine::{Action, Event, ExecutionJob, Message, SyncRequest, TransactionSource};
+use jonquil_engine::{Action, Event, ExecutionJob, Message, Submitter, SyncRequest, TransactionSource};
 use jonquil_network::FrameSender;
 use jonquil_rpc::{Admission, Feed};
 use jonquil_types::metrics::ServingMetrics;
@@ -120,11 +120,13 @@ impl<P: Protocol> EngineThread<P> {
             Input::Event(event, _permit) => {
                 self.ports.mesh.table.convert_event(event).map_or(Ok(()), |event| self.handle_event(event))
             }
-            Input::Submission { transactions, reply } => {
+            Input::Submission { arrival, transactions, reply } => {
                 let token = self.next_token;
                 self.next_token += 1;
                 self.pending_submissions.insert(token, reply);
-                self.handle_event(Event::Submit { token, transactions })
+                let wait_time = arrival.received_at.map(|time| time.elapsed()).unwrap_or_default();
+                let submitter = Submitter { connection_id: arrival.connection_id, wait_time };
+                self.handle_event(Event::Submit { token, submitter, transactions })
             }
         }
     }

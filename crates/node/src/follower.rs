@@ -8,7 +8,7 @@
 use anyhow::{Context, Result, ensure};
 use jonquil_engine::Follower;
 use jonquil_follower::{FollowerConfig, Forwarder, SubmissionQueue, Upstreams, check_trusted_checkpoint};
-use jonquil_rpc::{Admission, SubmissionSource};
+use jonquil_rpc::{Admission, CallArrival, SubmissionSource};
 use jonquil_types::{CachingVerifier, Committee, Transaction, ValidatorHistory, read_json_file};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -25,6 +25,7 @@ impl SubmissionSink for SubmissionQueue {
     fn queue_submission(
         &self,
         source: SubmissionSource,
+        _: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use jonquil_engine::{Event, MAX_PENDING_SYNC_REQUESTS, Message, Refusal};
 use jonquil_mempool::FeeReport;
 use jonquil_network::InboundPermit;
-use jonquil_rpc::Admission;
+use jonquil_rpc::{Admission, CallArrival};
 use jonquil_types::{Channel, Transaction, ValidatorIndex};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -41,6 +41,7 @@ pub enum Input {
     /// The permit of a peer message is released once the engine has handled it.
     Event(Event, Option<InboundPermit>),
     Submission {
+        arrival: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     },
@@ -115,7 +116,7 @@ impl Lanes {
     pub fn push_inputs(&mut self, inputs: impl IntoIterator<Item = (Lane, Input)>) {
         for (lane, input) in inputs {
             if self.submission_bytes >= MAX_SUBMISSION_BYTES
-                && let Input::Submission { transactions, reply } = input
+                && let Input::Submission { transactions, reply, .. } = input
             {
                 // A dropped reply would close the client's connection.
                 _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
@@ -202,7 +203,10 @@ mod tests {
         let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), b"");
         let push_submission = |lanes: &mut Lanes, count| {
             let ((reply, receiver), transactions) = (oneshot::channel(), vec![transaction.clone(); count]);
-            lanes.push_inputs([(Lane::Submission, Input::Submission { transactions, reply })]);
+            lanes.push_inputs([(
+                Lane::Submission,
+                Input::Submission { arrival: CallArrival::default(), transactions, reply },
+            )]);
             receiver
         };
         let mut lanes = Lanes::default();

@@ -1,6 +1,7 @@
 //! What the RPC server needs from the node.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 pub use jonquil_engine::Refusal;
 use jonquil_mempool::Inserted;
@@ -21,10 +22,11 @@ pub trait Backend: Send + Sync + 'static {
     /// `reply` means that the transactions may still execute, and closes the connection of the submitter.
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 
-    /// As `submit_transactions`. Only a follower needs the source.
+    /// As `submit_transactions`. Only a follower needs the source, and only a validator the arrival.
     fn submit_with_source(
         &self,
         _: SubmissionSource,
+        _: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
@@ -103,6 +105,13 @@ pub enum SubmissionSource {
     HoldingClient,
     /// Another follower, which may have the transactions from this one.
     Feed,
+}
+
+/// Where and when a call reached the RPC server. The default stands for the feed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CallArrival {
+    pub connection_id: u64,
+    pub received_at: Option<Instant>,
 }
 
 /// The answer to [`Backend::submit_transactions`].

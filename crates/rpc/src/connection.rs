@@ -1,6 +1,7 @@
 //! What the server keeps for one client connection.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use futures_util::future::{AbortHandle, AbortRegistration};
@@ -19,6 +20,8 @@ use crate::submission::SignerOrder;
 
 /// Lives as long as the connection is served. The tracker refers to it weakly.
 pub struct Connection {
+    /// Unique in the process, and never 0.
+    pub id: u64,
     pub memory: Arc<MemoryAccount>,
     pub outbox: Outbox,
     pub signer_order: SignerOrder,
@@ -53,7 +56,9 @@ impl Subscriptions {
 
 impl Connection {
     pub fn new(memory: Arc<MemoryAccount>, permit: ConnectionPermit) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             memory,
             outbox: Outbox::default(),
             signer_order: SignerOrder::default(),

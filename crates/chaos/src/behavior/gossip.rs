@@ -104,7 +104,11 @@ impl LyingEngine {
     }
 
     fn gossip_transaction(&mut self, transaction: Transaction) {
-        self.run_engine(Event::Submit { token: OWN_SUBMISSION_TOKEN, transactions: vec![transaction] });
+        self.run_engine(Event::Submit {
+            token: OWN_SUBMISSION_TOKEN,
+            submitter: Default::default(),
+            transactions: vec![transaction],
+        });
     }
 
     pub(super) fn gossip_nonce_rival(&mut self) {

@@ -221,7 +221,7 @@ impl LyingEngine {
     fn intercept_event(&mut self, mut event: Event) -> Option<Event> {
         gossip::skip_own_fee_check(&mut event);
         match &event {
-            Event::Submit { token, transactions } => {
+            Event::Submit { token, transactions, .. } => {
                 (!self.drop_submissions(*token, transactions.len())).then_some(event)
             }
             Event::Message { from, message }

@@ -227,7 +227,7 @@ impl Simulation<'_> {
             self.clients
                 .endpoints
                 .extend(transactions.iter().map(|transaction| (transaction.get_id(), node)));
-            let event = Event::Submit { token: 0, transactions };
+            let event = Event::Submit { token: 0, submitter: Default::default(), transactions };
             self.schedule_input(node, self.scheduler.now, Input::Event(Box::new(event)));
         }
     }

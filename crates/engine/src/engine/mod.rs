@@ -159,9 +159,11 @@ impl Engine {
                 self.send_last_proofs(from);
             }
             Event::ConflictingChange { from, height } => self.handle_conflicting_change(from, height),
-            Event::Submit { token, transactions } => self.call_ingress(|it, conditions, context| {
-                it.handle_submission(token, transactions, conditions, context)
-            }),
+            Event::Submit { token, submitter, transactions } => {
+                self.call_ingress(|it, conditions, context| {
+                    it.handle_submission(token, submitter, transactions, conditions, context)
+                })
+            }
             Event::FeesChecked(report) => self.route_fee_report(report),
             Event::FeeChanged(fee) => self.ingress.get_mempool_mut().set_fee(fee),
             Event::SubmitChange(signed) => self.submit_change(signed),

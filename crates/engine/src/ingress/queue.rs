@@ -25,9 +25,19 @@ pub(super) struct Ticket {
 
 pub(super) struct Submission {
     pub(super) ticket: Ticket,
+    pub(super) connection_id: u64,
     pub(super) transaction: Transaction,
     pub(super) priority: Priority,
     pub(super) arrived_at: MonotonicTime,
+}
+
+/// A connection and a signer. The signatures are not verified yet, so anyone can name any signer.
+type AccountKey = (u64, Address);
+
+impl Submission {
+    pub(super) fn get_account_key(&self) -> AccountKey {
+        (self.connection_id, self.transaction.get_signer())
+    }
 }
 
 #[derive(Default)]
@@ -118,14 +128,11 @@ impl SubmissionQueue {
     }
 
     /// Returns the accounts that wait with few transactions, of which one is `High`.
-    pub(super) fn list_small_urgent_accounts(&self) -> BTreeSet<Address> {
-        let mut lengths = BTreeMap::<Address, usize>::new();
-        self.submissions.iter().for_each(|it| *lengths.entry(it.transaction.get_signer()).or_default() += 1);
+    pub(super) fn list_small_urgent_accounts(&self) -> BTreeSet<AccountKey> {
+        let mut lengths = BTreeMap::<AccountKey, usize>::new();
+        self.submissions.iter().for_each(|it| *lengths.entry(it.get_account_key()).or_default() += 1);
         let urgent = self.submissions.iter().filter(|it| it.priority == Priority::High);
-        urgent
-            .map(|it| it.transaction.get_signer())
-            .filter(|signer| lengths[signer] <= MAX_SMALL_ACCOUNT_LENGTH)
-            .collect()
+        urgent.map(|it| it.get_account_key()).filter(|key| lengths[key] <= MAX_SMALL_ACCOUNT_LENGTH).collect()
     }
 
     /// Also removes the later submissions of the same accounts. A removed one may be pending at another origin, or
@@ -133,7 +140,7 @@ impl SubmissionQueue {
     pub(super) fn remove_submissions(&mut self, is_removed: impl Fn(&Submission) -> bool) -> Vec<Ticket> {
         let mut accounts = BTreeSet::new();
         let is_refused = |submission: &mut Submission| {
-            let account = submission.transaction.get_signer();
+            let account = submission.get_account_key();
             accounts.contains(&account) || is_removed(submission) && accounts.insert(account)
         };
         let tickets: Vec<_> = self.submissions.extract_if(.., is_refused).map(|it| it.ticket).collect();
@@ -144,9 +151,9 @@ impl SubmissionQueue {
 
 /// Returns the accounts in the order of their first submissions.
 fn group_by_account(submissions: Vec<Submission>) -> Vec<AccountQueue> {
-    let (mut indexes, mut queues) = (BTreeMap::<Address, usize>::new(), Vec::<AccountQueue>::new());
+    let (mut indexes, mut queues) = (BTreeMap::<AccountKey, usize>::new(), Vec::<AccountQueue>::new());
     for submission in submissions {
-        let index = *indexes.entry(submission.transaction.get_signer()).or_insert(queues.len());
+        let index = *indexes.entry(submission.get_account_key()).or_insert(queues.len());
         queues.resize_with(queues.len().max(index + 1), AccountQueue::default);
         queues[index].high_count += usize::from(submission.priority == Priority::High);
         queues[index].submissions.push_back(submission);
@@ -169,7 +176,13 @@ mod tests {
         for (index, (account, priority)) in arrivals.into_iter().enumerate() {
             let transaction = sign_transaction(ChainId::default(), account, index as u64, Timestamp(0), b"");
             let ticket = Ticket { call_number: 0, index, charge: Charge { work: 1, space: 1 } };
-            queue.push_submission(Submission { ticket, transaction, priority, arrived_at: MonotonicTime(0) });
+            queue.push_submission(Submission {
+                ticket,
+                connection_id: 0,
+                transaction,
+                priority,
+                arrived_at: MonotonicTime(0),
+            });
         }
         let mut take_indexes =
             |work| Vec::from_iter(queue.take_submissions(work, 0).iter().map(|it| it.ticket.index));

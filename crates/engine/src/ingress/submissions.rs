@@ -10,9 +10,9 @@ use super::queue::{Submission, Ticket};
 use super::{Conditions, Ingress};
 use crate::block_budget::TYPICAL_WORK;
 use crate::context::Context;
-use crate::{Action, Refusal, TransactionSource};
+use crate::{Action, Refusal, Submitter, TransactionSource};
 
-/// The longest wait for credit. It covers a failed round.
+/// The longest wait for credit, from the arrival of the call at the RPC server. It covers a failed round.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
 /// In a saturated queue, a commit refuses what has waited this long, because that delays its whole call.
 const SATURATED_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -27,6 +27,7 @@ impl Ingress {
     pub(crate) fn handle_submission(
         &mut self,
         token: u64,
+        Submitter { connection_id, wait_time }: Submitter,
         transactions: Vec<Transaction>,
         conditions: &Conditions,
         context: &mut Context,
@@ -48,8 +49,14 @@ impl Ingress {
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {
                 let (priority, arrived_at) =
-                    (self.mempool.classify_transaction(&transaction), context.now.monotonic);
-                self.queue.push_submission(Submission { ticket, transaction, priority, arrived_at });
+                    (self.mempool.classify_transaction(&transaction), context.now.monotonic - wait_time);
+                self.queue.push_submission(Submission {
+                    ticket,
+                    connection_id,
+                    transaction,
+                    priority,
+                    arrived_at,
+                });
             }
         }
         // Otherwise the credit is used up until the next commit.
@@ -59,6 +66,8 @@ impl Ingress {
         // Only a commit returns credit. With slower blocks most waits would time out, and only delay the refusal.
         let refused_tickets = if context.block_interval > QUEUE_TIMEOUT && !self.awaits_verifier {
             self.queue.remove_submissions(|_| true)
+        } else if wait_time >= QUEUE_TIMEOUT {
+            self.queue.remove_submissions(|it| it.ticket.call_number == call_number)
         } else {
             self.queue.remove_overflow()
         };
@@ -108,7 +117,7 @@ impl Ingress {
         let spared_accounts =
             if is_shedding { self.queue.list_small_urgent_accounts() } else { BTreeSet::new() };
         let tickets = self.queue.remove_submissions(|submission| {
-            let is_shed = is_shedding && !spared_accounts.contains(&submission.transaction.get_signer());
+            let is_shed = is_shedding && !spared_accounts.contains(&submission.get_account_key());
             let timeout = if is_shed { SATURATED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT };
             conditions.refusal.is_some() || now - submission.arrived_at >= timeout
         });

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
-use jonquil_rpc::{Admission, Backend, Refusal, SubmissionSource};
+use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 use jonquil_types::metrics::FeedMetrics;
 use jonquil_types::{Counters, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
@@ -261,7 +261,9 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result
     transactions.iter().try_for_each(|item| jonquil_exchange::check_payload(item.get_payload()))?;
     let (reply, receiver) = oneshot::channel();
     match Refusal::from_phase(backend.get_phase()) {
-        None => backend.submit_with_source(SubmissionSource::Feed, transactions, reply),
+        None => {
+            backend.submit_with_source(SubmissionSource::Feed, CallArrival::default(), transactions, reply)
+        }
         Some(refusal) => drop(reply.send(Admission::refuse_all(count, refusal))),
     }
     Ok(receiver)

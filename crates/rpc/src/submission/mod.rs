@@ -37,7 +37,7 @@ use crate::index::WindowSearch;
 use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
 use crate::outbox::Priority;
 use crate::tip::ChainTip;
-use crate::{Admission, Backend, Refusal, SubmissionSource};
+use crate::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 
 type ItemResult = Result<TransactionResult, RpcError>;
 
@@ -195,6 +195,7 @@ impl Submissions {
         deadline: Option<Instant>,
         connection: &Arc<Connection>,
     ) -> Vec<ItemResult> {
+        let received_at = Instant::now();
         let mut charge = connection.memory.create_charge();
         charge.add_bytes(encoded.len() * ITEM_OVERHEAD_BYTES);
         let subscriber = connection.has_confirmation_subscription().then(|| Subscriber::new(connection));
@@ -225,7 +226,7 @@ impl Submissions {
                 }
             }
         }
-        self.decide_candidates(candidates, sequence, deadline, connection, &mut results).await;
+        self.decide_candidates(candidates, sequence, received_at, deadline, connection, &mut results).await;
         if !resends.is_empty() {
             self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
                 .await;
@@ -286,6 +287,7 @@ impl Submissions {
         &self,
         mut candidates: Vec<Candidate<'_>>,
         sequence: Option<u64>,
+        received_at: Instant,
         deadline: Option<Instant>,
         connection: &Connection,
         results: &mut [Option<ItemResult>],
@@ -296,7 +298,9 @@ impl Submissions {
         let (mut hold, mut call) = (FeeHold::new(self, deadline), connection.signer_order.begin_call());
         let mut held: Vec<_> =
             candidates.extract_if(.., |item| !call.submit_or_hold(item.transaction.get_signer())).collect();
-        let mut reply = self.request_admission(&candidates, hold.get_source());
+        let build_arrival =
+            |time: Instant| CallArrival { connection_id: connection.id, received_at: Some(time.into_std()) };
+        let mut reply = self.request_admission(&candidates, hold.get_source(), build_arrival(received_at));
         if let Some(sequence) = sequence {
             connection.complete_sequence(sequence);
         }
@@ -330,7 +334,7 @@ impl Submissions {
             }
             candidates =
                 held.extract_if(.., |item| call.submit_or_hold(item.transaction.get_signer())).collect();
-            reply = self.request_admission(&candidates, hold.get_source());
+            reply = self.request_admission(&candidates, hold.get_source(), build_arrival(Instant::now()));
             call.release_signers();
             held.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
         }
@@ -341,12 +345,13 @@ impl Submissions {
         &self,
         candidates: &[Candidate<'_>],
         source: SubmissionSource,
+        arrival: CallArrival,
     ) -> oneshot::Receiver<Admission> {
         let (reply, receiver) = oneshot::channel();
         match self.get_phase_refusal() {
             None if !candidates.is_empty() => {
                 let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
-                self.backend.submit_with_source(source, transactions, reply);
+                self.backend.submit_with_source(source, arrival, transactions, reply);
             }
             refusal => {
                 let refusal = refusal.unwrap_or(Refusal::ChainStalled);

@@ -110,7 +110,7 @@ fn backlog_of_the_verifier_times_out_and_a_cancel_passes_it() {
         let flood = forge_transactions(&sign_payloads(0, 0..1, b"")[0], 1..1001);
         let Fixture { ingress, conditions, context, .. } = &mut fixture;
         for (token, transactions) in (0..).zip([&flood; 6].into_iter().chain([&cancels])) {
-            ingress.handle_submission(token, transactions.clone(), conditions, context);
+            ingress.handle_submission(token, Submitter::default(), transactions.clone(), conditions, context);
         }
         let mut actions = context.drain_actions();
         fixture.advance_time(Duration::from_millis(delay_ms));
@@ -248,5 +248,38 @@ fn block_space_limits_the_window_of_costly_transactions() {
         fixture.submit_transactions(&transactions);
         fixture.advance_time(Duration::from_millis(600));
         assert_eq!(fixture.list_pending(&transactions).len(), expected_count);
+    }
+}
+
+#[test]
+fn forged_submissions_of_another_connection_take_no_turn_of_their_signer() {
+    let (mut fixture, transactions) = (Fixture::new(1), sign_payloads(0, 0..2, b""));
+    fixture.submit_transactions(&transactions[..1]);
+    fixture.submit_transactions(&forge_transactions(&transactions[0], 2..1000));
+    fixture.advance_time(Duration::from_millis(550));
+    fixture.submitter.connection_id = 1;
+    let token = fixture.submit_transactions(&transactions[1..]);
+    fixture.advance_time(Duration::from_millis(50));
+    fixture.commit_block(&transactions[..1]);
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New)]);
+
+    let (mut fixture, cancels) = (build_fixture_without_credit(), sign_payloads(1, 0..1, CANCEL_PAYLOAD));
+    fixture.submit_transactions(&forge_transactions(&cancels[0], 1..1000));
+    fixture.submitter.connection_id = 1;
+    let token = fixture.submit_transactions(&cancels);
+    fixture.advance_time(TICK_INTERVAL);
+    assert_eq!(fixture.answers[&token], [Ok(Inserted::New)]);
+}
+
+#[test]
+fn wait_before_the_engine_counts_toward_the_timeout() {
+    for (wait_ms, remaining_ms) in [(400, 200), (600, 0), (900, 0)] {
+        let mut fixture = build_fixture_without_credit();
+        fixture.advance_time(Duration::from_secs(1));
+        fixture.submitter.wait_time = Duration::from_millis(wait_ms);
+        let token = fixture.submit_transactions(&sign_payloads(1, 0..1, b""));
+        assert_eq!(fixture.answers.contains_key(&token), remaining_ms == 0);
+        fixture.advance_time(Duration::from_millis(remaining_ms));
+        assert_eq!(fixture.answers[&token], [Err(Refusal::Overloaded)]);
     }
 }

@@ -17,7 +17,7 @@ use jonquil_types::*;
 use super::{Conditions, Ingress};
 use crate::context::Context;
 use crate::engine::TICK_INTERVAL;
-use crate::{Action, EngineConfig, Message, PeerTable, Refusal, TransactionSource};
+use crate::{Action, EngineConfig, Message, PeerTable, Refusal, Submitter, TransactionSource};
 
 const VALIDATOR_COUNT: u16 = 10;
 /// The work of each transaction with a short payload.
@@ -48,6 +48,7 @@ struct Fixture {
     /// The results of the answered calls, by token.
     answers: BTreeMap<u64, Vec<Result<Inserted, Refusal>>>,
     call_count: u64,
+    submitter: Submitter,
     sent_gossip: Vec<GossipMessage>,
 }
 
@@ -82,6 +83,7 @@ impl Fixture {
             balance: u64::MAX.into(),
             answers: BTreeMap::new(),
             call_count: 0,
+            submitter: Submitter::default(),
             sent_gossip: Vec::new(),
         }
     }
@@ -91,6 +93,7 @@ impl Fixture {
         self.call_count += 1;
         self.ingress.handle_submission(
             self.call_count,
+            self.submitter,
             transactions.to_vec(),
             &self.conditions,
             &mut self.context,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_engine::{Action, Event, ExecutionJob, TransactionSource};
+use jonquil_engine::{Action, Event, ExecutionJob, Submitter, TransactionSource};
 use jonquil_node::Protocol;
 use jonquil_node::queues::{Input, Lane, STATUS_INTERVAL};
 use jonquil_rpc::Admission;
@@ -89,10 +89,11 @@ impl EngineThread {
     fn convert_input(&mut self, input: Input) -> Option<Event> {
         match input {
             Input::Event(event, _) => self.protocol.get_engine().get_peer_table().convert_event(event),
-            Input::Submission { transactions, reply } => {
+            Input::Submission { arrival, transactions, reply } => {
                 self.next_token += 1;
                 self.pending_submissions.insert(self.next_token, reply);
-                Some(Event::Submit { token: self.next_token, transactions })
+                let submitter = Submitter { connection_id: arrival.connection_id, ..Submitter::default() };
+                Some(Event::Submit { token: self.next_token, submitter, transactions })
             }
         }
     }

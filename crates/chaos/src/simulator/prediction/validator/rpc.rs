@@ -6,7 +6,7 @@ use std::sync::Arc;
 use jonquil_api::WATCH_DURATION;
 use jonquil_mempool::{AdmissionError, Inserted};
 use jonquil_node::queues::{Input, Lane};
-use jonquil_rpc::{Admission, Refusal};
+use jonquil_rpc::{Admission, CallArrival, Refusal};
 use jonquil_types::testing::REGION_NAMES;
 use jonquil_types::{BlockId, Height, MonotonicTime};
 use tokio::sync::oneshot;
@@ -133,8 +133,11 @@ impl Validator {
                 .send_response(client, Response::Admission(id, results.into_iter().flatten().collect()));
         }
         let (sender, reply) = oneshot::channel();
-        self.inbox
-            .push_inputs([(Lane::Submission, Input::Submission { transactions: admitted, reply: sender })]);
+        let arrival = CallArrival { connection_id: client as u64, received_at: None };
+        self.inbox.push_inputs([(
+            Lane::Submission,
+            Input::Submission { arrival, transactions: admitted, reply: sender },
+        )]);
         self.rpc.pending_calls.push_back(PendingCall { client, id, results, reply });
     }
 
