@@ -1,5 +1,7 @@
 //! The simulation with cores and costs: its determinism, its conditions, and that costs limit the throughput.
 
+use std::sync::LazyLock;
+
 use clap::{Args, Command, FromArgMatches};
 use jonquil_chaos::simulator::{PredictArguments, Prediction, predict_run};
 
@@ -57,6 +59,47 @@ fn reconnected_region_catches_up_without_slowing_the_clients() {
     assert!((9..13).all(|second| get_median(second) <= 1.1 * outage_median), "{prediction}");
     assert!(prediction.report.nodes.counters["synced_blocks"] > 100, "{prediction}");
     assert_eq!(prediction.report.total.counts.confirmed, 13_000);
+}
+
+/// Limits the chain to about 10,000 tx/s, so that an overload needs few transactions.
+const SLOW_EXECUTION: &str = "--threads 1 --accounts 10000 --cost executed_transaction=60";
+
+fn predict_surge(options: &str) -> Prediction {
+    run_prediction(&format!("{SLOW_EXECUTION} --validators 4 --rate 5500 --surge-start 4s {options}"))
+        .unwrap()
+}
+
+static FIVEFOLD_OVERLOAD: LazyLock<Prediction> =
+    LazyLock::new(|| predict_surge("--surge-rate 55000 --surge-duration 10s --duration 19s"));
+
+#[test]
+fn fivefold_overload_keeps_the_goodput_and_ends_unaided() {
+    let get_goodput = |prediction: &Prediction| prediction.report.surge.as_ref().unwrap().goodput_per_s;
+    let capacity = get_goodput(&predict_surge("--surge-rate 14000 --surge-duration 8s --duration 13s"));
+    let prediction = &*FIVEFOLD_OVERLOAD;
+    assert!(5.0 * capacity <= 55_000.0, "capacity {capacity}");
+    assert!(
+        (0.85..=1.05).contains(&(get_goodput(prediction) / capacity)),
+        "capacity {capacity}: {prediction}"
+    );
+    assert!(prediction.report.per_second[16..].iter().all(|it| it.counts.refused == 0), "{prediction}");
+    assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
+}
+
+/// Expected to fail: the README lists it under "Known issues".
+#[test]
+#[should_panic(expected = "a cancel within the fair share was refused")]
+fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
+    let latencies = FIVEFOLD_OVERLOAD.report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
+    assert!(latencies.max.is_some_and(f64::is_finite), "a cancel within the fair share was refused");
+}
+
+#[test]
+fn bursts_and_a_short_outage_are_not_refused() {
+    let conditions = "--burst-factor 3 --frozen 2 --freeze-at 4s --reconnect-after 1900ms";
+    let prediction =
+        run_prediction(&format!("{SLOW_EXECUTION} --rate 7000 --duration 9s {conditions}")).unwrap();
+    assert_eq!(prediction.report.total.counts.confirmed, 63_000, "{prediction}");
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# Answers in an overload took longer than the documented 600 ms
+
+**Found by** a model's reading of the benchmarks, in which the longest answer took 1.9 s at the client.
+
+**Cause.** The timeout began when the engine took the call from its inbox, where the wait has no limit.
+
+**Fix, in part.** The timeout begins when the RPC server takes up the call. An older call gets the credit that is free, and is otherwise refused at once.
+The time in the client, in the socket and on a starved thread has no bound that a node could enforce, and `docs/overload.md` says so. The 1 s limit of the `overload`
+scenario at five times the capacity has not been measured again.
+
+**Test.** `wait_before_the_engine_counts_toward_the_timeout`.
+
+## The overload tests on several nodes
+
+`crates/chaos/tests/prediction.rs` has them again, with the production engine and client. At five times the capacity the goodput is 88% of that in a mild overload,
+and refusals end 2 s after the surge. The margin is small: after a surge of 6 s from 6,000 tx/s, under 2% were still refused in the third second, also at cbbbf93.
+The outage of 1.9 s is that of two validators of seven, because a node without a quorum refuses with `ChainStalled`.
+
+Over 1% of the cancels within the fair share are still refused in such a surge, as at cbbbf93, so that test is expected to fail. The likely cause is that the window is too wide
+until the capacity has been measured, and the backlog from that uses up the overdraft for cancels.
