@@ -31,6 +31,11 @@ impl BlockPipeline {
 
     /// Takes a block from sync. It is executed without validation.
     pub(crate) fn insert_decided_block(&mut self, certified: &CertifiedBlock, context: &mut Context) {
+        // Retired keys may have certified another block, which sync does not accept.
+        let height = certified.block.get_height();
+        if !self.has_decided_block(height) {
+            self.decisions.remove(&height);
+        }
         self.record_decision(BlockKey::from_block(&certified.block), &certified.certificate, context.now);
         self.insert_unvalidated_block(certified.block.clone(), context);
     }

@@ -1,9 +1,9 @@
-//! The IDs of the blocks below a follower's trusted checkpoint. Retired keys can certify any block there, so a block
-//! counts only if a chain of parent IDs leads to it from the first block of the trusted set.
+//! The IDs of the blocks below a trusted validator set. Retired keys can certify any block there, so a block counts
+//! only if a chain of parent IDs leads to it from the first block of that set, or from the stored proof that names it.
 
 use std::collections::BTreeMap;
 
-use jonquil_types::{Block, BlockId, Height, ValidatorIndex};
+use jonquil_types::{Block, BlockId, Header, Height, ValidatorIndex};
 
 use super::get_block_window;
 use crate::SyncRequest;
@@ -28,6 +28,11 @@ pub(super) struct TrustedAncestors {
 impl TrustedAncestors {
     pub(super) fn new(trusted_height: Height) -> Self {
         Self { trusted_height, ..Self::default() }
+    }
+
+    /// `header` is the last of its epoch. The first block of the next one may not exist before this validator votes.
+    pub(super) fn from_last_header(header: &Header) -> Self {
+        Self { block_ids: vec![header.compute_id()], ..Self::new(header.height + 1) }
     }
 
     /// Whether a certificate suffices at `height`.

@@ -100,7 +100,10 @@ impl BlockSync {
             context.now.monotonic - self.pruned_at > REQUEST_TIMEOUT
                 && (context.role != Role::Validator
                     || context.get_proven_height() >= height
-                        && downloader.has_failed_everywhere(SyncRequest::Block(height), context))
+                        && downloader.get_awaited_request().is_some_and(|request| {
+                            matches!(request, SyncRequest::Block(awaited) if awaited >= height)
+                                && downloader.has_failed_everywhere(request, context)
+                        }))
         };
         self.pruned_height == height
             && !self.pruned_peers.is_empty()

@@ -126,6 +126,10 @@ impl Downloader {
         if matches!(request, SyncRequest::Block(_)) { &mut self.block_window } else { &mut self.chunk_window }
     }
 
+    pub(super) fn get_awaited_request(&self) -> Option<SyncRequest> {
+        self.awaited_request
+    }
+
     pub(super) fn set_awaited_request(&mut self, request: SyncRequest) {
         if self.awaited_request.replace(request) != Some(request) {
             self.failed_peers.clear();

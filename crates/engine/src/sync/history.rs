@@ -13,6 +13,7 @@ use crate::chain::Chain;
 use crate::context::{Context, Role};
 
 pub(crate) struct SnapshotHistory {
+    first_header: Header,
     checkpoint_header: Header,
     next_height: Height,
     /// `None` at the start of a history that does not adjoin the chain.
@@ -30,6 +31,7 @@ impl SnapshotHistory {
         let next_height = manifest.history_header.height.max(chain.get_next_height());
         let adjoins_chain = next_height == chain.get_next_height();
         Self {
+            first_header: manifest.history_header.clone(),
             checkpoint_header: manifest.checkpoint.header.clone(),
             next_height,
             parent_id: adjoins_chain.then(|| chain.get_tip_id()),
@@ -53,11 +55,16 @@ impl SnapshotHistory {
         self.needs_tip_child = false;
     }
 
-    /// Whether `block`, which has the first missing height, links the previous block to the checkpoint.
+    /// Whether `block`, which has the first missing height, is a child of the previous block.
     pub(super) fn is_linked(&self, block: &Block) -> bool {
-        let header = block.get_header();
-        self.parent_id.is_none_or(|parent_id| parent_id == header.parent_id)
-            && (header.height < self.checkpoint_header.height || *header == self.checkpoint_header)
+        self.parent_id.is_none_or(|parent_id| parent_id == block.get_header().parent_id)
+    }
+
+    /// Whether the manifest has no other header at the height of `header`.
+    pub(super) fn matches_manifest(&self, header: &Header) -> bool {
+        [&self.first_header, &self.checkpoint_header]
+            .into_iter()
+            .all(|it| it.height != header.height || it == header)
     }
 
     pub(super) fn append_block(&mut self, certified: CertifiedBlock, context: &Context) {

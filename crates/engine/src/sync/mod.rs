@@ -76,11 +76,15 @@ pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context:
 
 impl Sync {
     pub(crate) fn new(context: &Context) -> Self {
+        let last_proof =
+            context.get_history().get_proofs().last().filter(|_| context.role == Role::Validator);
         Self {
             handshake: Handshake::new(context),
             catch_up: CatchUp::default(),
             downloader: build_downloader(context),
-            ancestors: TrustedAncestors::default(),
+            ancestors: last_proof
+                .map(|proof| TrustedAncestors::from_last_header(&proof.header))
+                .unwrap_or_default(),
             blocks: BlockSync::default(),
             snapshot: SnapshotSync::default(),
             backfill: Backfill::new(&context.config.sync),
@@ -211,7 +215,10 @@ impl Sync {
                 }
             }
             SyncResponse::Manifest(manifest) => {
-                let manifest = manifest.filter(|it| self.is_trusted_height(it.checkpoint.header.height));
+                // No later checkpoint may exist before a validator votes.
+                let is_validator = context.role == Role::Validator;
+                let manifest =
+                    manifest.filter(|it| is_validator || self.is_trusted_height(it.checkpoint.header.height));
                 self.snapshot.handle_manifest(from, manifest, context)
             }
             SyncResponse::Chunk { height, index, bytes: None } => {
@@ -375,7 +382,12 @@ impl Sync {
             return None;
         }
         let certified = self.blocks.take_block(*heights.start())?;
-        if !history.is_linked(&certified.block) {
+        let matches_manifest = history.matches_manifest(certified.block.get_header());
+        if !matches_manifest && !self.ancestors.is_trusted_height(*heights.start()) {
+            self.snapshot.reject_manifest(context);
+            return None;
+        }
+        if !matches_manifest || !history.is_linked(&certified.block) {
             context.halt_node(HaltReason::ConflictingChain { height: *heights.start() });
             return None;
         }

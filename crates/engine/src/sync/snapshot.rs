@@ -170,9 +170,14 @@ impl SnapshotSync {
 
     /// Call it if no peer has sent the next item of the restore. On a slow link, `extra_delay` allows for repeated requests.
     pub(super) fn abort_stalled_restore(&mut self, extra_delay: Duration, context: &mut Context) {
-        if let Stage::Restoring(restore) = &self.stage
-            && self.deadline + 2 * extra_delay <= context.now.monotonic
-        {
+        if self.deadline + 2 * extra_delay <= context.now.monotonic {
+            self.reject_manifest(context);
+        }
+    }
+
+    /// Aborts the restore, and distrusts the sources of its manifest.
+    pub(super) fn reject_manifest(&mut self, context: &mut Context) {
+        if let Stage::Restoring(restore) = &self.stage {
             self.distrusted_peers.extend(&restore.sources);
             self.abort_restore(context);
         }

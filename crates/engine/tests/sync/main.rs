@@ -68,6 +68,27 @@ fn snapshot_of_a_conflicting_chain_halts_the_node() {
 }
 
 #[test]
+fn retired_keys_forge_no_block_or_checkpoint_below_a_stored_proof() {
+    let (mut chain, forged_chain) = (Chain::new(4, 99, 0), Chain::new(4, 99, 1));
+    chain.append_change();
+    for snapshot_threshold in [1000, 20] {
+        let mut network = Network::new(&chain, 0, snapshot_threshold);
+        for step in 0..100 {
+            let has_begun = snapshot_threshold == 1000 || !network.manifests.is_empty();
+            network.run_interval(forged_chain.get_block(1), |peer, request| match (peer, request) {
+                (1, SyncRequest::Block(Height(100))) => Some(chain.answer_request(request, 90, 4)),
+                (1, _) => Some(forged_chain.answer_request(request, 90, 4)),
+                (_, SyncRequest::Block(_)) if has_begun && step > 0 => {
+                    Some(chain.answer_request(request, 90, 4))
+                }
+                _ => Some(deny_request(request, 1)),
+            });
+        }
+        assert_eq!((network.get_height(), network.count_restores(), network.halt_reason), (100, 0, None));
+    }
+}
+
+#[test]
 fn one_claim_of_deletion_starts_a_restore_only_if_no_peer_has_the_block() {
     let chain = Chain::new(4, 200, 0);
     for (holder, expected_count) in [(None, 1), (Some(3), 0)] {

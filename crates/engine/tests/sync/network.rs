@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use jonquil_engine::*;
 use jonquil_mempool::{Mempool, MempoolConfig};
-use jonquil_types::testing::{build_genesis, certify_vote, derive_validator_key};
+use jonquil_types::testing::{
+    approve_change, build_added_validator, build_genesis, certify_vote, derive_validator_key,
+};
 use jonquil_types::*;
 
 pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,6 +37,14 @@ pub struct Network {
     events: BTreeMap<Duration, Vec<Event>>,
 }
 
+fn certify_block(committee: &Committee, block: Block) -> CertifiedBlock {
+    let decision =
+        Decision { block_id: block.get_id(), result_hash: ExecutionResult::default().compute_hash() };
+    let vote =
+        Vote { height: block.get_height(), round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+    CertifiedBlock { block: Arc::new(block), certificate: certify_vote(0, committee, vote) }
+}
+
 impl Chain {
     /// Chains with different values of `branch` conflict from height 1.
     pub fn new(validator_count: usize, block_count: u64, branch: u64) -> Self {
@@ -44,14 +54,34 @@ impl Chain {
         let build_block = |height: Height| {
             let time = Timestamp(branch) + Duration::from_secs(height.0);
             let position = BlockPosition { height, parent_id, time, ..BlockPosition::default() };
-            let block = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
-            parent_id = block.get_id();
-            let decision =
-                Decision { block_id: parent_id, result_hash: ExecutionResult::default().compute_hash() };
-            let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
-            CertifiedBlock { block, certificate: certify_vote(0, &committee, vote) }
+            let certified =
+                certify_block(&committee, Block::new(position, BlockMetadata::default(), Vec::new()));
+            parent_id = certified.block.get_id();
+            certified
         };
         Self { blocks: (1..=block_count).map(Height).map(build_block).collect(), genesis }
+    }
+
+    /// Appends a block that ends epoch 0.
+    pub fn append_change(&mut self) {
+        let (committee, tip) = (self.genesis.to_committee(), self.blocks.last().unwrap().block.get_header());
+        let change = ValidatorChange::new(
+            &committee,
+            Vec::new(),
+            vec![build_added_validator(0, 100, "host:1".into())],
+        );
+        let metadata = BlockMetadata {
+            validator_change: Some(Arc::new(approve_change(0, &committee, change))),
+            ..Default::default()
+        };
+        let position = BlockPosition {
+            height: tip.height + 1,
+            parent_id: tip.compute_id(),
+            time: tip.time + Duration::from_secs(1),
+            ..Default::default()
+        };
+        let certified = certify_block(&committee, Block::new(position, metadata, Vec::new()));
+        self.blocks.push(certified);
     }
 
     pub fn get_block(&self, height: u64) -> CertifiedBlock {
@@ -93,11 +123,14 @@ impl Chain {
 }
 
 impl Network {
-    /// The node has committed `chain` up to `height`.
+    /// The node has committed `chain` up to `height`, and has stored the proofs of all its changes.
     pub fn new(chain: &Chain, height: usize, snapshot_threshold: u64) -> Self {
         let Chain { genesis, blocks } = chain;
+        let mut history = ValidatorHistory::from_genesis(genesis);
+        blocks.iter().for_each(|certified| _ = history.add_block(certified).unwrap());
+        let history = Arc::new(history);
         let boot = BootState {
-            history: Arc::new(ValidatorHistory::from_genesis(genesis)),
+            history: history.clone(),
             signing_state: Some(Default::default()),
             recent_blocks: blocks[..height].to_vec(),
             undecided_blocks: Vec::new(),
@@ -116,7 +149,7 @@ impl Network {
             manifests: Vec::new(),
             abort_count: 0,
             halt_reason: None,
-            verifier: Verifier::new(genesis.to_committee()),
+            verifier: Verifier::from_history(history),
             link_idle_at: Duration::ZERO,
             events: BTreeMap::from([(Duration::ZERO, connections.collect())]),
         }
