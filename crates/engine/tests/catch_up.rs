@@ -4,10 +4,12 @@ mod fixture;
 
 use std::sync::Arc;
 
-use jonquil_engine::{Action, Event, ExecutionJob, Message, Progress, SyncRequest, SyncResponse};
+use jonquil_engine::{
+    Action, ChallengeAnswer, EngineConfig, Event, ExecutionJob, Message, Progress, SyncRequest, SyncResponse,
+};
 use jonquil_types::{
     Ballot, Block, BlockId, BlockPosition, Certificate, CertifiedBlock, Decision, ExecutionOutput,
-    ExecutionResult, Height, MonotonicTime, Now, Round, ValidatorIndex, Vote,
+    ExecutionResult, Height, MonotonicTime, NodePhase, Now, Round, ValidatorIndex, Vote,
 };
 
 use self::fixture::Fixture;
@@ -109,6 +111,23 @@ fn small_lag_that_persists_sheds_work() {
         run_tick(&mut fixture, height * 200).contains(&"catching up")
     };
     assert_eq!((1..30).find(sheds_after_commit), Some(16));
+}
+
+#[test]
+fn node_recovers_at_its_halt_height_although_the_others_have_passed_it() {
+    let mut fixture =
+        Fixture::with_config(4, EngineConfig { halt_height: Some(Height(0)), ..Default::default() });
+    fixture.engine.handle_event(Event::PeerConnected(ValidatorIndex(1)), Now::default());
+    let get_challenge = |action| match action {
+        Action::Send { message: Message::Challenge(challenge), .. } => Some(challenge),
+        _ => None,
+    };
+    let challenge = fixture.engine.drain_actions().into_iter().find_map(get_challenge).unwrap();
+    let certificate = Some(sign_commit(&fixture, 2, BlockId([1; 32])));
+    let answer =
+        Box::new(ChallengeAnswer { challenge, certificate, votes: Vec::new(), proposals: Vec::new() });
+    (1..4).for_each(|peer| drop(fixture.deliver_message(peer, Message::ChallengeAnswer(answer.clone()))));
+    assert_eq!(fixture.engine.get_phase(), NodePhase::Halted);
 }
 
 #[test]

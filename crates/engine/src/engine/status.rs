@@ -39,7 +39,7 @@ impl Engine {
             (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
         let has_recent_commit =
             pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
-        if !sync.has_recovered(pipeline) {
+        if !sync.has_recovered(pipeline, context) {
             NodePhase::Recovering
         } else if is_syncing(pipeline, context) {
             NodePhase::Syncing

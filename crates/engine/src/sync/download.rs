@@ -17,6 +17,8 @@ pub(crate) const REDUNDANT_SERVING_LIMIT: RateLimit =
     RateLimit { interval: Duration::from_secs(4), burst: 1 };
 /// The limit is below `SERVING_LIMIT`, so that an honest requester is never dropped.
 const REQUESTING_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(5), burst: 64 };
+/// Below this block interval both limits rise in proportion, so that one peer can outpace the chain fourfold.
+const MIN_UNSCALED_BLOCK_INTERVAL: Duration = Duration::from_millis(20);
 /// Requests that await one peer's answer at once. A server queues twice as many.
 pub const MAX_PENDING_SYNC_REQUESTS: usize = 16;
 /// A request then goes to another peer, unless even the fastest one needs half this time. A late answer is still accepted.
@@ -73,6 +75,8 @@ impl Source {
 pub(crate) struct Downloader {
     own_index: ValidatorIndex,
     sources: Vec<Source>,
+    /// `REQUESTING_LIMIT` at the block interval of the last request.
+    rate_limit: RateLimit,
     /// Only the awaited request and hedges exceed the window of their kind.
     pending: Vec<PendingRequest>,
     /// The expired requests of the last `MAX_LATENCY`.
@@ -84,6 +88,14 @@ pub(crate) struct Downloader {
     awaited_request: Option<SyncRequest>,
     /// The reachable peers that have failed to answer `awaited_request`.
     failed_peers: BTreeSet<ValidatorIndex>,
+}
+
+pub(super) fn scale_limit(limit: RateLimit, block_interval: Duration) -> RateLimit {
+    let block_interval = block_interval.clamp(Duration::from_millis(1), MIN_UNSCALED_BLOCK_INTERVAL);
+    RateLimit {
+        interval: limit.interval.mul_f64(block_interval.div_duration_f64(MIN_UNSCALED_BLOCK_INTERVAL)),
+        ..limit
+    }
 }
 
 fn is_source(peer: ValidatorIndex, request: SyncRequest, context: &Context) -> bool {
@@ -113,6 +125,7 @@ impl Downloader {
         Self {
             own_index,
             sources,
+            rate_limit: REQUESTING_LIMIT,
             pending: Vec::new(),
             expired: Vec::new(),
             block_window: MAX_PENDING_SYNC_REQUESTS,
@@ -161,6 +174,7 @@ impl Downloader {
     /// Does nothing if no peer is available, if the window is full, or if `request` is pending and needs no hedge.
     pub(crate) fn send_request(&mut self, request: SyncRequest, context: &mut Context) {
         let (is_validator, now) = (context.role == Role::Validator, context.now.monotonic);
+        self.rate_limit = scale_limit(REQUESTING_LIMIT, context.block_interval);
         let is_awaited = self.awaited_request == Some(request);
         let is_window_full = !is_awaited && self.pending.len() >= *self.get_window_mut(request);
         let attempts = Vec::from_iter(self.pending.iter().filter(|pending| pending.request == request));
@@ -195,7 +209,7 @@ impl Downloader {
             let source = &self.sources[*index];
             is_source(ValidatorIndex(*index as u16))
                 && source.blocked_until <= now
-                && source.limiter.has_capacity(REQUESTING_LIMIT, now)
+                && source.limiter.has_capacity(self.rate_limit, now)
         };
         let count_pending =
             |index| self.pending.iter().filter(|pending| pending.peer.to_usize() == index).count();
@@ -211,7 +225,7 @@ impl Downloader {
     }
 
     fn record_request(&mut self, request: SyncRequest, peer: ValidatorIndex, now: MonotonicTime) {
-        self.sources[peer.to_usize()].limiter.try_acquire(REQUESTING_LIMIT, now);
+        self.sources[peer.to_usize()].limiter.try_acquire(self.rate_limit, now);
         self.pending.push(PendingRequest {
             request,
             peer,
@@ -257,7 +271,10 @@ impl Downloader {
         peer: ValidatorIndex,
         now: MonotonicTime,
     ) {
-        if self.take_request(request, peer).is_some() {
+        if let Some(pending) = self.take_request(request, peer) {
+            // Otherwise one slow answer would set the timeout for as long as the peer lacks what is requested.
+            let response_time = &mut self.sources[peer.to_usize()].response_time;
+            *response_time = (*response_time).min(Some(now - pending.sent_at));
             self.failed_peers.extend((self.awaited_request == Some(request)).then_some(peer));
             self.sources[peer.to_usize()].blocked_until = now + UNAVAILABLE_BACKOFF;
             self.penalize_source(peer, UNAVAILABLE_BACKOFF, now);

@@ -19,7 +19,7 @@ pub(crate) use self::blocks::get_block_window;
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::{is_far_behind, is_syncing};
 pub use self::download::MAX_PENDING_SYNC_REQUESTS;
-use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT};
+use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT, scale_limit};
 use self::handshake::Handshake;
 use self::history::SnapshotHistory;
 use self::snapshot::SnapshotSync;
@@ -62,12 +62,13 @@ pub(crate) fn get_target_height(context: &Context) -> Height {
 }
 
 pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context: &mut Context) {
+    let limit = scale_limit(SERVING_LIMIT, context.block_interval);
     let (peer, now) = (context.peers.get_peer_mut(from), context.now.monotonic);
     let is_admitted = match request {
         SyncRequest::Block(height) if peer.has_committed(height, now) => {
             peer.redundant_sync_limiter.try_acquire(REDUNDANT_SERVING_LIMIT, now)
         }
-        _ => peer.sync_limiter.try_acquire(SERVING_LIMIT, now),
+        _ => peer.sync_limiter.try_acquire(limit, now),
     };
     if is_admitted {
         context.push_action(Action::Serve { to: from, request });
@@ -132,9 +133,12 @@ impl Sync {
         }
     }
 
-    /// Whether the node has committed every height that its handshake revealed. It serves nothing before.
-    pub(crate) fn has_recovered(&self, pipeline: &BlockPipeline) -> bool {
-        self.handshake.get_recovery_height().is_some_and(|height| height <= pipeline.get_executed_height())
+    /// Whether the node has committed every height that its handshake revealed, up to its halt height. It serves nothing before.
+    pub(crate) fn has_recovered(&self, pipeline: &BlockPipeline, context: &Context) -> bool {
+        let is_halted = context.config.is_above_halt_height(pipeline.get_next_height());
+        self.handshake
+            .get_recovery_height()
+            .is_some_and(|height| is_halted || height <= pipeline.get_executed_height())
     }
 
     pub(crate) fn get_backfill(&self) -> &Backfill {

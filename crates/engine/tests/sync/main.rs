@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use jonquil_engine::{HaltReason, SyncRequest, SyncResponse};
 use jonquil_types::Height;
+use jonquil_types::testing::build_genesis;
 
 use self::network::{Chain, HISTORY_BLOCK_COUNT, Network};
 
@@ -135,6 +136,37 @@ fn block_sync_ends_on_a_link_that_is_a_quarter_faster_than_the_chain() {
         network.get_height(),
         network.transfer_count
     );
+}
+
+#[test]
+fn one_peer_supplies_blocks_faster_than_a_short_block_interval() {
+    let chain =
+        Chain::from_genesis(build_genesis(0, 2, Duration::from_millis(2), Default::default()), 2000, 0);
+    let mut network = Network::new(&chain, 0, 10_000);
+    // The chain commits 1,500 blocks in these 3 s.
+    for _ in 0..15 {
+        network.run_interval(chain.get_block(2000), |_, request| Some(chain.answer_request(request, 1, 1)));
+    }
+    assert_eq!(network.get_height(), 2000);
+}
+
+#[test]
+fn slow_answer_does_not_delay_the_abort_once_all_peers_deny_the_history() {
+    let chain = Chain::new(4, 200, 0);
+    let mut network = Network::new(&chain, 0, 20);
+    network.transfer_time = Duration::from_secs(15);
+    // One block arrives after 15 s, and the restore begins after 20 s.
+    for step in 0..150 {
+        network.run_interval(chain.get_block(200), |peer, request| {
+            let is_available = match request {
+                SyncRequest::Block(Height(1)) if peer == 1 && (1..80).contains(&step) => return None,
+                SyncRequest::Block(height) => (step, peer, height) == (0, 1, Height(1)),
+                _ => request == SyncRequest::Manifest && (100..110).contains(&step),
+            };
+            Some(if is_available { chain.answer_request(request, 200, 1) } else { deny_request(request, 1) })
+        });
+    }
+    assert_eq!((network.transfer_count, network.abort_count), (1, 1));
 }
 
 #[test]

@@ -48,7 +48,14 @@ fn certify_block(committee: &Committee, block: Block) -> CertifiedBlock {
 impl Chain {
     /// Chains with different values of `branch` conflict from height 1.
     pub fn new(validator_count: usize, block_count: u64, branch: u64) -> Self {
-        let genesis = build_genesis(0, validator_count, BLOCK_INTERVAL, Hash::default());
+        Self::from_genesis(
+            build_genesis(0, validator_count, BLOCK_INTERVAL, Hash::default()),
+            block_count,
+            branch,
+        )
+    }
+
+    pub fn from_genesis(genesis: Genesis, block_count: u64, branch: u64) -> Self {
         let committee = genesis.to_committee();
         let mut parent_id = committee.chain_id.to_genesis_block_id();
         let build_block = |height: Height| {
