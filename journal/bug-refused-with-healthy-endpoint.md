@@ -6,7 +6,7 @@
 
 **Cause:** Only probes end a suspension, an idle route sends none, and a submission never moved to a suspended endpoint.
 
-**Fix:** As a last resort, it moves to a suspended endpoint that has neither failed nor answered a probe since the submission. For an endpoint that
+**Fix:** If it has met only faulty nodes, it moves to a suspended endpoint that has neither failed nor answered a probe since the submission. For an endpoint that
 was reachable but stalled or faulty, that evidence counts for 3 s.
 
 **Test:** `idle_client_asks_each_suspended_endpoint_before_it_reports_a_refusal` in `crates/client/tests/routing/main.rs`.

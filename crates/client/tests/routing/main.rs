@@ -4,7 +4,7 @@ mod network;
 
 use jonquil_client::routing::Resolution;
 
-use crate::network::{Behavior, Network, REGION_SIZE};
+use crate::network::{Behavior, Network, REGION_SIZE, Record};
 
 #[derive(Debug, PartialEq)]
 struct Summary {
@@ -337,4 +337,49 @@ fn idle_client_asks_each_suspended_endpoint_before_it_reports_a_refusal() {
             assert_eq!(summary.refused_count, 1, "{behavior:?}, healthy_index {healthy_index}");
         }
     }
+}
+
+/// Returns an idle network whose client has found every endpoint down, and then endpoint 0 healthy.
+fn start_network_with_one_endpoint() -> Network {
+    let mut network = Network::new();
+    network.behaviors.fill(Behavior::Down);
+    network.run_load(1, 1);
+    network.run_load(3000, 0);
+    network.behaviors[0] = Behavior::Healthy;
+    network.run_load(10_000, 1);
+    network.run_load(10_000, 0);
+    network.send_endpoints.clear();
+    network
+}
+
+#[test]
+fn verdict_of_a_healthy_endpoint_moves_no_signer_to_a_dead_one() {
+    let mut network = start_network_with_one_endpoint();
+    network.behaviors[0] = Behavior::Invalidating;
+    network.run_load(1000, 1);
+    finish_run(&mut network, 0);
+    assert!(network.send_endpoints.iter().all(|endpoint| *endpoint == 0));
+}
+
+#[test]
+fn refusing_endpoint_does_not_hide_a_suspended_one_that_has_recovered() {
+    let mut network = start_network_with_one_endpoint();
+    (network.behaviors[0], network.behaviors[7]) = (Behavior::Refusing, Behavior::Healthy);
+    let recovered_at = network.time + 4000;
+    network.run_load(6000, 1);
+    finish_run(&mut network, 0);
+    assert!(network.records.values().all(|it| it.submitted_at < recovered_at || it.height.is_some()));
+}
+
+#[test]
+fn signer_that_has_moved_to_dead_endpoints_returns_to_a_recovered_one() {
+    let mut network = start_network_with_one_endpoint();
+    network.behaviors[0] = Behavior::Down;
+    network.run_load(50, 1);
+    network.behaviors[0] = Behavior::Healthy;
+    let recovered_at = network.time;
+    network.run_load(3000, 1);
+    finish_run(&mut network, 0);
+    let is_late_refusal = |it: &&Record| it.submitted_at > recovered_at && it.height.is_none();
+    assert_eq!(network.records.values().filter(is_late_refusal).count(), 0);
 }

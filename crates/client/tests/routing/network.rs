@@ -32,6 +32,8 @@ pub enum Behavior {
     Withholding,
     /// Answers every submission with `RateLimited`.
     Refusing,
+    /// Answers every submission with `InvalidTransaction`.
+    Invalidating,
     /// Delays all that it sends by this time.
     Slow(u64),
     /// Answers at once, but executes each block this much later.
@@ -79,6 +81,8 @@ pub struct Network {
     last_sequences: HashMap<PublicKey, u64>,
     pub records: HashMap<TransactionId, Record>,
     pub send_count: usize,
+    /// The endpoint of each call with transactions.
+    pub send_endpoints: Vec<usize>,
     pub probe_count: usize,
     /// Commits that followed that of a later transaction of the same signer.
     pub reordered_count: usize,
@@ -110,6 +114,7 @@ impl Network {
             last_sequences: HashMap::new(),
             records: HashMap::new(),
             send_count: 0,
+            send_endpoints: Vec::new(),
             probe_count: 0,
             reordered_count: 0,
             activations: Vec::new(),
@@ -249,6 +254,7 @@ impl Network {
         match action {
             Action::Send { endpoint, call, transactions } => {
                 self.send_count += transactions.len();
+                self.send_endpoints.push(endpoint);
                 let results = transactions.iter().map(|item| self.admit_transaction(endpoint, item.get_id()));
                 let replies = results.map(|result| result.unwrap_or_else(Reply::Failed)).collect();
                 self.send_response(endpoint, Event::Replied { call, replies });
@@ -282,6 +288,7 @@ impl Network {
         let was_pending = record.gossiped_at.is_some();
         match (self.behaviors[endpoint], record.height) {
             (Behavior::Stalled, _) => return build_refusal(ErrorKind::ChainStalled),
+            (Behavior::Invalidating, _) => return build_refusal(ErrorKind::InvalidTransaction),
             (Behavior::Refusing, _) => return build_refusal(ErrorKind::RateLimited),
             (Behavior::Partitioned | Behavior::Dropping, _) => {
                 return Ok(Reply::Pending { was_pending: false });

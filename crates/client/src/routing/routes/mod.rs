@@ -150,12 +150,10 @@ impl Routes {
     }
 
     /// Returns an endpoint that is worth a resend: the active one, another available one that answers its probes,
-    /// any other that follows the chain, or one that may have recovered by `submitted_at`. An idle route sends no
-    /// probes, so its suspensions outlast their causes.
+    /// or any other that follows the chain.
     pub fn select_successor(
         &self,
         route: RouteId,
-        submitted_at: MonotonicTime,
         is_tried: impl Fn(EndpointIndex) -> bool,
     ) -> Option<EndpointIndex> {
         let route = &self.routes[route.0];
@@ -168,9 +166,23 @@ impl Routes {
         let is_answering = |index| {
             self.is_available(index) && (index == active || !self.is_overtaken(&self.endpoints[index]))
         };
-        (untried.clone().find(|&index| is_answering(index)))
-            .or_else(|| untried.clone().find(is_usable))
-            .or_else(|| untried.find(|&index| self.endpoints[index].may_have_recovered(submitted_at)))
+        untried.clone().find(|&index| is_answering(index)).or_else(|| untried.find(is_usable))
+    }
+
+    /// Returns an endpoint other than `failed` for a transaction of `submitted_at` that has met only faulty nodes: any
+    /// that is not known to be faulty since then. An idle route sends no probes, so its suspensions outlast their causes.
+    pub fn select_last_resort(
+        &self,
+        route: RouteId,
+        failed: EndpointIndex,
+        submitted_at: MonotonicTime,
+    ) -> Option<EndpointIndex> {
+        let route = &self.routes[route.0];
+        let is_candidate = |index: &EndpointIndex| {
+            *index != failed
+                && (self.is_available(*index) || self.endpoints[*index].may_have_recovered(submitted_at))
+        };
+        route.order.iter().copied().filter(is_candidate).min_by_key(|&index| self.rank_endpoint(route, index))
     }
 
     /// Returns the available endpoints of `route` other than `excluded`, in order of preference.

@@ -174,7 +174,10 @@ impl Routes {
             is_preferred &= !is_active;
             let is_urgent = is_active && overdue_time >= delay
                 || is_standby && (overdue_time >= delay * 3 / 2 || is_probe_late);
-            let may_return = is_preferred && health.suspension.is_some() && !health.is_penalized(now);
+            // Without a standby, a node that refuses everything would be the only one for good.
+            let may_return = (is_preferred || standbys[0].is_none())
+                && health.suspension.is_some()
+                && !health.is_penalized(now);
             let interval = match health.suspension {
                 _ if is_urgent => urgent_interval,
                 Some(suspension) if suspension.has_recovered => REFRESH_INTERVAL / 2,

@@ -146,15 +146,20 @@ impl<C> Streams<C> {
         !is_final
             && entry.refusal_count < self.config.max_refusal_count
             && self.can_send(entry)
-            && self.select_successor(key, routes).is_some()
+            && (self.select_successor(key, routes).is_some()
+                || self.select_last_resort(entry, routes).is_some())
+    }
+
+    /// A verdict of a working node is no reason to make the signer's later transactions wait for a suspended one.
+    fn select_last_resort(&self, entry: &Entry, routes: &Routes) -> Option<EndpointIndex> {
+        let endpoint = self.streams[&entry.get_stream_key()].endpoint;
+        let has_only_faults = entry.refusal_count == 0 && !routes.is_available(endpoint);
+        has_only_faults.then(|| routes.select_last_resort(entry.route, endpoint, entry.submitted_at))?
     }
 
     fn select_successor(&self, key: StreamKey, routes: &Routes) -> Option<EndpointIndex> {
         let stream = &self.streams[&key];
-        let submitted_at = self.entries[stream.ids.values().next_back()?].submitted_at;
-        routes.select_successor(key.0, submitted_at, |index| {
-            index == stream.endpoint || stream.tried.contains(&index)
-        })
+        routes.select_successor(key.0, |index| index == stream.endpoint || stream.tried.contains(&index))
     }
 
     fn end_attempt(&mut self, id: TransactionId, state: State) {
@@ -194,12 +199,14 @@ impl<C> Streams<C> {
         let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
             (Vec::new(), Vec::new(), None, false);
         for id in stream.ids.values() {
-            let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
+            let entry = &self.entries[id];
             let is_overtaken = entry.sequence < stream.accepted_sequence;
+            let can_fail_over = entry.state == State::Refused { can_fail_over: true } && !is_overtaken;
+            let successor =
+                can_fail_over.then(|| successor.or_else(|| self.select_last_resort(entry, routes))).flatten();
+            let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
             match entry.state {
-                State::Refused { can_fail_over: true } if successor.is_some() && !is_overtaken => {
-                    target = successor
-                }
+                State::Refused { .. } if successor.is_some() => target = successor,
                 State::Refused { .. } if entry.is_unaccepted() => refused_ids.push(*id),
                 State::Refused { .. }
                     if is_overtaken
