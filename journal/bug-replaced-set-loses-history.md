@@ -8,7 +8,8 @@ removed validators, as documented, lost them.
 **Cause:** Only members counted as possible holders. Removed validators were disconnected after 41 heights, or at the next change.
 
 **Fix:** Every key that any set has had is a possible holder. Once a pass has skipped a height, the former validators that have not denied it may
-connect. They are never reachable for block sync or manifests, and only their pages and heartbeats are accepted.
+connect. They are never reachable for block sync or manifests, and only their pages, heartbeats and change proofs are accepted.
+A model tester then found that a running one refused the validators of later changes, so all may also connect for 41 heights after an addition.
 
 **Test:** `crates/engine/tests/backfill_holders.rs`.
 

@@ -130,9 +130,14 @@ impl PeerTable {
 
     /// Returns the other nodes with which this one may have a session.
     pub fn iter_allowed_peers(&self) -> impl Iterator<Item = &MeshPeer> {
-        let is_allowed = |(index, peer): &(usize, &MeshPeer)| {
+        // A former validator accepts only the keys that it knows, and an added one may need its blocks.
+        let announces_addition = self.keeps_removed_peers
+            && self.history.get_proofs().last().is_some_and(|proof| !proof.change.added.is_empty());
+        let is_allowed = move |(index, peer): &(usize, &MeshPeer)| {
             *index != self.own_index.to_usize()
-                && (*index < self.get_sync_peer_count() || self.awaited_holders.contains(&peer.public_key))
+                && (*index < self.get_sync_peer_count()
+                    || announces_addition
+                    || self.awaited_holders.contains(&peer.public_key))
                 && !self.quarantined_peers.contains_key(&peer.mesh_index)
         };
         self.peers.iter().enumerate().filter(is_allowed).map(|(_, peer)| peer)

@@ -29,14 +29,21 @@ fn get_removed_key() -> PublicKey {
 
 impl Harness {
     fn new(backfill_excluded_peers: BTreeSet<PublicKey>) -> Self {
+        Self::with_height(backfill_excluded_peers, Height(100))
+    }
+
+    /// The second change is at height 20.
+    fn with_height(backfill_excluded_peers: BTreeSet<PublicKey>, last_height: Height) -> Self {
         let genesis = build_genesis(0, 4, Duration::from_millis(200), Hash::default());
-        let (mut history, mut recent_blocks) = (ValidatorHistory::from_genesis(&genesis), Vec::new());
+        let mut history = ValidatorHistory::from_genesis(&genesis);
         for (height, removed, added_index) in [(10, vec![get_removed_key()], 4), (20, Vec::new(), 5)] {
             let added = vec![build_added_validator(0, added_index, format!("host-{added_index}:1"))];
             let change = ValidatorChange::new(history.get_latest(), removed, added);
-            recent_blocks = vec![certify_empty_block(0, history.get_latest(), Height(height), Some(change))];
-            history.add_block(&recent_blocks[0]).unwrap();
+            history
+                .add_block(&certify_empty_block(0, history.get_latest(), Height(height), Some(change)))
+                .unwrap();
         }
+        let recent_blocks = vec![certify_empty_block(0, history.get_latest(), last_height, None)];
         let history = Arc::new(history);
         let boot = BootState {
             history: history.clone(),
@@ -158,4 +165,15 @@ fn removed_validator_takes_no_part_in_the_sync() {
     assert!(!harness.engine.get_phase().is_caught_up());
     let is_sync_request = |message: &&Message| matches!(message, Message::SyncRequest(request) if !matches!(request, SyncRequest::Page { .. }));
     assert!(harness.removed_inbox.iter().find(is_sync_request).is_none(), "{:?}", harness.removed_inbox);
+}
+
+#[test]
+fn removed_validator_gets_the_proof_of_a_later_addition() {
+    let mut harness = Harness::with_height(BTreeSet::new(), Height(21));
+    assert_eq!(harness.get_progress(), (true, true));
+    harness.events.push(Event::PeerConnected(REMOVED));
+    harness.queue_message(REMOVED, Message::Status(Progress { epoch: Epoch(1), ..Progress::default() }));
+    harness.run_for(1);
+    let is_proof = |message: &Message| matches!(message, Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) if proofs.len() == 1);
+    assert!(harness.removed_inbox.iter().any(is_proof), "{:?}", harness.removed_inbox);
 }

@@ -41,6 +41,7 @@ impl Node {
         let (base, boot_state, mut workers) = NodeBase::open_home(home, Normal)?;
         let trusted = load_trusted_checkpoint(home, config, &boot_state.history)?;
         let trusted_height = trusted.first_height;
+        workers.backfill.set_trusted_height(trusted.first_height);
         let (handle, verifier) = (base.follower_feed.runtime.handle().clone(), base.verifier.clone());
         let (upstreams, upstream_events) = Upstreams::start_sessions(
             &config.upstreams,

@@ -36,6 +36,8 @@ pub struct BackfillWorker {
     retained_blocks: Option<u64>,
     /// Whether heights below the lowest stored one count as missing.
     extends_history: bool,
+    /// Below it, a certificate alone proves nothing.
+    trusted_height: Height,
     target: Option<Target>,
     /// What the heights of the current part of the pass lack.
     kind: PageKind,
@@ -72,6 +74,7 @@ impl BackfillWorker {
             scrubber: Scrubber::new(log.get_reader(), seed),
             retained_blocks: config.retained_blocks,
             extends_history: true,
+            trusted_height: Height(0),
             target: None,
             kind: PageKind::Commits,
             logged_missing_count: 0,
@@ -82,6 +85,11 @@ impl BackfillWorker {
     /// Fetches nothing below the lowest stored height.
     pub fn limit_to_stored_range(&mut self) {
         self.extends_history = false;
+    }
+
+    /// Fetches a block below `height`, whose signers a trusted checkpoint has retired, only by its ID.
+    pub fn set_trusted_height(&mut self, height: Height) {
+        self.trusted_height = height;
     }
 
     pub fn handle_job(&mut self, job: BackfillJob) -> Result<BackfillReport, WorkerError> {
@@ -150,13 +158,25 @@ impl BackfillWorker {
     /// Makes the stored commits available, and selects the highest missing height up to `limit`.
     fn seek_target(&mut self, limit: Height) -> StorageResult<()> {
         self.writer.seal_segment()?;
-        self.target = self.find_missing_height(limit.min(self.get_last_height())).map(|height| {
+        self.target = self.find_target(limit.min(self.get_last_height()));
+        Ok(())
+    }
+
+    fn find_target(&self, mut limit: Height) -> Option<Target> {
+        loop {
+            let height = self.find_missing_height(limit)?;
             let named_id = self.read_header(height + 1).map(|child| child.parent_id);
             let block_id = named_id.or_else(|| Some(self.read_header(height)?.compute_id()));
-            let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
-            Target { height, block_id, is_linked_to_tip: block_id.is_some() && gap_height <= height }
-        });
-        Ok(())
+            if block_id.is_some() || height >= self.trusted_height {
+                let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
+                return Some(Target {
+                    height,
+                    block_id,
+                    is_linked_to_tip: block_id.is_some() && gap_height <= height,
+                });
+            }
+            limit = self.blocks.find_block_height(height - 1);
+        }
     }
 
     fn read_header(&self, height: Height) -> Option<Header> {

@@ -350,14 +350,21 @@ fn read_undecided_blocks(
 ) -> StorageResult<Vec<Arc<Block>>> {
     let Some(SigningState { votes, locks, .. }) = signing_state else { return Ok(Vec::new()) };
     let votes = votes.iter().map(|signed| signed.vote).chain(locks.iter().map(|lock| lock.certificate.vote));
-    let mut stored = block_log.list_undecided_blocks();
-    stored.retain(|(height, block_id)| {
-        *height >= cursor.next_height
-            && votes.clone().any(|vote| vote.ballot.get_block_id() == Some(*block_id))
-    });
-    let mut blocks = Vec::new();
-    for (_, block_id) in stored {
-        blocks.extend(discard_damage(block_log.read_undecided_block(block_id))?.flatten());
+    let mut voted: Vec<_> =
+        votes.filter_map(|vote| Some((vote.height, vote.ballot.get_block_id()?))).collect();
+    voted.retain(|(height, _)| *height >= cursor.next_height);
+    voted.sort_by_key(|(height, _)| *height);
+    let mut blocks: Vec<Arc<Block>> = Vec::new();
+    for (height, block_id) in voted {
+        if blocks.iter().any(|block| block.get_id() == block_id) {
+            continue;
+        }
+        let block = match discard_damage(block_log.read_undecided_block(block_id))?.flatten() {
+            Some(block) => Some(block),
+            // A power loss can keep the commit of this block and tear that of an ancestor.
+            None => skip_file_fault(block_log.get_reader().read_block(height))?.flatten().map(|it| it.block),
+        };
+        blocks.extend(block.filter(|block| block.get_id() == block_id));
     }
     Ok(blocks)
 }

@@ -18,12 +18,15 @@ const PROOF_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(200),
 
 impl Engine {
     /// With a node outside the set, only decided data is exchanged. One that has left the sync only supplies pages,
-    /// and gets the change proofs with which it accepts the later validators.
+    /// and exchanges the change proofs with which it accepts the later validators.
     pub(super) fn accepts_message(&self, from: ValidatorIndex, message: &Message) -> bool {
         use Message::{CatchUpRequest, Certificate, Status, SyncRequest, SyncResponse};
         if from.to_usize() >= self.get_peer_table().get_sync_peer_count() {
-            use crate::SyncResponse::{Page, PageUnavailable};
-            return matches!(message, Status(_) | SyncResponse(Page(_) | PageUnavailable { .. }));
+            use crate::SyncResponse::{ChangeProofs, Page, PageUnavailable};
+            return matches!(
+                message,
+                Status(_) | SyncResponse(ChangeProofs(_) | Page(_) | PageUnavailable { .. })
+            );
         }
         self.context.is_validator() && self.get_peer_table().is_validator(from)
             || matches!(

@@ -406,3 +406,16 @@ fn scrub_verifies_a_thousand_small_commits_in_four_steps() {
     damage_file(&disk, &find_segment_file(&disk, 0, ".log"));
     assert_eq!(scrub_log(&mut node), 1);
 }
+
+#[test]
+fn block_below_the_trusted_height_never_rests_on_its_certificate_alone() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer, 3));
+    node.workers.backfill.set_trusted_height(Height(20));
+    for (limit, expected_target) in [(20, 20), (19, 0)] {
+        assert_eq!(run_job(&mut node, BackfillJob::Seek(Height(limit))).unwrap().0, expected_target);
+    }
+    backfill_from(&mut node, &mut peer).unwrap();
+    assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
+}

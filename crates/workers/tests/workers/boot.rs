@@ -238,6 +238,27 @@ fn signing_state_and_locked_body_survive_many_later_rounds() {
 }
 
 #[test]
+fn locked_body_is_recovered_from_an_intact_commit_above_a_torn_one() {
+    let mut chain = Chain::new(3, 3);
+    chain.config.segment_bytes = u64::MAX;
+    let disk = SimulatedDisk::new();
+    let mut node = chain.boot_node(&disk);
+    node.advance_to(1).unwrap();
+    let path = "blocks/0000000000.log";
+    let first_commit_end = disk.get_unpadded_size(path).unwrap();
+    node.advance_to(3).unwrap();
+    let block = chain.get_block(3).block;
+    let vote = Vote { height: Height(3), round: Round(0), ballot: Ballot::Prevote(Some(block.get_id())) };
+    let locks = vec![testing::build_lock(Certificate { vote, signatures: Vec::new() })];
+    node.workers.vote_log.write_states([(1, SigningState { locks, ..Default::default() })]).unwrap();
+    disk.edit_file(path, |bytes| bytes[first_commit_end + 20] ^= 1).unwrap();
+    for _ in 0..2 {
+        let node = chain.boot_node(&disk);
+        assert_eq!((node.get_checked_height(), node.boot_state.undecided_blocks), (1, vec![block.clone()]));
+    }
+}
+
+#[test]
 fn replayed_result_that_differs_from_its_certificate_is_an_error() {
     let chain = Chain::new(3, 3);
     let disk = chain.build_disk(2);
