@@ -201,11 +201,13 @@ class Clients:
             nodes = [call.node for call in list(self.statuses.values()) if call.result]
             if nodes:
                 for transfer in self.draw_transfer(generator), *generator.choices(self.transfers, k=3):
-                    connection = Connection(self.network, generator.choice(nodes))
-                    # `check_statuses` judges a refusal by the height of the preceding status.
-                    if connection.call_method("getStatus").result:
-                        parameters = {"transaction": transfer.encoded, "timeoutMs": 1000}
-                        self.call_node(connection, "sendTransactionAndWait", **parameters)
+                    self.send_and_wait(Connection(self.network, generator.choice(nodes)), transfer)
+
+    def send_and_wait(self, connection: Connection, transaction: Transaction) -> None:
+        # `check_statuses` judges a refusal by the height of the preceding status.
+        if connection.call_method("getStatus").result:
+            parameters = {"transaction": transaction.encoded, "timeoutMs": 1000}
+            self.call_node(connection, "sendTransactionAndWait", **parameters)
 
     def archive_block(self, height: int) -> None:
         """Fetches the transaction IDs at `height` from any node that answers and has not pruned it."""

@@ -20,6 +20,7 @@ QUOTE_BALANCE, BASE_BALANCE = 3000, 100
 """Small enough that some orders fail for lack of funds."""
 MAX_ORDER_ID = 12
 MAX_CANCEL_TIMEOUT_MICROSECONDS = 2_000_000
+OVERTAKING_INTERVAL_SECONDS = 0.3
 WITHHELD_COUNT = 2
 """Signed transactions that each trader thread withholds, so that later cancels overtake them."""
 
@@ -78,6 +79,7 @@ class Traders(Subscribers):
         for node in self.network.nodes:
             self.start_thread(partial(self.run_trader, node))
         self.start_thread(self.run_snapshot_subscriber)
+        self.start_thread(self.run_overtaking_trader)
 
     def list_fundings(self) -> list[Json]:
         amounts = {0: QUOTE_BALANCE} | {market + 1: BASE_BALANCE for market in OWN_MARKETS}
@@ -145,6 +147,18 @@ class Traders(Subscribers):
                 self.call_node(connection, "getAccount", address=address, minHeight=self.shown_height)
             method = generator.choice(["getAccount", "getOpenOrders", "getCancelDeadline"])
             self.call_node(connection, method, address=trader, minHeight=self.shown_height)
+
+    def run_overtaking_trader(self) -> None:
+        """Sends each order only after its cancel, because the random traders void too few in some runs."""
+        key = self.trader_keys[self.record.traders[0]]
+        order = {"market": OWN_MARKETS[0], "orderId": MAX_ORDER_ID + 1}
+        terms = {"op": "place", "side": "buy", "price": 1, "quantity": 1, "timeInForce": "ioc"}
+        while not self.stop_event.wait(OVERTAKING_INTERVAL_SECONDS):
+            operations = order | terms, order | {"op": "cancel"}
+            transactions = [self.build_transaction(key, {"operation": item}, 30) for item in operations]
+            connection = Connection(self.network, random.choice(self.network.nodes))
+            for transaction in reversed(transactions):
+                self.send_and_wait(connection, transaction)
 
     def run_snapshot_subscriber(self) -> None:
         while not self.stop_event.wait(0.05):
