@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal};
 use jonquil_types::{Height, TokenBucket, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::DropGuard;
 
 use crate::Upstreams;
 
@@ -23,6 +24,8 @@ const OVERLOAD_RETRY_BURST: Duration = Duration::from_secs(1);
 pub(super) struct Dispatcher {
     pub upstreams: Arc<Upstreams>,
     overload_budget: Mutex<TokenBucket<Instant>>,
+    /// The end of the newest attempt on each upstream.
+    last_attempts: Mutex<HashMap<usize, AttemptEnd>>,
 }
 
 pub(super) struct Delivery {
@@ -32,11 +35,31 @@ pub(super) struct Delivery {
     pub results: Vec<Result<(usize, Inserted), Refusal>>,
 }
 
+/// Says whether the upstream left an attempt unanswered, once its transactions have gone to the next upstream.
+type AttemptEnd = oneshot::Receiver<bool>;
+
 /// One send of the transactions at `indexes` in the batch.
 struct Attempt {
     upstream: usize,
     indexes: Vec<usize>,
     receiver: oneshot::Receiver<Admission>,
+    deadline: Instant,
+    /// The previous attempt on the same upstream, if that was still open.
+    predecessor: Option<AttemptEnd>,
+}
+
+impl Attempt {
+    /// Returns `None` if the upstream is silent. The open attempts on it then fail over together and in order,
+    /// because new batches go to the next upstream at once.
+    async fn receive_admission(&mut self, can_fail_over: bool) -> Option<Admission> {
+        if let Some(predecessor) = self.predecessor.take()
+            && predecessor.await == Ok(true)
+            && can_fail_over
+        {
+            return self.receiver.try_recv().ok();
+        }
+        timeout_at(self.deadline, &mut self.receiver).await.ok()?.ok()
+    }
 }
 
 fn is_overload(refusal: &Refusal) -> bool {
@@ -53,17 +76,23 @@ fn is_unavailability(refusal: &Refusal) -> bool {
 
 impl Dispatcher {
     pub fn new(upstreams: Arc<Upstreams>) -> Self {
-        Self { upstreams, overload_budget: Mutex::new(TokenBucket::new(Instant::now())) }
+        Self {
+            upstreams,
+            last_attempts: Mutex::default(),
+            overload_budget: Mutex::new(TokenBucket::new(Instant::now())),
+        }
     }
 
     /// Queues the first attempt at once, so that batches reach an upstream in the order of the calls.
     /// A transaction at one of `held_indexes` that cannot pay goes to no further upstream. That one could accept it
-    /// after the first has accepted a later transaction of its signer.
+    /// after the first has accepted a later transaction of its signer. `first_attempt_guard` is dropped before a second
+    /// attempt.
     pub fn deliver_transactions(
         self: Arc<Self>,
         transactions: Vec<Transaction>,
         held_indexes: HashSet<usize>,
         avoided_upstream: Option<usize>,
+        first_attempt_guard: DropGuard,
     ) -> impl Future<Output = Delivery> + use<> {
         let mut order = self.upstreams.list_preferred();
         order.sort_by_key(|upstream| Some(*upstream) == avoided_upstream);
@@ -73,18 +102,23 @@ impl Dispatcher {
         let mut next_attempt =
             self.start_attempt(&mut order, &transactions, (0..transactions.len()).collect());
         async move {
-            let mut refusing_upstream = None;
-            while let Some(attempt) = next_attempt {
+            let (mut refusing_upstream, mut first_attempt_guard) = (None, Some(first_attempt_guard));
+            while let Some((mut attempt, end_sender)) = next_attempt {
                 let (upstream, sent_count) = (attempt.upstream, attempt.indexes.len());
+                let admission = attempt.receive_admission(order.len() > 0).await;
+                let is_unanswered = admission.is_none();
                 let (open_indexes, accepted_count) =
-                    self.record_attempt(attempt, &held_indexes, &mut delivery).await;
+                    self.record_attempt(upstream, attempt.indexes, admission, &held_indexes, &mut delivery);
                 // Without this, an upstream that refuses everything would stay the first choice.
                 if let Some(previous) = refusing_upstream.filter(|_| accepted_count == sent_count) {
                     self.upstreams.suspend_upstream(previous, "it refused a batch that another accepted");
                 }
                 refusing_upstream = (accepted_count == 0).then_some(upstream);
                 next_attempt = self.start_attempt(&mut order, &transactions, open_indexes);
+                first_attempt_guard.take_if(|_| next_attempt.is_some());
+                _ = end_sender.send(is_unanswered);
             }
+            first_attempt_guard.map(DropGuard::disarm);
             delivery
         }
     }
@@ -94,7 +128,7 @@ impl Dispatcher {
         order: &mut impl Iterator<Item = usize>,
         transactions: &[Transaction],
         indexes: Vec<usize>,
-    ) -> Option<Attempt> {
+    ) -> Option<(Attempt, oneshot::Sender<bool>)> {
         if indexes.is_empty() {
             return None;
         }
@@ -102,18 +136,40 @@ impl Dispatcher {
         let (upstream, receiver) = order.find_map(|upstream| {
             Some((upstream, self.upstreams.send_transactions(upstream, select_transactions())?))
         })?;
-        Some(Attempt { upstream, indexes, receiver })
+        Some(self.record_send(upstream, indexes, receiver))
+    }
+
+    /// Also returns the sender of the end of the attempt.
+    fn record_send(
+        &self,
+        upstream: usize,
+        indexes: Vec<usize>,
+        receiver: oneshot::Receiver<Admission>,
+    ) -> (Attempt, oneshot::Sender<bool>) {
+        let (end_sender, end) = oneshot::channel();
+        let predecessor = self.last_attempts.lock().insert(upstream, end).filter(AttemptEnd::is_empty);
+        (
+            Attempt {
+                upstream,
+                indexes,
+                receiver,
+                deadline: Instant::now() + ADMISSION_TIMEOUT,
+                predecessor,
+            },
+            end_sender,
+        )
     }
 
     /// Returns the indexes to send to the next upstream, and the number of accepted transactions.
-    async fn record_attempt(
+    fn record_attempt(
         &self,
-        attempt: Attempt,
+        upstream: usize,
+        indexes: Vec<usize>,
+        admission: Option<Admission>,
         held_indexes: &HashSet<usize>,
         delivery: &mut Delivery,
     ) -> (Vec<usize>, usize) {
-        let Attempt { upstream, indexes, receiver } = attempt;
-        let Ok(Ok(admission)) = timeout(ADMISSION_TIMEOUT, receiver).await else {
+        let Some(admission) = admission else {
             self.upstreams.suspend_upstream(upstream, "it leaves a batch of transactions unanswered");
             // They may commit, so a client must not hear that they were refused.
             indexes.iter().for_each(|index| delivery.results[*index] = Ok((upstream, Inserted::New)));
@@ -155,29 +211,57 @@ impl Dispatcher {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
     use crate::forwarding::tests::build_forwarder;
 
+    /// Returns the delivery after `results` of upstream 0, and the indexes for the next upstream.
+    fn record_results(
+        results: Vec<Result<Inserted, Refusal>>,
+        held_indexes: &[usize],
+    ) -> (Delivery, Vec<usize>) {
+        let (indexes, held_indexes) = ((0..results.len()).collect(), held_indexes.iter().copied().collect());
+        let mut delivery =
+            Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); results.len()] };
+        let (dispatcher, admission) =
+            (build_forwarder().dispatcher, Admission { height: Height(1), results });
+        let open_indexes =
+            dispatcher.record_attempt(0, indexes, Some(admission), &held_indexes, &mut delivery).0;
+        (delivery, open_indexes)
+    }
+
     #[tokio::test]
     async fn a_held_transaction_that_cannot_pay_goes_to_no_further_upstream() {
-        let (sender, receiver) = oneshot::channel();
         let (unpaid, conflict) = (AdmissionError::InsufficientFee, AdmissionError::NonceConflict);
-        let results = Vec::from([unpaid, unpaid, conflict].map(|error| Err(error.into())));
-        sender.send(Admission { height: Height(1), results }).unwrap();
-        let mut delivery = Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); 3] };
-        let (attempt, held_indexes) =
-            (Attempt { upstream: 0, indexes: vec![0, 1, 2], receiver }, HashSet::from_iter([0, 2]));
-        let dispatcher = build_forwarder().dispatcher;
-        assert_eq!(dispatcher.record_attempt(attempt, &held_indexes, &mut delivery).await, (vec![1, 2], 0));
+        let results = [unpaid, unpaid, conflict].map(|error| Err(error.into()));
+        assert_eq!(record_results(results.into(), &[0, 2]).1, [1, 2]);
     }
 
     #[tokio::test]
     async fn a_delivery_keeps_whether_the_upstream_already_held_a_transaction() {
-        let ((sender, receiver), answers) = (oneshot::channel(), [Inserted::New, Inserted::AlreadyPending]);
-        sender.send(Admission { height: Height(1), results: answers.map(Ok).into() }).unwrap();
-        let mut delivery = Delivery { claimed_height: Height(0), results: vec![Err(Refusal::NodeBehind); 2] };
-        let attempt = Attempt { upstream: 0, indexes: vec![0, 1], receiver };
-        build_forwarder().dispatcher.record_attempt(attempt, &HashSet::default(), &mut delivery).await;
-        assert_eq!(delivery.results, answers.map(|inserted| Ok((0, inserted))));
+        let answers = [Inserted::New, Inserted::AlreadyPending];
+        assert_eq!(
+            record_results(answers.map(Ok).into(), &[]).0.results,
+            answers.map(|inserted| Ok((0, inserted)))
+        );
+    }
+
+    #[tokio::test]
+    async fn the_open_attempts_on_a_silent_upstream_fail_over_together_and_in_order() {
+        let (dispatcher, mut reply_senders) = (build_forwarder().dispatcher, Vec::new());
+        let mut start_attempt = || {
+            let (sender, receiver) = oneshot::channel();
+            reply_senders.push(sender);
+            let (attempt, end_sender) = dispatcher.record_send(0, vec![0], receiver);
+            (Attempt { deadline: Instant::now() + Duration::from_secs(3600), ..attempt }, end_sender)
+        };
+        let ((_, first_end), (mut second, second_end)) = (start_attempt(), start_attempt());
+        let mut admission = Box::pin(second.receive_admission(true));
+        assert!((&mut admission).now_or_never().is_none());
+        first_end.send(true).unwrap();
+        assert!(matches!(admission.now_or_never(), Some(None)));
+        second_end.send(true).unwrap();
+        assert!(start_attempt().0.receive_admission(true).now_or_never().is_none());
     }
 }

@@ -17,7 +17,8 @@ use jonquil_rpc::{Admission, Inserted, Refusal, SubmissionSource};
 use jonquil_types::metrics::ForwardingMetrics;
 use jonquil_types::{Block, CachingVerifier, Counters, Height, Timestamp, Transaction, TransactionId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use self::delivery::{Delivery, Dispatcher};
 use self::unconfirmed::{Tracking, UnconfirmedSet};
@@ -32,6 +33,10 @@ const TRANSACTION_OVERHEAD_BYTES: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 /// The first submission after an idle period is sent at once.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A duplicate from the feed waits until the open delivery is this old. The value is below half of the admission
+/// timeout, so that a cycle of followers still reaches a validator in time.
+const MAX_FEED_DUPLICATE_DELAY: Duration = Duration::from_millis(300);
 
 /// The end of the forwarder that the RPC server and the feed use.
 pub struct SubmissionQueue {
@@ -55,6 +60,7 @@ struct Batch {
     transactions: Vec<Transaction>,
     /// The indexes of the transactions whose source is `HoldingClient`.
     held_indexes: HashSet<usize>,
+    first_attempt: Arc<FirstAttempt>,
     submissions: Vec<(Submission, Vec<LocalResult>)>,
 }
 
@@ -67,6 +73,27 @@ enum LocalResult {
     Forwarded,
     /// It has the result of a delivery that was already open.
     Duplicate(oneshot::Receiver<SharedResult>),
+    /// As `Duplicate`, unless the delivery may be waiting for this answer in a cycle of followers: once it has gone
+    /// to a second upstream, or is slow. It is then refused, so that the delivery goes on to a validator.
+    FeedDuplicate(oneshot::Receiver<SharedResult>, Arc<FirstAttempt>),
+}
+
+struct FirstAttempt {
+    started_at: Instant,
+    /// Cancelled when the batch goes to a second upstream.
+    retry_signal: CancellationToken,
+}
+
+impl Default for FirstAttempt {
+    fn default() -> Self {
+        Self { started_at: Instant::now(), retry_signal: CancellationToken::new() }
+    }
+}
+
+struct OpenDelivery {
+    first_attempt: Arc<FirstAttempt>,
+    /// Who waits for the result, beside the submission that began the delivery.
+    duplicates: Vec<oneshot::Sender<SharedResult>>,
 }
 
 pub struct Forwarder {
@@ -77,8 +104,7 @@ pub struct Forwarder {
     dispatcher: Arc<Dispatcher>,
     unconfirmed: UnconfirmedSet,
     deliveries: FuturesUnordered<BoxFuture<'static, (Batch, Delivery)>>,
-    /// Who waits for the result of an open delivery, beside its own submission.
-    duplicates: HashMap<TransactionId, Vec<oneshot::Sender<SharedResult>>>,
+    open_deliveries: HashMap<TransactionId, OpenDelivery>,
     replies: FuturesUnordered<BoxFuture<'static, ()>>,
     height: Height,
     block_time: Timestamp,
@@ -116,6 +142,13 @@ async fn send_reply(
             LocalResult::Decided(result) => Some((result, height)),
             LocalResult::Forwarded => forwarded_results.next(),
             LocalResult::Duplicate(receiver) => receiver.await.ok(),
+            LocalResult::FeedDuplicate(receiver, attempt) => {
+                let wait = timeout_at(attempt.started_at + MAX_FEED_DUPLICATE_DELAY, receiver);
+                match attempt.retry_signal.run_until_cancelled(wait).await {
+                    Some(Ok(shared)) => shared.ok(),
+                    _ => Some((Err(Refusal::NodeBehind), height)),
+                }
+            }
         };
         // A lost reply tells the submitter that the transactions may execute.
         let Some((result, claimed_height)) = shared else { return };
@@ -126,6 +159,17 @@ async fn send_reply(
         admission.results.push(result);
     }
     let _ = submission.reply.send(admission);
+}
+
+/// Returns the open delivery of `transaction`, which is that of `batch` unless it has one.
+fn open_delivery<'a>(
+    deliveries: &'a mut HashMap<TransactionId, OpenDelivery>,
+    transaction: &Transaction,
+    batch: &Batch,
+) -> &'a mut OpenDelivery {
+    let build_delivery =
+        || OpenDelivery { first_attempt: batch.first_attempt.clone(), duplicates: Vec::new() };
+    deliveries.entry(transaction.get_id()).or_insert_with(build_delivery)
 }
 
 impl SubmissionQueue {
@@ -173,7 +217,7 @@ impl Forwarder {
             unconfirmed: UnconfirmedSet::new(upstreams.get_count()),
             dispatcher: Arc::new(Dispatcher::new(upstreams)),
             deliveries: FuturesUnordered::new(),
-            duplicates: HashMap::default(),
+            open_deliveries: HashMap::default(),
             replies: FuturesUnordered::new(),
             height: Height(0),
             block_time: Timestamp(0),
@@ -237,19 +281,24 @@ impl Forwarder {
                         if submission.source == SubmissionSource::HoldingClient {
                             batch.held_indexes.insert(batch.transactions.len());
                         }
+                        open_delivery(&mut self.open_deliveries, &verified, &batch);
                         batch.transactions.push(verified.into_inner());
                         LocalResult::Forwarded
                     }
                     Tracking::Full => LocalResult::Decided(Err(Refusal::Overloaded)),
-                    // In a cycle of followers, the open delivery waits for this answer, and must go on to a validator.
-                    _ if submission.source == SubmissionSource::Feed => {
-                        LocalResult::Decided(Err(Refusal::NodeBehind))
+                    Tracking::InRedelivery if submission.source != SubmissionSource::Feed => {
+                        LocalResult::Decided(Ok(Inserted::AlreadyPending))
                     }
-                    Tracking::InRedelivery => LocalResult::Decided(Ok(Inserted::AlreadyPending)),
-                    Tracking::InDelivery => {
+                    Tracking::InDelivery | Tracking::InRedelivery => {
                         let (sender, receiver) = oneshot::channel();
-                        self.duplicates.entry(verified.get_id()).or_default().push(sender);
-                        LocalResult::Duplicate(receiver)
+                        let delivery = open_delivery(&mut self.open_deliveries, &verified, &batch);
+                        delivery.duplicates.push(sender);
+                        match submission.source {
+                            SubmissionSource::Feed => {
+                                LocalResult::FeedDuplicate(receiver, delivery.first_attempt.clone())
+                            }
+                            _ => LocalResult::Duplicate(receiver),
+                        }
                     }
                 }
             });
@@ -265,6 +314,7 @@ impl Forwarder {
             batch.transactions.clone(),
             std::mem::take(&mut batch.held_indexes),
             avoided_upstream,
+            batch.first_attempt.retry_signal.clone().drop_guard(),
         );
         self.deliveries.push(Box::pin(async move { (batch, delivery.await) }));
     }
@@ -273,7 +323,9 @@ impl Forwarder {
         let now = Timestamp::read_system_clock();
         for (transaction, result) in batch.transactions.iter().zip(&results) {
             self.unconfirmed.end_delivery(transaction, result.ok().map(|it| it.0), self.height, now);
-            for sender in self.duplicates.remove(&transaction.get_id()).into_iter().flatten() {
+            for sender in
+                self.open_deliveries.remove(&transaction.get_id()).into_iter().flat_map(|it| it.duplicates)
+            {
                 _ = sender.send((result.map(|_| Inserted::AlreadyPending), claimed_height));
             }
         }
@@ -300,6 +352,7 @@ impl Forwarder {
                 let (mut batch, mut byte_count) = (Batch::default(), 0);
                 while let Some(transaction) = transactions.next_if(|_| byte_count < BATCH_BYTES) {
                     byte_count += get_charged_size(&transaction);
+                    open_delivery(&mut self.open_deliveries, &transaction, &batch);
                     batch.transactions.push(transaction);
                 }
                 self.send_batch(batch, Some(upstream));

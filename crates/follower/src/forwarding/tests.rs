@@ -40,6 +40,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
         }
         let (first_batch, _) = batches.remove(0);
         batches.into_iter().for_each(|(batch, delivery)| forwarder.complete_batch(batch, delivery));
+        first_batch.first_attempt.retry_signal.cancel();
         while let Some(Some(())) = forwarder.replies.next().now_or_never() {}
         assert_eq!(replies[2].try_recv().unwrap().results, [Err(Refusal::NodeBehind)]);
         assert!(replies[1].try_recv().is_err());
@@ -51,6 +52,23 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
         while forwarder.replies.next().await.is_some() {}
         replies[..2].iter_mut().for_each(|reply| assert_eq!(reply.try_recv().unwrap().results, [expected]));
     }
+}
+
+#[tokio::test]
+async fn a_duplicate_from_the_feed_shares_the_result_of_a_first_attempt() {
+    let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
+    let (sender, mut receiver) = oneshot::channel();
+    for sender in [oneshot::channel().0, sender] {
+        forwarder.queue.queue_submission(SubmissionSource::Feed, vec![transaction.clone()], sender);
+        let submission = forwarder.submissions.try_recv().unwrap();
+        forwarder.forward_batch(vec![submission]);
+    }
+    while let Some((batch, mut delivery)) = forwarder.deliveries.next().await {
+        delivery.results.fill(Ok((0, Inserted::New)));
+        forwarder.complete_batch(batch, delivery);
+    }
+    while forwarder.replies.next().await.is_some() {}
+    assert_eq!(receiver.try_recv().unwrap().results, [Ok(Inserted::AlreadyPending)]);
 }
 
 #[tokio::test]

@@ -304,11 +304,15 @@ impl Submissions {
         if let Some(sequence) = sequence {
             connection.complete_sequence(sequence);
         }
+        let mut is_exclusive = false;
         loop {
             let Ok(mut admission) = reply.await else {
                 // The transactions may execute, and a client takes any error for a refusal.
                 return connection.abort_calls().await;
             };
+            if is_exclusive {
+                call.end_exclusive_submission();
+            }
             let held_decision = (!hold.is_complete()).then_some(Err(AdmissionError::InsufficientFee.into()));
             let mut verdicts = admission.results.iter().map(|decision| Some(*decision) == held_decision);
             let unpaid: Vec<_> = candidates.extract_if(.., |_| verdicts.next() == Some(true)).collect();
@@ -332,11 +336,17 @@ impl Submissions {
                 let reason = "a later transaction of its signer has been accepted";
                 results[item.index] = Some(Err(build_hold_error(ErrorKind::RateLimited, reason)));
             }
-            candidates =
-                held.extract_if(.., |item| call.submit_or_hold(item.transaction.get_signer())).collect();
-            reply = self.request_admission(&candidates, hold.get_source(), build_arrival(Instant::now()));
-            call.release_signers();
-            held.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
+            candidates = std::mem::take(&mut held);
+            candidates.iter().for_each(|item| _ = call.submit_or_hold(item.transaction.get_signer()));
+            // While a follower asks its further upstreams, no later transaction of the signer may reach the first.
+            // One such round serves all open calls of the signer, or else their waits would add up.
+            is_exclusive = hold.get_source() == SubmissionSource::Client && !call.is_covered();
+            let source =
+                if is_exclusive { SubmissionSource::Client } else { SubmissionSource::HoldingClient };
+            reply = self.request_admission(&candidates, source, build_arrival(Instant::now()));
+            if !is_exclusive {
+                call.release_signers();
+            }
         }
     }
 

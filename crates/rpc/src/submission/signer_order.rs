@@ -29,6 +29,8 @@ struct SignerState {
     held_calls: BTreeMap<u64, Arc<Notify>>,
     /// The call and the index of the latest transaction that was accepted.
     last_acceptance: (u64, usize),
+    /// The newest call that was open when an exclusive submission of the signer ended.
+    last_covered_call: u64,
 }
 
 /// One call. Dropping it releases the later calls of its signers.
@@ -126,6 +128,24 @@ impl OrderedCall<'_> {
         self.order.0.lock().signers.get(&signer).is_some_and(|it| it.last_acceptance > (self.number, index))
     }
 
+    /// Whether, for each held signer, another call's exclusive submission has ended since this call began.
+    pub fn is_covered(&self) -> bool {
+        let state = self.order.0.lock();
+        let mut signers = self.held_signers.iter().filter_map(|signer| state.signers.get(signer));
+        signers.all(|it| it.last_covered_call >= self.number)
+    }
+
+    /// Call it instead of `release_signers`, once a submission that no later call could pass has been decided.
+    pub fn end_exclusive_submission(&mut self) {
+        let mut state = self.order.0.lock();
+        let call_count = state.call_count;
+        for signer in &self.held_signers {
+            state.update_signer(*signer, |it| it.last_covered_call = call_count);
+        }
+        drop(state);
+        self.release_signers();
+    }
+
     /// Lets the later calls go ahead. Call it after the held transactions are submitted again.
     pub fn release_signers(&mut self) {
         let mut state = self.order.0.lock();
@@ -163,5 +183,17 @@ mod tests {
             assert_eq!(first.is_overtaken(signer, 0), is_accepted);
         }
         assert!(order.0.lock().signers.is_empty());
+    }
+
+    #[test]
+    fn an_exclusive_submission_delays_and_covers_the_open_calls_of_its_signer() {
+        let (order, signer) = (SignerOrder::default(), PublicKey([1; 32]));
+        let (mut first, mut second) = (order.begin_call(), order.begin_call());
+        first.hold_signer(signer);
+        assert!(first.submit_or_hold(signer) && !first.is_covered() && !second.submit_or_hold(signer));
+        first.end_exclusive_submission();
+        assert!(second.wait_for_turn().now_or_never().is_some() && second.is_covered());
+        let mut third = order.begin_call();
+        assert!(!third.submit_or_hold(signer) && !third.is_covered());
     }
 }
