@@ -19,6 +19,9 @@ const MAX_QUEUED_COUNT: usize = 65_536;
 const MAX_WINDOW_COUNT: usize = 8192;
 /// While a call is unanswered for longer, the window is one full call.
 const MAX_ANSWER_DELAY: Duration = Duration::from_millis(300);
+/// Replaces `MAX_ANSWER_DELAY` for a node that is not saturated and has, within this time, confirmed a transaction
+/// before answering its call. Such a node reads its socket, and holds other transactions of the call for their fees.
+const MAX_HELD_ANSWER_DELAY: Duration = Duration::from_secs(1);
 /// `Outbox::priority` may exceed the window by this count, and takes no cancel while it is this long.
 const MAX_PRIORITY_COUNT: usize = 2048;
 /// The longest wait for an endpoint that lacks capacity. A longer backlog would only delay its refusals.
@@ -40,6 +43,7 @@ pub(super) struct Outbox {
     newest_answered_call: Option<CallId>,
     next_send_at: MonotonicTime,
     saturated_until: MonotonicTime,
+    holds_answers_until: MonotonicTime,
     /// Limits the window to one transaction until the next answer.
     is_on_trial: bool,
 }
@@ -82,6 +86,11 @@ impl Outbox {
         self.saturated_until = now + SATURATION_PERIOD;
     }
 
+    /// Call it for the confirmation of a transaction whose first call is unanswered.
+    pub fn record_held_answer(&mut self, now: MonotonicTime) {
+        self.holds_answers_until = now + MAX_HELD_ANSWER_DELAY;
+    }
+
     pub fn get_saturation_end(&self) -> MonotonicTime {
         self.saturated_until
     }
@@ -116,8 +125,9 @@ impl Outbox {
 
     /// Returns what is left of the window for `queue`.
     fn get_free_count(&self, now: MonotonicTime) -> usize {
-        let is_late =
-            self.calls.values().next().is_some_and(|(sent_at, _)| now - *sent_at > MAX_ANSWER_DELAY);
+        let holds_answers = now < self.holds_answers_until && !self.is_saturated(now);
+        let max_delay = if holds_answers { MAX_HELD_ANSWER_DELAY } else { MAX_ANSWER_DELAY };
+        let is_late = self.calls.values().next().is_some_and(|(sent_at, _)| now - *sent_at > max_delay);
         let window_count = match (self.is_on_trial, is_late) {
             (true, _) => 1,
             (false, true) => MAX_SUBMISSION_COUNT,

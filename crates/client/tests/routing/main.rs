@@ -128,6 +128,15 @@ fn node_that_admits_slowly_is_left_without_a_refusal() {
 }
 
 #[test]
+fn answers_that_the_only_node_holds_for_a_fee_cause_no_refusal() {
+    let mut network = start_network(2000);
+    network.behaviors.fill(Behavior::Down);
+    network.behaviors[0] = Behavior::SlowAdmission(600);
+    network.run_load(5000, 4);
+    assert_eq!(finish_run(&mut network, 0).refused_count, 0);
+}
+
+#[test]
 fn lasting_lag_is_tolerated_only_if_it_is_small() {
     for (lag, activation_count) in [(25, 0), (60, 1)] {
         let mut network = start_network(3000);

@@ -307,6 +307,9 @@ impl<C> Streams<C> {
         if matches!(resolution, Resolution::Confirmed(_)) {
             stream.accepted_sequence = stream.accepted_sequence.max(entry.sequence);
             stream.resume_delay.reset_delay();
+            if entry.open_call_count == 1 && entry.send_count == 1 && !entry.may_be_pending {
+                self.outboxes[stream.endpoint].record_held_answer(now);
+            }
         }
         if stream.ids.is_empty() {
             self.streams.remove(&key);
