@@ -105,6 +105,9 @@ pub struct Forwarder {
     unconfirmed: UnconfirmedSet,
     deliveries: FuturesUnordered<BoxFuture<'static, (Batch, Delivery)>>,
     open_deliveries: HashMap<TransactionId, OpenDelivery>,
+    /// The batches of submissions that have no result yet, and the upstream to which they went first.
+    open_batch_count: usize,
+    first_upstream: Option<usize>,
     replies: FuturesUnordered<BoxFuture<'static, ()>>,
     height: Height,
     block_time: Timestamp,
@@ -218,6 +221,8 @@ impl Forwarder {
             dispatcher: Arc::new(Dispatcher::new(upstreams)),
             deliveries: FuturesUnordered::new(),
             open_deliveries: HashMap::default(),
+            open_batch_count: 0,
+            first_upstream: None,
             replies: FuturesUnordered::new(),
             height: Height(0),
             block_time: Timestamp(0),
@@ -234,8 +239,13 @@ impl Forwarder {
         if let Some(tip) = tip {
             self.handle_commit(&tip.block);
         }
-        let mut next_batch_at = Instant::now();
+        let (mut next_batch_at, mut batches) = (Instant::now(), Vec::new());
         loop {
+            if !batches.is_empty()
+                && self.select_upstream(self.dispatcher.upstreams.list_preferred().first().copied())
+            {
+                batches.drain(..).for_each(|submissions| self.forward_batch(submissions));
+            }
             let receive_submission = async {
                 if Instant::now() < next_batch_at {
                     sleep_until(next_batch_at).await;
@@ -251,16 +261,24 @@ impl Forwarder {
                         self.handle_commit(&certified.block);
                     }
                 }
-                Some(first) = receive_submission => {
+                Some(first) = receive_submission, if batches.is_empty() => {
                     let started_at = Instant::now();
-                    let batches = take_batches(first, &mut self.submissions);
+                    batches = take_batches(first, &mut self.submissions);
                     if self.submissions.is_empty() {
                         next_batch_at = started_at + MIN_BATCH_INTERVAL;
                     }
-                    batches.into_iter().for_each(|submissions| self.forward_batch(submissions));
                 }
             }
         }
+    }
+
+    /// Returns whether new batches may go to `preferred`. After a change they wait for the open ones, which may still
+    /// fail over to it, so that they pass no earlier transaction of their signers.
+    fn select_upstream(&mut self, preferred: Option<usize>) -> bool {
+        if self.open_batch_count == 0 {
+            self.first_upstream = preferred;
+        }
+        self.first_upstream == preferred
     }
 
     fn forward_batch(&mut self, submissions: Vec<Submission>) {
@@ -306,6 +324,7 @@ impl Forwarder {
             batch.submissions.push((submission, results));
         }
         self.queue.forwarded_count.fetch_add(batch.transactions.len() as u64, Relaxed);
+        self.open_batch_count += 1;
         self.send_batch(batch, None);
     }
 
@@ -320,6 +339,7 @@ impl Forwarder {
     }
 
     fn complete_batch(&mut self, batch: Batch, Delivery { claimed_height, results }: Delivery) {
+        self.open_batch_count -= usize::from(!batch.submissions.is_empty());
         let now = Timestamp::read_system_clock();
         for (transaction, result) in batch.transactions.iter().zip(&results) {
             self.unconfirmed.end_delivery(transaction, result.ok().map(|it| it.0), self.height, now);

@@ -86,3 +86,17 @@ async fn a_batch_never_exceeds_its_largest_submission_or_the_batch_size() {
     }
     assert_eq!(counts, [600, 2048, 2]);
 }
+
+#[tokio::test]
+async fn new_batches_go_to_another_upstream_only_after_the_open_ones() {
+    let mut forwarder = build_forwarder();
+    assert!(forwarder.select_upstream(Some(0)));
+    let transactions = vec![sign_current_transaction()];
+    forwarder.queue.queue_submission(SubmissionSource::Client, transactions, oneshot::channel().0);
+    let submission = forwarder.submissions.try_recv().unwrap();
+    forwarder.forward_batch(vec![submission]);
+    assert!(forwarder.select_upstream(Some(0)) && !forwarder.select_upstream(Some(1)));
+    let (batch, delivery) = forwarder.deliveries.next().await.unwrap();
+    forwarder.complete_batch(batch, delivery);
+    assert!(forwarder.select_upstream(Some(1)));
+}
