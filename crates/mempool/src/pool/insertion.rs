@@ -147,7 +147,7 @@ impl Mempool {
         match location {
             Location::Deferred(position) => _ = self.deferred.take_slot(position),
             Location::Queue => self.queues.dequeue_entry(slot, weight),
-            Location::PostDated => self.post_dated.remove_slot(slot, &self.queues.entries[slot], weight),
+            Location::PostDated => self.post_dated.remove_entry(&self.queues.entries[slot], weight),
             Location::Suspended | Location::Included => {}
         }
         if let Some(fees) = &mut self.fees {

@@ -183,3 +183,21 @@ fn accounts_of_a_flooding_origin_leave_each_other_origin_an_equal_share() {
         |nonces: Range<u64>| get_nonces(&block).iter().filter(|it| nonces.contains(it)).count();
     assert_eq!([0..200, 200..204, 204..228].map(count_selected), [38, 4, 22]);
 }
+
+#[test]
+fn matured_transactions_of_a_flooding_origin_starve_no_other_origin_and_signers_keep_their_order() {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    let mut insert_post_dated = |account, nonce, origin| {
+        let transaction = sign_with_window(account, nonce, NORMAL, 1000 + nonce..60_000);
+        fixture.try_insert(&transaction, origin).unwrap();
+    };
+    (0..100).for_each(|nonce| insert_post_dated(nonce, nonce, 1));
+    // The flooding origin was the first to gossip the earliest transaction of account 100.
+    [(100, 1), (101, 2), (102, 2)]
+        .into_iter()
+        .for_each(|(nonce, origin)| insert_post_dated(100, nonce, origin));
+    fixture.time_ms = 2000;
+    assert_eq!(get_nonces(&fixture.commit_next_block(4)), [0, 1, 100, 101]);
+    assert_eq!(get_nonces(&fixture.commit_next_block(4)), [2, 3, 4, 102]);
+    assert_eq!(get_nonces(&fixture.commit_next_block(1000)), Vec::from_iter(5..100));
+}
