@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use jonquil_mempool::AdmissionError;
-use jonquil_rpc::{Admission, Inserted, Refusal};
+use jonquil_rpc::{Admission, Inserted, Refusal, RefusalMeaning};
 use jonquil_types::{Height, TokenBucket, Transaction};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -72,6 +72,13 @@ fn is_overload(refusal: &Refusal) -> bool {
 /// Whether `refusal` is about the upstream, and so says less than any other.
 fn is_unavailability(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::NodeBehind | Refusal::ChainStalled | Refusal::ChainHalted)
+}
+
+/// Whether the client should get the refusal `later` instead of `earlier`. A final refusal of a lagging upstream must
+/// not hide that the transaction may have committed.
+fn is_superseded(earlier: &Refusal, later: Refusal) -> bool {
+    is_unavailability(earlier)
+        || (later.matches_resend() && !earlier.matches_resend() && !is_overload(earlier))
 }
 
 impl Dispatcher {
@@ -191,7 +198,7 @@ impl Dispatcher {
             }
             // This node has verified the signature.
             let is_plausible = refusal != Refusal::InvalidSignature;
-            if is_plausible && result.as_ref().is_err_and(is_unavailability) {
+            if is_plausible && result.as_ref().is_err_and(|earlier| is_superseded(earlier, refusal)) {
                 delivery.claimed_height = delivery.claimed_height.max(admission.height);
                 *result = Err(refusal);
             }
@@ -263,5 +270,21 @@ mod tests {
         assert!(matches!(admission.now_or_never(), Some(None)));
         second_end.send(true).unwrap();
         assert!(start_attempt().0.receive_admission(true).now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn a_used_nonce_supersedes_the_final_refusal_of_a_lagging_upstream() {
+        let earlier = vec![Err(AdmissionError::InsufficientFee.into()), Err(Refusal::Overloaded)];
+        let (mut delivery, used) = (record_results(earlier, &[]).0, Err(AdmissionError::NonceUsed.into()));
+        let admission = Some(Admission { height: Height(9), results: vec![used; 2] });
+        build_forwarder().dispatcher.record_attempt(
+            1,
+            vec![0, 1],
+            admission,
+            &HashSet::default(),
+            &mut delivery,
+        );
+        assert_eq!(delivery.results, [Err(AdmissionError::NonceUsed.into()), Err(Refusal::Overloaded)]);
+        assert_eq!(delivery.claimed_height, Height(9));
     }
 }
