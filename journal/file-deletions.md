@@ -15,7 +15,7 @@ and read each caller. Tests and fuzz targets, which work in temporary directorie
 | `relink_files` | Checkpoints | Two renames of one file. A start completes an interrupted pair |
 | `recover_segment`, `rewrite_small_file` | Segments without an index, `validators.dat`, `evidence.dat`, `chain.id` | The copy has every byte, valid or not. A failed read ends the start before the rename |
 | `UnsealedSegment::seal_files` | A segment without a complete commit | Its intact undecided bodies are durable in the next segment |
-| `BlockLog::open_log` | An index without its segment | It has only offsets |
+| `BlockLog::open_log` | An index without its segment; the shorter of two indexes of one segment | It has only offsets |
 | `SegmentRange::write_index` | A damaged index | The same, and its readable entries are kept |
 | `start_segment`, `BackfillWriter::create_segment` | A new segment | Its sequence is above every stored one, except that a postponed rotation replaces its own partial copy |
 | `ChangeProofStore::insert_proofs`, `EvidenceStore::insert_evidence` | `validators.dat`, `evidence.dat` | The new list extends the valid entries. A start has copied a damaged file to `*.damaged` |

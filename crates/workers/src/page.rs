@@ -9,7 +9,7 @@ use jonquil_engine::{
     FULL_PAGE_BLOCKS, FULL_PAGE_BYTES, MAX_UNPROVEN_PAGE_BYTES, PAGE_PART_BYTES, PagePart, PageSizeProof,
     SyncResponse,
 };
-use jonquil_storage::{BlockReader, CommitExtents, StorageResult};
+use jonquil_storage::{BlockReader, CommitExtents, StorageError, StorageResult};
 use jonquil_types::Height;
 
 /// Pages whose extents are kept until their last part is served. Beyond it the least recently used is dropped.
@@ -65,7 +65,7 @@ impl PageServer {
         if page_bytes == 0 {
             return Ok(SyncResponse::PageUnavailable {
                 height,
-                next_height: self.find_next_height(kind, height)?,
+                next_height: self.find_next_height(kind, height),
             });
         }
         let bytes = self.blocks.read_extents(&extents, offset as usize..end)?;
@@ -89,24 +89,32 @@ impl PageServer {
     /// The page ends before a commit that is missing, damaged or without receipts, or that needs a page of its own.
     fn locate_page(&mut self, kind: PageKind, height: Height) -> StorageResult<CommitExtents> {
         let mut page = CommitExtents::default();
-        while !is_full_page(page.get_commit_count(), page.get_size())
-            && let Some(commit) = self.locate_commit(kind, height - page.get_commit_count())?
-            && (page.get_size() == 0 || page.get_size() + commit.get_size() <= MAX_UNPROVEN_PAGE_BYTES)
-        {
-            page.append_commits(commit);
+        while !is_full_page(page.get_commit_count(), page.get_size()) {
+            match self.locate_commit(kind, height - page.get_commit_count()) {
+                Ok(Some(commit))
+                    if page.get_size() == 0
+                        || page.get_size() + commit.get_size() <= MAX_UNPROVEN_PAGE_BYTES =>
+                {
+                    page.append_commits(commit)
+                }
+                // An empty page would deny a height that may be intact.
+                Err(error) if page.get_size() == 0 => return Err(error),
+                _ => break,
+            }
         }
         Ok(page)
     }
 
-    /// Returns the highest intact height below `height`, or 0. The requester holds this node to that offer.
-    fn find_next_height(&mut self, kind: PageKind, mut height: Height) -> StorageResult<Height> {
+    /// Returns the highest height below `height` that may be intact, or 0. The requester holds this node to that offer.
+    fn find_next_height(&mut self, kind: PageKind, mut height: Height) -> Height {
         loop {
-            height = match kind {
+            let readable_height = match kind {
                 PageKind::Commits => self.blocks.find_available_height(height - 1),
                 PageKind::Blocks => self.blocks.find_block_height(height - 1),
             };
-            if height == Height(0) || self.locate_commit(kind, height)?.is_some() {
-                return Ok(height);
+            height = readable_height.max(self.blocks.find_unreadable_height(height - 1));
+            if height == Height(0) || !matches!(self.locate_commit(kind, height), Ok(None)) {
+                return height;
             }
         }
     }
@@ -117,7 +125,7 @@ impl PageServer {
             PageKind::Blocks => self.blocks.locate_block(height),
         };
         match result {
-            Err(error) if error.is_file_fault() => Ok(None),
+            Err(StorageError::Damaged { .. }) => Ok(None),
             result => Ok(result?.inspect(|commit| self.verified_bytes += commit.get_size())),
         }
     }

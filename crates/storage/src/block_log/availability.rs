@@ -94,6 +94,22 @@ impl BlockReader {
         Some(extents.get_size())
     }
 
+    /// Returns the highest height up to `height` that is stored but unreadable at present, or 0 if there is none.
+    pub fn find_unreadable_height(&self, height: Height) -> Height {
+        find_included_height(&self.catalog.read().unreadable_heights, height)
+    }
+
+    pub(super) fn set_unreadable(&self, height: Height, is_unreadable: bool) {
+        if is_unreadable {
+            self.catalog.write().unreadable_heights.insert(height..height + 1);
+            return;
+        }
+        let was_unreadable = self.catalog.read().unreadable_heights.contains(&height);
+        if was_unreadable {
+            self.catalog.write().unreadable_heights.remove(height..height + 1);
+        }
+    }
+
     /// Returns whether `height` was available.
     pub(super) fn mark_missing(&self, height: Height) -> bool {
         let mut catalog = self.catalog.write();

@@ -12,6 +12,7 @@ mod reindex;
 mod scan;
 mod segment;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -61,6 +62,13 @@ impl BlockLog {
         let (mut sealed, orphans): (Vec<_>, Vec<_>) =
             indexed.into_iter().partition(|range| sequences.contains(&range.sequence));
         orphans.iter().try_for_each(|range| range.remove_files(&*disk))?;
+        // Files that were copied over an older copy. Retention would delete the log by the shorter index.
+        sealed.sort_by_key(|range| {
+            (range.sequence, Reverse(range.last_height.0.saturating_sub(range.first_height.0)))
+        });
+        let segments = sealed.chunk_by(|left, right| left.sequence == right.sequence);
+        segments.flat_map(|ranges| &ranges[1..]).try_for_each(|range| range.remove_index(&*disk))?;
+        sealed.dedup_by_key(|range| range.sequence);
         for range in &sealed {
             sequences.remove(&range.sequence);
         }

@@ -32,6 +32,8 @@ pub(super) struct Catalog {
     pub available_heights: RangeSet<Height>,
     /// The stored heights, except those whose block is known to be damaged.
     pub block_heights: RangeSet<Height>,
+    /// The heights whose last read found no intact copy, and one that was unreadable.
+    pub unreadable_heights: RangeSet<Height>,
     /// Whether a read has failed at a height of the active segment.
     pub is_active_damaged: bool,
     /// For each sequence whose index has failed a read, whether that index has been rebuilt.
@@ -186,7 +188,8 @@ impl BlockReader {
         let removed: Vec<_> = catalog.sealed.extract_if(.., |range| range.last_height < height).collect();
         for heights in removed.iter().filter_map(|range| range.to_heights()) {
             catalog.available_heights.remove(heights.clone());
-            catalog.block_heights.remove(heights);
+            catalog.block_heights.remove(heights.clone());
+            catalog.unreadable_heights.remove(heights);
         }
         drop(catalog);
         removed.iter().try_for_each(|range| range.remove_files(&*self.disk))
@@ -201,6 +204,7 @@ impl BlockReader {
         // A commit that is appended during the read must stay available.
         let was_available = self.is_available(height);
         let result = self.try_each_copy(height, read);
+        self.set_unreadable(height, matches!(result, Err(StorageError::Unreadable { .. })));
         if was_available
             && result.as_ref().map_or_else(StorageError::is_file_fault, Option::is_none)
             && self.mark_missing(height)
@@ -221,6 +225,8 @@ impl BlockReader {
             match self.open_commit(range, known_offset, height).and_then(|(log, commit)| read(&log, commit)) {
                 Ok(Some(value)) => return Ok(Some(value)),
                 Ok(None) => {}
+                // That copy may still be intact.
+                Err(_) if matches!(result, Err(StorageError::Unreadable { .. })) => {}
                 // Retention removed the segment after the lookup.
                 Err(error) if error.is_missing_file() && !self.catalog.read().has_segment(range.sequence) => {
                 }

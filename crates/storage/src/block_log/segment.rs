@@ -159,6 +159,10 @@ impl SegmentRange {
 
     pub fn remove_files(&self, disk: &dyn Disk) -> StorageResult<()> {
         remove_file(disk, &format_log_path(self.sequence))?;
+        self.remove_index(disk)
+    }
+
+    pub fn remove_index(&self, disk: &dyn Disk) -> StorageResult<()> {
         remove_file(disk, &self.format_index_path())
     }
 }

@@ -238,6 +238,16 @@ fn retention_deletes_only_segments_wholly_below_the_height() {
 }
 
 #[test]
+fn outdated_second_index_makes_retention_delete_no_later_block() {
+    let (disk, newer_disk) = (build_disk(1..=1), build_disk(1..=5));
+    open_log(&disk);
+    disk.overwrite_files(&newer_disk);
+    let reader = open_log(&disk).get_reader().clone();
+    reader.remove_blocks_below(Height(2)).unwrap();
+    assert_commits(&reader, 2..=5);
+}
+
+#[test]
 fn failed_write_is_never_followed_by_a_successful_sync() {
     let disk = SimulatedDisk::new();
     let mut log = open_log(&disk);

@@ -419,3 +419,22 @@ fn block_below_the_trusted_height_never_rests_on_its_certificate_alone() {
     backfill_from(&mut node, &mut peer).unwrap();
     assert!((1..=LAST_HEIGHT).all(|height| read_entry(&node, height) == read_entry(&peer, height)));
 }
+
+#[test]
+fn unreadable_height_is_never_denied() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let disk = chain.build_disk(LAST_HEIGHT);
+    let mut node = chain.boot_node(&disk);
+    jonquil_storage::remove_segments_below(&disk, Height(20)).unwrap();
+    let stored_height = (1..=LAST_HEIGHT).find(|height| node.request_block(*height).is_ok()).unwrap();
+    disk.set_read_fault(Some(ReadFault { failure_count: u64::MAX, ..ReadFault::default() }));
+    scrub_log(&mut node);
+    for (height, expected) in [(LAST_HEIGHT + 5, LAST_HEIGHT), (stored_height, stored_height)] {
+        let (height, offset) = (Height(height), 0);
+        for request in [SyncRequest::Page { height, offset }, SyncRequest::BlockPage { height, offset }] {
+            let response = node.workers.serving.handle_request(request);
+            let SyncResponse::PageUnavailable { next_height, .. } = response else { panic!("{response:?}") };
+            assert_eq!(next_height, Height(expected), "{request:?}");
+        }
+    }
+}
