@@ -23,3 +23,15 @@ Selection gives each origin an equal share of the block first. Each shared limit
 
 **Cost.** The pool computes a transaction's cost at its insertion, not only at an upcoming proposer. While a flood keeps the window full, an honest
 origin admits only its share of the saturated window.
+
+**Measured** for this fix together with those of order, relays and block space. No run without an overload had a refusal.
+
+| Run | Before | After |
+|---|---|---|
+| `predict`, 16 validators, 20,000 tx/s: p50 / p99 in ms | 310 / 423 | 311 / 423 |
+| The same at 45,000 tx/s | 433 / 681 | 428 / 666 |
+| `predict`, 7 validators, 90,000 tx/s offered: confirmed, mean of four seeds | 57.7% | 56.8% |
+| `predict`, 4 validators with slow execution, 60,000 tx/s offered: goodput, mean of four seeds | 10,150 tx/s | 9,620 tx/s |
+| `localnet`, 4 validators, 10,000 tx/s, a shared machine: p99 in ms of three runs | 490, 492, 435 | 444, 519, 415 |
+
+For `predict`, "before" is cbbbf93, and "after" includes the other fixes of the time. For `localnet`, the two builds differ only in these fixes.
