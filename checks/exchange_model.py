@@ -4,10 +4,10 @@ It follows rules version 2, which every block of a checked network has. It has n
 because the own books stay small.
 """
 
+import itertools
 import struct
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import nullcontext, suppress
 from copy import copy
 from dataclasses import dataclass, field, replace
 
@@ -40,7 +40,8 @@ REASONS = {
     "invalid_quantity": 19,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
-MAX_ALIASED_ORDERS = 8
+MAX_ALIASED_ORDERS, MAX_NAMED_ORDERS = 8, 2
+ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
 
@@ -89,6 +90,7 @@ class Alias:
     grant_id: int | None
     order_id: int
     valid_from_range: range
+    sequence: int = 0
 
 
 @dataclass(frozen=True)
@@ -232,50 +234,81 @@ class State:
         return self.orders.pop((owner, self.find_order(owner, operation).order_id))
 
     def list_aliases(self, owner: str, order_id: int) -> list[tuple[Order, Alias]]:
-        return [
+        """The oldest alias is first."""
+        aliases = [
             (order, order.alias)
             for order in self.orders.values()
             if order.owner == owner and order.alias
             if (order.alias.grant_id, order.alias.order_id) == (self.origin.grant_id, order_id)
         ]
+        return sorted(aliases, key=lambda item: item[1].sequence)
 
-    def find_aliased_order(self, owner: str, operation: Json) -> Order | None:
+    def find_aliased_orders(self, owner: str, operation: Json) -> list[Order]:
         aliases = self.list_aliases(owner, operation["orderId"])
         current = [item for item in aliases if self.origin.valid_from in item[1].valid_from_range]
-        order = max(current, key=lambda item: item[1].valid_from_range.start)[0] if current else None
-        return order if order and order.market == operation["market"] else None
+        start = max((alias.valid_from_range.start for _, alias in current), default=None)
+        newest = (order for order, alias in current if alias.valid_from_range.start == start)
+        return [order for order in newest if order.market == operation["market"]]
+
+    def find_named_order(self, owner: str, market: int, order_id: int) -> Order | None:
+        order = self.orders.get((owner, order_id))
+        return order if order and order.market == market else None
+
+    def find_inherited_alias(self, owner: str, item: Json) -> Alias | None:
+        if item["op"] != "replace" or not self.find_aliased_orders(owner, item):
+            return None
+        order = self.find_named_order(owner, item["market"], item["orderId"])
+        return order.alias if order else None
 
     def cancel_order(self, owner: str, operation: Json) -> None:
-        if aliased := self.find_aliased_order(owner, operation):
-            del self.orders[owner, aliased.order_id]
-        with suppress(OperationError) if aliased else nullcontext():
-            self.remove_order(owner, operation)
+        named = self.find_named_order(owner, operation["market"], operation["orderId"])
+        orders = self.find_aliased_orders(owner, operation) + ([named] if named else [])
+        require_condition(bool(orders), "order_not_found")
+        for order in orders:
+            del self.orders[owner, order.order_id]
 
-    def update_aliases(self, owner: str, item: Json, has_failed: bool) -> None:
+    def set_alias(self, order: Order, alias: Alias | None) -> None:
+        alias = replace(alias, sequence=next(ALIAS_SEQUENCES)) if alias else None
+        is_other_id = alias and alias.order_id != order.order_id
+        self.orders[order.owner, order.order_id] = replace(order, alias=alias if is_other_id else None)
+        for evicted, _ in self.list_aliases(order.owner, alias.order_id if alias else 0)[
+            :-MAX_ALIASED_ORDERS
+        ]:
+            self.set_alias(evicted, None)
+
+    def update_aliases(self, owner: str, item: Json, has_failed: bool, inherited: Alias | None) -> None:
         if item["op"] not in ("place", "replace"):
             return
         new_order_id, valid_from = item.get("newOrderId", item["orderId"]), self.origin.valid_from
-        remaining = self.find_aliased_order(owner, item) if item["op"] == "replace" else None
-        if item["op"] == "replace" and has_failed and not remaining:
-            with suppress(OperationError):
-                order = self.find_order(owner, item)
-                remaining = None if order.origin.is_later_than(self.origin) else order
+        remaining = self.find_aliased_orders(owner, item) if item["op"] == "replace" else []
+        named = self.find_named_order(owner, item["market"], item["orderId"])
+        if item["op"] == "replace" and has_failed and not inherited and named:
+            remaining += [] if named.origin.is_later_than(self.origin) else [named]
+        if (
+            inherited
+            and not has_failed
+            and (new := self.find_named_order(owner, item["market"], new_order_id))
+        ):
+            self.set_alias(new, inherited)
         for order, alias in self.list_aliases(owner, new_order_id):
             if valid_from in alias.valid_from_range:
                 ended = replace(alias, valid_from_range=range(alias.valid_from_range.start, valid_from))
                 self.orders[owner, order.order_id] = replace(order, alias=ended)
-        if remaining:
-            self.alias_order(remaining, new_order_id)
+        for index, order in enumerate(remaining):
+            is_excess = index >= MAX_NAMED_ORDERS and order.order_id != new_order_id
+            if is_excess or self.is_voided(replace(order, order_id=new_order_id)):
+                del self.orders[owner, order.order_id]
+            else:
+                self.set_alias(order, Alias(self.origin.grant_id, new_order_id, range(valid_from, 2**64)))
 
-    def alias_order(self, order: Order, new_order_id: int) -> None:
-        key, needs_alias = (order.owner, order.order_id), order.order_id != new_order_id
-        self.orders[key] = replace(order, alias=None)
-        is_full = len(self.list_aliases(order.owner, new_order_id)) == MAX_ALIASED_ORDERS
-        if self.is_voided(replace(order, order_id=new_order_id)) or (needs_alias and is_full):
-            del self.orders[key]
-        elif needs_alias:
-            alias = Alias(self.origin.grant_id, new_order_id, range(self.origin.valid_from, 2**64))
-            self.orders[key] = replace(order, alias=alias)
+    def update_aborted_aliases(self, owner: str, items: list[Json]) -> None:
+        for index, item in enumerate(items):
+            if item["op"] == "replace":
+                cancel = {"op": "cancel", "market": item["market"], "orderId": item["newOrderId"]}
+                restored = self.find_named_order(owner, item["market"], item["newOrderId"])
+                if cancel in items[:index] and restored and not self.is_voided(restored):
+                    continue
+            self.update_aliases(owner, item, True, self.find_inherited_alias(owner, item))
 
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
@@ -355,8 +388,7 @@ class State:
             receipts.append(receipt := self.execute_operation(account, item))
             if mode == "all_or_nothing" and receipt[0] == FAILURE_TAG:
                 vars(self).update(vars(before))
-                for undone in items:
-                    self.update_aliases(account, undone, has_failed=True)
+                self.update_aborted_aliases(account, items)
                 return struct.pack("<BIB", BATCH_ABORTED_TAG, index, receipt[1])
         return bytes([BATCH_TAG]) + encode_list(receipts)
 
@@ -395,13 +427,13 @@ class State:
 
     def execute_operation(self, account: str, operation: Json) -> bytes:
         """Returns the receipt. An operation that fails changes nothing."""
-        before = self.copy_state()
+        before, inherited = self.copy_state(), self.find_inherited_alias(account, operation)
         try:
             receipt = self.apply_operation(account, operation)
         except OperationError as error:
             vars(self).update(vars(before))
             receipt = encode_failure(error.args[0])
-        self.update_aliases(account, operation, has_failed=receipt[0] == FAILURE_TAG)
+        self.update_aliases(account, operation, receipt[0] == FAILURE_TAG, inherited)
         return receipt
 
     def charge_fee(self, payer: str) -> bool:

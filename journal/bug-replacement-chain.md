@@ -15,11 +15,11 @@
 
 **Fix.** Rules version 3 has the [aliases](../docs/exchange.md#failed-replacements). After a rollback, each item of the batch is treated as failed, so a voided
 replacement cancels again. An order has one alias, which its queue entry names and which is deleted with it. That bounds the state by the number of orders, and
-the reserve of 125% bounds it further. Where an alias cannot be stored the order is cancelled, as for an evicted page: an open order is the worse error.
+the reserve of 125% bounds it further. Above that the order is cancelled, as for an evicted page: an open order is the worse error.
 
 A cancel inside an aborted batch still removes no resting order. Its receipt says so, and doing otherwise would end the atomicity of `all_or_nothing`.
 
-**Cost.** One more lookup for a place or a cancel, and two for a replacement.
+**Cost.** One more lookup for a place or a cancel, and a few for a replacement.
 
 **Tests.** `chain_with_failed_links_leaves_no_order_in_any_execution_order` and `chains_that_share_ids_leave_no_order_in_any_execution_order` in
 `crates/exchange/tests/voiding.rs` try every order and every combination of failures. The reference model runs each case under both rules, and

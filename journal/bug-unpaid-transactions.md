@@ -4,11 +4,10 @@
 
 **Cause.** The proposer executed its draft once, removed what was unpaid, and proposed the rest. A removal changes the balances that later transactions find.
 
-**Fix.** A verdict counts only for the exact block. The remainder is checked again. A sender could make each check reveal one more removal, so after the second the
+**Fix.** A verdict counts only for the exact block, so the remainder is checked again, [three times at most](bug-unpaid-cascade-starves-cancels.md). After that the
 proposer keeps only what pays even if every earlier operation takes the most that it can. That bound survives any removal. The rest stays in the pool.
 
-**Cost.** A draft with an unpaid transaction is checked twice, and each check may execute it and its ancestors. A sender who pays for such a cascade in a block delays the
-transactions whose fee is in doubt, such as cancels without a free balance, to another block.
+**Cost.** A draft with an unpaid transaction is checked at least twice, and each check may execute it and its ancestors.
 
 **Tests.** `block_has_no_transaction_that_the_removal_of_another_has_left_unpaid` in `crates/workers/tests/workers/fees.rs`, and
 `transaction_that_is_not_uncertain_pays_whichever_others_are_removed` in `crates/exchange/tests/funding.rs`.

@@ -11,14 +11,16 @@ use jonquil_types::{Address, Timestamp};
 
 use crate::execution::TransactionContext;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::schema::{AliasId, Order, QueueEntry, build_alias_key};
+use crate::schema::{AliasId, Order, OrderOrigin, QueueEntry, build_alias_key, build_order_key};
 use crate::{MarketId, Operation, OrderId};
 
 /// Orders that can have the same alias, each for another range of `valid_from`.
 pub const MAX_ALIASED_ORDERS: usize = 8;
+/// Orders that one alias names for one transaction. It bounds the work of a cancel.
+const MAX_NAMED_ORDERS: usize = 2;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct AliasedOrder {
+pub(crate) struct AliasedOrder {
     order_id: OrderId,
     /// The `valid_from` of the failed replacement.
     valid_from: Timestamp,
@@ -26,6 +28,8 @@ struct AliasedOrder {
     reused_at: Timestamp,
 }
 
+type Alias = (AliasId, AliasedOrder);
+type NamedOrders = ArrayVec<(OrderId, Order), MAX_NAMED_ORDERS>;
 type AliasedOrders = ArrayVec<AliasedOrder, MAX_ALIASED_ORDERS>;
 
 fn decode_orders(bytes: Option<&[u8]>) -> AliasedOrders {
@@ -72,65 +76,111 @@ impl Ledger<'_, '_> {
         }
     }
 
-    /// Replaces the alias of `order` with `new_order_id`, or with none.
-    fn set_alias(&mut self, order_id: OrderId, order: Order, new_order_id: Option<OrderId>) {
-        let (key, alias) =
-            (order.level.build_queue_key(order.sequence), new_order_id.map(|id| self.build_alias_id(id)));
-        let (entry, origin, old_alias) =
-            QueueEntry::decode_stored(self.overlay.get_value(&key).expect(SCHEMA_INVARIANT));
-        self.overlay.put_value(&key, &entry.encode_value(origin, alias));
+    fn read_queue_entry(&self, order: Order) -> (QueueEntry, OrderOrigin, Option<AliasId>) {
+        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
+        QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT))
+    }
+
+    fn read_alias(&self, order: Order) -> Option<Alias> {
+        let (entry, _, alias) = self.read_queue_entry(order);
+        let orders = decode_orders(self.overlay.get_value(&build_alias_key(entry.owner, alias?)));
+        alias.zip(orders.into_iter().find(|aliased| aliased.order_id == entry.order_id))
+    }
+
+    /// Replaces the alias of `order`. A full list loses its oldest element, whose ID has been reused the most often.
+    fn set_alias(&mut self, order: Order, alias: Option<Alias>) {
+        let (entry, origin, old_alias) = self.read_queue_entry(order);
+        // A cancel would otherwise find the order twice.
+        let alias = alias.filter(|(alias, _)| alias.order_id != entry.order_id);
+        let value = entry.encode_value(origin, alias.map(|(alias, _)| alias));
+        self.overlay.put_value(&order.level.build_queue_key(order.sequence), &value);
         if let Some(old_alias) = old_alias {
             self.delete_alias(entry, old_alias);
         }
-        if let Some(alias) = alias {
-            let valid_from = self.order_origin.valid_from;
-            let aliased = AliasedOrder { order_id, valid_from, reused_at: Timestamp(u64::MAX) };
-            self.update_aliased_orders(entry.owner, alias, |orders| orders.push(aliased));
+        if let Some((alias, aliased)) = alias {
+            self.update_aliased_orders(entry.owner, alias, |orders| {
+                orders.drain(..usize::from(orders.is_full()));
+                orders.push(AliasedOrder { order_id: entry.order_id, ..aliased });
+            });
         }
+    }
+
+    /// Returns the orders that have the alias `order_id` for the current transaction.
+    pub(crate) fn find_aliased_orders(&self, market: MarketId, order_id: OrderId) -> NamedOrders {
+        let mut orders = self.read_aliased_orders(order_id);
+        orders.retain(|order| (order.valid_from..order.reused_at).contains(&self.order_origin.valid_from));
+        let valid_from = orders.iter().map(|order| order.valid_from).max();
+        let newest = orders.into_iter().filter(|order| Some(order.valid_from) == valid_from);
+        let read_order = |AliasedOrder { order_id, .. }| Some((order_id, self.find_order(market, order_id)?));
+        newest.filter_map(read_order).take(MAX_NAMED_ORDERS).collect()
+    }
+
+    /// Returns the open order `order_id` of the current account in `market`.
+    pub(crate) fn find_order(&self, market: MarketId, order_id: OrderId) -> Option<Order> {
+        let order: Order = self.get_entry(&build_order_key(self.account, order_id))?;
+        (order.level.market == market).then_some(order)
     }
 }
 
 impl TransactionContext<'_, '_, '_> {
-    /// Returns the order that has the alias `order_id` for the current transaction.
-    pub fn find_aliased_order(&self, market: MarketId, order_id: OrderId) -> Option<(OrderId, Order)> {
-        let valid_from = self.ledger.order_origin.valid_from;
-        let orders =
-            self.ledger.has_version_3().then(|| self.ledger.read_aliased_orders(order_id))?.into_iter();
-        let current = orders.filter(|order| (order.valid_from..order.reused_at).contains(&valid_from));
-        let order_id = current.max_by_key(|order| order.valid_from)?.order_id;
-        Some((order_id, self.get_open_order(market, order_id).ok()?))
+    /// Returns the alias of the order that `item` replaces, if that ID is also an alias. The replacement may then be
+    /// meant for the other order, so the chain of this one must still reach it.
+    pub fn find_inherited_alias(&self, item: &Operation) -> Option<Alias> {
+        let Operation::Replace { market, order_id, .. } = *item else { return None };
+        let is_ambiguous = !self.ledger.find_aliased_orders(market, order_id).is_empty();
+        self.ledger.read_alias(self.ledger.find_order(market, order_id).filter(|_| is_ambiguous)?)
     }
 
-    /// Follows the execution of `item`, or the rollback of its batch.
-    pub fn update_aliases(&mut self, item: &Operation, has_failed: bool) {
+    /// Follows the execution of `item`. `inherited` is the result of [`Self::find_inherited_alias`] before that.
+    pub fn update_aliases(&mut self, item: &Operation, has_failed: bool, inherited: Option<Alias>) {
         match *item {
             _ if !self.ledger.has_version_3() => {}
             Operation::Place { order_id, .. } => self.ledger.end_aliases(order_id),
             Operation::Replace { market, order_id, new_order_id, .. } => {
-                let remaining = self.find_aliased_order(market, order_id).or_else(|| {
-                    let order = has_failed.then(|| self.get_open_order(market, order_id))?.ok()?;
-                    (!self.ledger.is_later_order(order)).then_some((order_id, order))
-                });
+                let aliased = self.ledger.find_aliased_orders(market, order_id);
+                let named = self.ledger.find_order(market, order_id);
+                let named = named
+                    .filter(|order| has_failed && inherited.is_none() && !self.ledger.is_later_order(*order));
+                if let Some(order) = self
+                    .ledger
+                    .find_order(market, new_order_id)
+                    .filter(|_| !has_failed && inherited.is_some())
+                {
+                    self.ledger.set_alias(order, inherited);
+                }
                 self.ledger.end_aliases(new_order_id);
-                if let Some((order_id, order)) = remaining {
-                    self.alias_order(order_id, order, new_order_id);
+                let is_voided = self.voided_orders.find_reason(market, new_order_id).is_some();
+                for (index, (order_id, order)) in
+                    aliased.into_iter().chain(named.map(|it| (order_id, it))).enumerate()
+                {
+                    // Without an alias, the cancel that ends the chain would not reach the order.
+                    let can_alias = index < MAX_NAMED_ORDERS && self.ledger.is_within_reserve();
+                    if is_voided || order_id != new_order_id && !can_alias {
+                        self.ledger.cancel_order(self.ledger.account, order_id, order);
+                    } else {
+                        let valid_from = self.ledger.order_origin.valid_from;
+                        let aliased = AliasedOrder { order_id, valid_from, reused_at: Timestamp(u64::MAX) };
+                        let alias = (self.ledger.build_alias_id(new_order_id), aliased);
+                        self.ledger.set_alias(order, Some(alias));
+                    }
                 }
             }
             _ => {}
         }
     }
 
-    /// Cancels `order` instead if `new_order_id` is void, or if the alias cannot be stored: the cancel that ends the
-    /// chain would not reach it.
-    fn alias_order(&mut self, order_id: OrderId, order: Order, new_order_id: OrderId) {
-        let is_voided = self.voided_orders.find_reason(order.level.market, new_order_id).is_some();
-        self.ledger.set_alias(order_id, order, None);
-        let has_capacity =
-            self.ledger.is_within_reserve() && !self.ledger.read_aliased_orders(new_order_id).is_full();
-        if is_voided || new_order_id != order_id && !has_capacity {
-            self.ledger.cancel_order(self.ledger.account, order_id, order);
-        } else if new_order_id != order_id {
-            self.ledger.set_alias(order_id, order, Some(new_order_id));
+    /// Treats each of `items`, whose batch was rolled back, as failed.
+    pub fn update_aborted_aliases(&mut self, items: &[Operation]) {
+        for (index, item) in items.iter().enumerate() {
+            // The rollback has restored the order that the batch cancelled to reuse its ID, and later links reach that one.
+            if let Operation::Replace { market, new_order_id: order_id, .. } = *item
+                && items[..index].contains(&Operation::Cancel { market, order_id })
+                && self.ledger.find_order(market, order_id).is_some()
+                && self.voided_orders.find_reason(market, order_id).is_none()
+            {
+                continue;
+            }
+            self.update_aliases(item, true, self.find_inherited_alias(item));
         }
     }
 }

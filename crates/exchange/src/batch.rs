@@ -73,7 +73,7 @@ impl TransactionContext<'_, '_, '_> {
                         *self.ledger.get_min_price_rank_mut(market, side) = 0;
                     }
                 }
-                items.iter().for_each(|item| self.update_aliases(item, true));
+                self.update_aborted_aliases(items);
                 Receipt::BatchAborted { item_index, reason }
             }
         }

@@ -1,6 +1,6 @@
 //! The fee, and the checks of each operation. Every check precedes the operation's first write.
 
-use jonquil_state::{Application, BlockDebits, OverlayBuilder, State};
+use jonquil_state::{Application, BlockDebits, OverlayBuilder, ScanCounts, State};
 use jonquil_types::{
     Address, Block, Funding, Priority, Receipts, RulesVersion, Timestamp, Transaction, VerifiedTransaction,
 };
@@ -36,9 +36,9 @@ impl Application for Exchange {
     fn read_funding(
         state: &State,
         transactions: &[VerifiedTransaction],
-        scanned_count: &mut u32,
+        scan_counts: &mut ScanCounts,
     ) -> Vec<Funding> {
-        crate::funding::read_funding(state, transactions, scanned_count)
+        crate::funding::read_funding(state, transactions, scan_counts)
     }
 
     fn sum_debits(block: &Block, fee: u64) -> BlockDebits {
@@ -47,6 +47,10 @@ impl Application for Exchange {
 
     fn find_unpaid(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
         crate::funding::find_unpaid(state, ancestors, block)
+    }
+
+    fn find_changed_grants(ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        crate::funding::find_changed_grants(ancestors, block)
     }
 
     fn find_uncertain(state: &State, ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
@@ -113,7 +117,7 @@ fn begin_version_2_block(ledger: &mut Ledger<'_, '_>, block: &Block) {
 /// A transaction with its payload decoded.
 pub(crate) struct Request<'a> {
     pub signer: Address,
-    valid_from: Timestamp,
+    pub valid_from: Timestamp,
     pub payload: Result<PayloadView<'a>, FailureReason>,
 }
 
@@ -189,8 +193,9 @@ pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Resul
 
 impl TransactionContext<'_, '_, '_> {
     pub fn execute_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
+        let inherited_alias = self.find_inherited_alias(operation);
         let result = self.apply_operation(operation);
-        self.update_aliases(operation, result.is_err());
+        self.update_aliases(operation, result.is_err(), inherited_alias);
         result
     }
 
@@ -233,9 +238,9 @@ impl TransactionContext<'_, '_, '_> {
                 self.replace_order((order_id, old_order), order, post_only)
             }
             Operation::Cancel { market, order_id } => {
-                let aliased = self.find_aliased_order(market, order_id);
+                let aliased = self.ledger.find_aliased_orders(market, order_id);
                 let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
-                require_condition(named.or(aliased).is_some(), FailureReason::OrderNotFound)?;
+                require_condition(named.is_some() || !aliased.is_empty(), FailureReason::OrderNotFound)?;
                 for (order_id, order) in named.into_iter().chain(aliased) {
                     self.ledger.cancel_order(owner, order_id, order);
                 }
@@ -303,9 +308,8 @@ impl TransactionContext<'_, '_, '_> {
         Ok(if is_voided { Receipt::EMPTY_SUCCESS } else { self.ledger.execute_order(order) })
     }
 
-    pub fn get_open_order(&self, market: MarketId, order_id: OrderId) -> Result<Order, FailureReason> {
-        let order: Option<Order> = self.ledger.get_entry(&build_order_key(self.owner, order_id));
-        order.filter(|order| order.level.market == market).ok_or(FailureReason::OrderNotFound)
+    fn get_open_order(&self, market: MarketId, order_id: OrderId) -> Result<Order, FailureReason> {
+        self.ledger.find_order(market, order_id).ok_or(FailureReason::OrderNotFound)
     }
 
     /// Checks `order` as if `replaced` were already cancelled. The full hold at the limit price must be

@@ -76,8 +76,9 @@ impl Ledger<'_, '_> {
     ) -> Option<InlineBytes> {
         match *item {
             Operation::Cancel { market, order_id } => {
-                let key = build_order_key(owner, order_id);
-                (self.get_entry::<Order>(&key)?.level.market == market).then_some(key)
+                let named = self.find_order(market, order_id).map(|order| (order_id, order));
+                let (order_id, _) = named.or_else(|| self.find_aliased_orders(market, order_id).pop())?;
+                Some(build_order_key(owner, order_id))
             }
             Operation::CancelAll { market, from_order_id } => {
                 let prefix = build_order_prefix(owner);

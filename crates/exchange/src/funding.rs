@@ -2,14 +2,14 @@
 //! the validity or the result of a block.
 
 use foldhash::{HashMap, HashMapExt};
-use jonquil_state::{Application, BlockDebits, OverlayBuilder, State};
+use jonquil_state::{Application, BlockDebits, OverlayBuilder, ScanCounts, State};
 use jonquil_types::{Address, Block, Funding, Transaction, VerifiedTransaction, hash_parts};
 
-use crate::budget::MAX_BLOCK_SKIPS;
+use crate::budget::{MAX_BLOCK_SKIPS, RESERVE_DIVISOR, compute_reserve_share};
 use crate::execution::Request;
 use crate::ledger::Ledger;
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
-use crate::schema::build_balance_key;
+use crate::schema::{OrderOrigin, build_balance_key};
 use crate::{
     Delegation, Exchange, FailureReason, Operation, ParametersQuery, QUOTE_ASSET, Query, Receipt, Side,
 };
@@ -101,12 +101,19 @@ pub(crate) fn get_fee(state: &State) -> u64 {
     ParametersQuery.read_state(state).map_or(0, |parameters| parameters.fee)
 }
 
+fn compute_skip_limit(ScanCounts { total, by_payer }: &ScanCounts, payer: Address) -> u32 {
+    let share =
+        compute_reserve_share(MAX_BLOCK_SKIPS).saturating_sub(by_payer.get(&payer).copied().unwrap_or(0));
+    let reserve = (MAX_BLOCK_SKIPS + MAX_BLOCK_SKIPS / RESERVE_DIVISOR).saturating_sub(*total);
+    MAX_BLOCK_SKIPS.saturating_sub(*total).max(share.min(reserve))
+}
+
 /// Nobody pays for these reads, and commits wait for them. So only a payer whose balance is below the fee gets a search
-/// beyond the allowance, and all such searches of one height, which `scanned_count` sums, share the limit of one block.
+/// beyond the allowance, and all such searches of one height have the limit and the reserve of one block.
 pub(crate) fn read_funding(
     state: &State,
     transactions: &[VerifiedTransaction],
-    scanned_count: &mut u32,
+    scan_counts: &mut ScanCounts,
 ) -> Vec<Funding> {
     let fee = get_fee(state);
     let mut overlay = OverlayBuilder::with_capacity(state, transactions.len());
@@ -120,16 +127,32 @@ pub(crate) fn read_funding(
             _ => 0,
         };
         let balance = ledger.get_balance(payer, QUOTE_ASSET).free;
-        let shared_limit =
-            if balance < fee.into() { MAX_BLOCK_SKIPS.saturating_sub(*scanned_count) } else { 0 };
+        let shared_limit = if balance < fee.into() { compute_skip_limit(scan_counts, payer) } else { 0 };
+        let grant_id = payload.and_then(|payload| payload.delegation).map_or(0, |it| it.grant_id);
+        (ledger.account, ledger.order_origin) =
+            (payer, OrderOrigin { valid_from: request.valid_from, grant_id });
         let mut skip_limit = TRANSACTION_SKIP_ALLOWANCE + shared_limit;
         let removed_key =
             operation.and_then(|operation| ledger.find_removed_key(payer, operation, &mut skip_limit));
-        *scanned_count += shared_limit.saturating_sub(skip_limit);
+        if skip_limit < shared_limit {
+            scan_counts.total += shared_limit - skip_limit;
+            *scan_counts.by_payer.entry(payer).or_default() += shared_limit - skip_limit;
+        }
         let removal = removed_key.map(|key| hash_parts(&[&key]));
         items.push(Funding { payer, balance, transfer_amount, removal });
     });
     items
+}
+
+pub(crate) fn find_changed_grants(ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+    let debits = sum_debits(block, 0);
+    let is_changed = |Request { signer, payload, .. }| {
+        let mut all_debits = ancestors.iter().map(|(_, debits)| *debits).chain([&debits]);
+        let delegation = payload.ok().and_then(|payload| payload.delegation);
+        delegation
+            .is_some_and(|it| all_debits.any(|debits| debits.changed_grants.contains(&(it.account, signer))))
+    };
+    block.get_transactions().iter().map(Request::new).map(is_changed).collect()
 }
 
 fn is_fee_current(ancestors: &[(&Block, &BlockDebits)]) -> bool {

@@ -3,9 +3,9 @@
 mod support;
 
 use jonquil_exchange::*;
-use jonquil_state::Application;
+use jonquil_state::{Application, ScanCounts};
 use jonquil_types::testing::{derive_account_key, sign_transaction};
-use jonquil_types::{ChainId, Timestamp, verify_transactions};
+use jonquil_types::{Block, ChainId, Timestamp, verify_transactions};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::*;
@@ -22,7 +22,7 @@ fn funding_names_the_payer_and_an_existing_removal() {
         let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
         let transaction = sign_transaction(ChainId::default(), 0, 0, Timestamp(0), &payload);
         let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
-        Exchange::read_funding(&chain.state, &[verified], &mut 0)[0]
+        Exchange::read_funding(&chain.state, &[verified], &mut ScanCounts::default())[0]
     };
     let build_cancel = |order_id| Operation::Cancel { market: 0, order_id };
     for (grant_id, operation, expected) in [
@@ -55,7 +55,7 @@ fn searches_for_removals_share_one_limit_per_height_and_spare_funded_payers() {
     let last_order =
         Operation::Place { market: 1, order_id: ORDER_COUNT, side, price: 1, quantity: 1, time_in_force };
     chain.commit_operations([(1, last_order)]);
-    let has_removal = |chain: &Chain, from_order_id, scanned_count: &mut u32| {
+    let has_removal = |chain: &Chain, from_order_id, scanned_count: &mut ScanCounts| {
         let delegation = Some(Delegation { account: owner, grant_id: 1 });
         let operation = Operation::CancelAll { market: Some(1), from_order_id };
         let payload = Payload { delegation, operation, memo: Vec::new() }.to_bytes();
@@ -63,14 +63,14 @@ fn searches_for_removals_share_one_limit_per_height_and_spare_funded_payers() {
         let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
         Exchange::read_funding(&chain.state, &[verified], scanned_count)[0].removal.is_some()
     };
-    assert!(!has_removal(&chain, 0, &mut 0), "the orders of a funded payer were scanned");
+    assert!(!has_removal(&chain, 0, &mut ScanCounts::default()), "the orders of a funded payer were scanned");
 
     let balance = chain.run_query(AccountQuery { address: owner }).get_balance(0).free as u64;
     chain.commit_operations([(
         1,
         Operation::Transfer { to: get_address(2), asset: 0, amount: balance - FEE },
     )]);
-    let mut scanned_count = 0;
+    let mut scanned_count = ScanCounts::default();
     let found_count = (0..20).filter(|_| has_removal(&chain, 0, &mut scanned_count)).count();
     assert_eq!(found_count as u64, u64::from(MAX_BLOCK_SKIPS) / ORDER_COUNT);
     assert!(has_removal(&chain, ORDER_COUNT - 10, &mut scanned_count));
@@ -148,4 +148,92 @@ fn transaction_that_is_not_uncertain_pays_whichever_others_are_removed() {
         kept_count += block.get_transactions().len();
     }
     assert!(kept_count > 2000, "only {kept_count} transactions were kept");
+}
+
+/// Reads the funding of `operation`, which the test key `key_index` signs for its own account.
+fn has_own_removal(
+    chain: &Chain,
+    key_index: u64,
+    operation: Operation,
+    scan_counts: &mut ScanCounts,
+) -> bool {
+    let payload = Payload::from(operation).to_bytes();
+    let transaction = sign_transaction(ChainId::default(), key_index, 0, Timestamp(1), &payload);
+    let verified = verify_transactions(ChainId::default(), vec![transaction]).remove(0).unwrap();
+    Exchange::read_funding(&chain.state, &[verified], scan_counts)[0].removal.is_some()
+}
+
+/// Funds the test key `key_index` with exactly what `operations` take, which are bids at price 1 or failing replacements.
+fn spend_whole_balance(chain: &mut Chain, key_index: u64, operations: Vec<Operation>) {
+    let to = derive_account_key(0, key_index).get_public_key();
+    let bid_count = operations.iter().filter(|item| matches!(item, Operation::Place { .. })).count() as u64;
+    chain.commit_operations([(
+        1,
+        Operation::Transfer { to, asset: 0, amount: FEE * operations.len() as u64 + bid_count },
+    )]);
+    for chunk in operations.chunks(5000) {
+        let sign_operation = |item: &Operation| {
+            sign_transaction(
+                ChainId::default(),
+                key_index,
+                0,
+                Timestamp(0),
+                &Payload::from(item.clone()).to_bytes(),
+            )
+        };
+        chain.commit_block(&chain.build_raw_block(chunk.iter().map(sign_operation).collect()));
+    }
+}
+
+#[test]
+fn cancel_of_an_alias_is_a_removal() {
+    let mut chain = Chain::new(FEE, [(1, 0, 1000)]);
+    spend_whole_balance(&mut chain, 0, vec![build_order(1, Side::Buy, 1, 1), build_replacement(1, 2, 0)]);
+    let has_removal =
+        |order_id| has_own_removal(&chain, 0, build_cancel(order_id), &mut ScanCounts::default());
+    assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
+}
+
+#[test]
+fn searches_of_one_payer_leave_a_share_to_the_others() {
+    let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 1_000_000)]), ScanCounts::default());
+    let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
+    let last_order =
+        Operation::Place { market: 1, order_id: u64::MAX, side, price: 1, quantity: 1, time_in_force };
+    for (key_index, order_count) in [(0, 5000), (1, 1000)] {
+        let orders = (0..order_count).map(|order_id| build_order(order_id, Side::Buy, 1, 1));
+        spend_whole_balance(&mut chain, key_index, orders.chain([last_order.clone()]).collect());
+    }
+    let cancel_all = Operation::CancelAll { market: Some(1), from_order_id: 0 };
+    let mut has_removal =
+        |key_index| has_own_removal(&chain, key_index, cancel_all.clone(), &mut scan_counts);
+    assert_eq!((0..100).filter(|_| has_removal(0)).count(), MAX_BLOCK_SKIPS as usize / 5000);
+    assert!(has_removal(1));
+}
+
+#[test]
+fn second_removal_of_a_proposer_leaves_no_transaction_unpaid() {
+    let mut second_removal_count = 0;
+    for seed in 0..20_000 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = Chain::new(FEE, (1..4).flat_map(|account| [(account, 0, 60), (account, 1, 100)]));
+        chain.commit_operations(Vec::from_iter((0..2).map(|_| draw_request(rng))));
+        let remove_transactions = |block: Block, verdicts: Vec<bool>| {
+            let pairs = block.get_transactions().iter().zip(verdicts).filter(|(_, is_removed)| !is_removed);
+            chain.build_raw_block(pairs.map(|(item, _)| item.clone()).collect())
+        };
+        let draft = chain.build_block(Vec::from_iter((0..20).map(|_| draw_request(rng))));
+        let pairs = Exchange::find_unpaid(&chain.state, &[], &draft)
+            .into_iter()
+            .zip(Exchange::find_changed_grants(&[], &draft));
+        let block = remove_transactions(
+            draft,
+            pairs.map(|(is_unpaid, is_changed)| is_unpaid || is_changed).collect(),
+        );
+        let verdicts = Exchange::find_unpaid(&chain.state, &[], &block);
+        second_removal_count += usize::from(verdicts.contains(&true));
+        let block = remove_transactions(block, verdicts);
+        assert!(!Exchange::find_unpaid(&chain.state, &[], &block).contains(&true), "seed {seed}");
+    }
+    assert!(second_removal_count > 10, "only {second_removal_count} drafts had a second removal");
 }

@@ -323,58 +323,78 @@ impl Model {
     }
 
     fn execute_atomically(&mut self, owner: Address, operation: Operation) -> Receipt {
-        let checkpoint = self.clone();
+        let (checkpoint, inherited) = (self.clone(), self.find_inherited_alias(owner, &operation));
         let receipt = self.execute_operation(owner, operation.clone()).unwrap_or_else(Receipt::from);
-        if receipt.get_failure_reason().is_some() {
-            *self = checkpoint;
+        if receipt.get_failure_reason().is_none() {
+            self.follow_item(owner, &operation, false, inherited);
+            return receipt;
         }
-        if self.is_version_3
-            && (receipt.get_failure_reason().is_some() || !matches!(operation, Operation::Batch { .. }))
-        {
-            operation.get_items().iter().for_each(|item| self.follow_item(owner, item, &receipt));
+        *self = checkpoint;
+        for (index, item) in operation.get_items().iter().enumerate() {
+            let is_restored = matches!(*item, Operation::Replace { market, new_order_id: order_id, .. }
+                if operation.get_items()[..index].contains(&Operation::Cancel { market, order_id })
+                    && self.find_order(owner, market, order_id).is_ok()
+                    && !self.is_voided(owner, market, order_id));
+            if !is_restored {
+                self.follow_item(owner, item, true, self.find_inherited_alias(owner, item));
+            }
         }
         receipt
     }
 
-    /// Returns the ID of the open order of `market` that has the alias `id`.
-    fn resolve_alias(&self, owner: Address, market: MarketId, id: OrderId) -> Option<OrderId> {
+    /// Returns the IDs of the open orders of `market` that have the alias `id`.
+    fn resolve_alias(&self, owner: Address, market: MarketId, id: OrderId) -> Vec<OrderId> {
         let is_open =
             |alias: &&Alias| self.orders.iter().any(|it| (it.0, it.1.order_id) == (owner, alias.order_id));
         let named = self.aliases.iter().filter(|it| (it.owner, it.name) == (owner, (self.origin.0, id)));
         let current = named.filter(is_open).filter(|it| it.valid_from_range.contains(&self.origin.1));
-        let order_id = current.max_by_key(|it| it.valid_from_range.start)?.order_id;
-        self.find_order(owner, market, order_id).ok().map(|_| order_id)
+        let start = current.clone().map(|it| it.valid_from_range.start).max();
+        let ids = current.filter(|it| Some(it.valid_from_range.start) == start).map(|it| it.order_id);
+        ids.filter(|id| self.find_order(owner, market, *id).is_ok()).collect()
     }
 
-    fn follow_item(&mut self, owner: Address, item: &Operation, receipt: &Receipt) {
+    fn find_inherited_alias(&self, owner: Address, item: &Operation) -> Option<Alias> {
+        let Operation::Replace { market, order_id, .. } = *item else { return None };
+        self.find_order(owner, market, order_id)
+            .ok()
+            .zip(self.resolve_alias(owner, market, order_id).pop())?;
+        self.aliases.iter().find(|it| (it.owner, it.order_id) == (owner, order_id)).cloned()
+    }
+
+    fn follow_item(&mut self, owner: Address, item: &Operation, has_failed: bool, inherited: Option<Alias>) {
         let (delegation, valid_from) = self.origin;
-        let (market, new_id, remaining_id) = match *item {
-            Operation::Place { market, order_id, .. } => (market, order_id, None),
+        let (market, new_id, remaining_ids) = match *item {
+            _ if !self.is_version_3 => return,
+            Operation::Place { market, order_id, .. } => (market, order_id, Vec::new()),
             Operation::Replace { market, order_id, new_order_id, .. } => {
-                let is_left = receipt.get_failure_reason().is_some()
+                let is_left = has_failed
+                    && inherited.is_none()
                     && self.find_order(owner, market, order_id).is_ok()
                     && !self.order_origins.get(&(owner, order_id)).is_some_and(|it| self.is_later(*it));
-                (
-                    market,
-                    new_order_id,
-                    self.resolve_alias(owner, market, order_id).or(is_left.then_some(order_id)),
-                )
+                let mut ids = self.resolve_alias(owner, market, order_id);
+                ids.extend(is_left.then_some(order_id));
+                (market, new_order_id, ids)
             }
             _ => return,
         };
+        if let Some(alias) = inherited.filter(|_| !has_failed) {
+            self.aliases.retain(|it| (it.owner, it.order_id) != (owner, new_id));
+            self.aliases.extend((alias.name.1 != new_id).then_some(Alias { order_id: new_id, ..alias }));
+        }
         for alias in self.aliases.iter_mut().filter(|it| (it.owner, it.name) == (owner, (delegation, new_id)))
         {
             if alias.valid_from_range.contains(&valid_from) {
                 alias.valid_from_range.end = valid_from;
             }
         }
-        let Some(order_id) = remaining_id else { return };
-        self.aliases.retain(|it| (it.owner, it.order_id) != (owner, order_id));
-        if self.is_voided(owner, market, new_id) {
-            self.remove_order(owner, market, order_id).unwrap();
-        } else if order_id != new_id {
-            let valid_from_range = valid_from..u64::MAX;
-            self.aliases.push(Alias { owner, order_id, name: (delegation, new_id), valid_from_range });
+        for (index, order_id) in remaining_ids.into_iter().enumerate() {
+            self.aliases.retain(|it| (it.owner, it.order_id) != (owner, order_id));
+            if self.is_voided(owner, market, new_id) || index >= 2 && order_id != new_id {
+                self.remove_order(owner, market, order_id).unwrap();
+            } else if order_id != new_id {
+                let valid_from_range = valid_from..u64::MAX;
+                self.aliases.push(Alias { owner, order_id, name: (delegation, new_id), valid_from_range });
+            }
         }
     }
 
@@ -469,10 +489,9 @@ impl Model {
                 )
             }
             Operation::Cancel { market, order_id } => {
-                let aliased_id = self.resolve_alias(signer, market, order_id);
-                let aliased =
-                    aliased_id.map_or(Err(OrderNotFound), |id| self.remove_order(signer, market, id));
-                self.remove_order(signer, market, order_id).or(aliased).map(|_| Receipt::EMPTY_SUCCESS)
+                let ids = self.resolve_alias(signer, market, order_id).into_iter().chain([order_id]);
+                let removed_count = ids.filter(|id| self.remove_order(signer, market, *id).is_ok()).count();
+                (removed_count > 0).then_some(Receipt::EMPTY_SUCCESS).ok_or(OrderNotFound)
             }
             Operation::CancelAll { market, from_order_id } => {
                 let cancelled = self.orders.extract_if(.., |(owner, order)| {

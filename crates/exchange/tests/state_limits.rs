@@ -44,6 +44,16 @@ fn full_state_creates_no_order_key_or_account() {
 }
 
 #[test]
+fn rules_version_2_records_nothing_for_a_signer_without_an_account_in_a_full_state() {
+    let mut chain = build_full_chain();
+    chain.rules_version = RulesVersion::V2;
+    let entry_count = chain.state.get_entry_count();
+    chain.commit_timed(99, 1, CANCEL_ALL);
+    chain.commit_timed(2, 1, build_replacement(1, 2, 0));
+    assert_eq!(chain.state.get_entry_count(), entry_count + 2, "only account 2 has a page in the cancel log");
+}
+
+#[test]
 fn cancel_of_a_signer_without_an_account_voids_its_order_in_a_full_state() {
     // The account is created by a deposit, by another transaction of its own, or by another cancel.
     for first_operation in [None, Some(build_transfer(2, 0)), Some(build_cancel(5))] {

@@ -6,6 +6,9 @@ use jonquil_exchange::FailureReason::*;
 use jonquil_exchange::*;
 use jonquil_types::Timestamp;
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use support::{Chain, build_batch, build_cancel, build_order, build_replacement, get_address};
 
 const CANCEL_ALL: Operation = Operation::CancelAll { market: None, from_order_id: 0 };
@@ -130,12 +133,67 @@ fn new_id_of_a_failed_replacement_names_the_old_order_only_for_its_signer_and_un
 }
 
 #[test]
-fn failed_replacement_cancels_an_order_whose_alias_exceeds_the_limit() {
-    let mut chain = build_chain();
-    let order_ids = 0..=MAX_ALIASED_ORDERS as u64;
+fn failed_replacements_keep_their_orders_for_a_signer_that_reuses_the_new_id() {
+    let (mut chain, order_ids) = (build_chain(), 0..2 * MAX_ALIASED_ORDERS as u64);
     chain.commit_operations(order_ids.clone().map(|order_id| (1, build_bid(order_id))));
-    chain.commit_operations(order_ids.map(|order_id| (1, build_replacement(order_id, 100, 0))));
-    assert_eq!(chain.list_order_ids(1), Vec::from_iter(0..MAX_ALIASED_ORDERS as u64));
+    order_ids
+        .clone()
+        .for_each(|order_id| _ = chain.commit_timed(1, order_id, build_replacement(order_id, 100, 0)));
+    assert_eq!(chain.list_order_ids(1), Vec::from_iter(order_ids));
+}
+
+#[test]
+fn aborted_batch_that_reuses_the_id_of_a_cancelled_order_can_be_repeated() {
+    let mut chain = build_chain();
+    chain.commit_operations([1, 2].map(|order_id| (1, build_bid(order_id))));
+    let build_shift =
+        |price| build_batch(BatchMode::AllOrNothing, &[build_cancel(1), build_replacement(2, 1, price)]);
+    assert_eq!(chain.commit_timed(1, 1, build_shift(0)).get_failure_reason(), Some(ZeroAmount));
+    assert_eq!(chain.commit_timed(1, 2, build_shift(1)).get_failure_reason(), None);
+    assert_eq!(chain.list_order_ids(1), [1]);
+}
+
+/// Returns interleaved chains that each end with a cancel, and never share an ID if all links succeed.
+fn draw_chains(rng: &mut ChaCha8Rng) -> Vec<Operation> {
+    let (id_count, mut open_ids, mut items) = (rng.random_range(2..=4), Vec::new(), Vec::new());
+    for _ in 0..rng.random_range(3..12) {
+        let order_id = (!open_ids.is_empty() && rng.random_ratio(3, 4))
+            .then(|| open_ids.swap_remove(rng.random_range(0..open_ids.len())));
+        let new_order_id = (0..id_count).filter(|id| !open_ids.contains(id)).choose(rng);
+        let new_order_id = new_order_id.filter(|_| order_id.is_none() || rng.random_ratio(3, 4));
+        open_ids.extend(new_order_id);
+        items.extend(match (order_id, new_order_id) {
+            (Some(old), Some(new)) => list_variants(build_replacement(old, new, 1)).into_iter().choose(rng),
+            (Some(old), None) => Some(build_cancel(old)),
+            (None, new) => new.map(build_bid),
+        });
+    }
+    items.into_iter().chain(open_ids.into_iter().map(build_cancel)).collect()
+}
+
+#[test]
+fn interleaved_chains_leave_no_order_in_random_execution_orders() {
+    const SIGNER_COUNT: u64 = 500;
+    for seed in 0..200 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut draw_program = || {
+            let mut items = Vec::from_iter((0..).zip(draw_chains(rng)));
+            for _ in 0..rng.random_range(0..4) {
+                let item = items.remove(rng.random_range(0..items.len()));
+                items.insert(rng.random_range(0..=items.len()), item);
+            }
+            items
+        };
+        let programs = Vec::from_iter((0..SIGNER_COUNT).map(|account| (account, draw_program())));
+        let mut chain = Chain::new(0, (0..SIGNER_COUNT).map(|account| (account, 0, 1000)));
+        let transactions = programs.iter().flat_map(|(account, items)| {
+            items.iter().map(|(valid_from, item)| (*account, *valid_from, item.clone()))
+        });
+        chain.commit_block(&chain.build_timed_block(transactions));
+        for (account, items) in programs {
+            assert_eq!(chain.list_order_ids(account), [0; 0], "{items:?}");
+        }
+    }
 }
 
 #[test]

@@ -23,3 +23,10 @@ impl BlockDebits {
         self.amounts.get(address).copied().unwrap_or(0)
     }
 }
+
+/// The entries that the fee checks of one height have scanned.
+#[derive(Default)]
+pub struct ScanCounts {
+    pub total: u32,
+    pub by_payer: HashMap<Address, u32>,
+}

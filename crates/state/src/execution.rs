@@ -9,6 +9,7 @@ use jonquil_types::{
     VerifiedTransaction,
 };
 
+use crate::ScanCounts;
 use crate::builder::OverlayBuilder;
 use crate::debits::BlockDebits;
 use crate::delta::Delta;
@@ -39,12 +40,11 @@ pub trait Application {
 
     /// Returns the funding of each transaction by itself.
     ///
-    /// `scanned_count` sums the entries that the calls at one height have scanned, which the application limits. The
-    /// caller resets it to 0 at each height.
+    /// The application limits `scan_counts`, and the caller resets it at each height.
     fn read_funding(
         _state: &State,
         _transactions: &[VerifiedTransaction],
-        _scanned_count: &mut u32,
+        _scan_counts: &mut ScanCounts,
     ) -> Vec<Funding> {
         Vec::new()
     }
@@ -58,6 +58,12 @@ pub trait Application {
     /// the block were executed on the state. Their heights must continue that of the state.
     fn find_unpaid(_state: &State, _ancestors: &[(&Block, &BlockDebits)], _block: &Block) -> Vec<bool> {
         Vec::new()
+    }
+
+    /// Marks each transaction of a key whose right to spend the ancestors or the block may change. Without those and
+    /// the unpaid ones, the removal of further unpaid transactions changes no balance.
+    fn find_changed_grants(_ancestors: &[(&Block, &BlockDebits)], block: &Block) -> Vec<bool> {
+        vec![false; block.get_transactions().len()]
     }
 
     /// Like [`Self::find_unpaid`], but also marks each transaction whose fee may depend on the outcome of others. The

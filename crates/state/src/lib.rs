@@ -28,7 +28,7 @@ mod state;
 mod tree;
 
 pub use builder::{OverlayBuilder, Write};
-pub use debits::BlockDebits;
+pub use debits::{BlockDebits, ScanCounts};
 pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execute_block};
 pub use overlay_tree::{OverlayTree, PreparedCommit};
 pub use parallel::start_helper_threads;

@@ -7,20 +7,21 @@ use std::sync::Arc;
 
 use jonquil_engine::Event;
 use jonquil_mempool::{FeeJob, FeeReport, FundingList};
-use jonquil_state::{Application, BlockDebits, State};
+use jonquil_state::{Application, BlockDebits, ScanCounts, State};
 use jonquil_types::{Block, BlockId, Height};
 
 use crate::SharedState;
 
-/// Each check of a draft may execute it and its ancestors, while commits wait.
-const MAX_CHECK_COUNT: usize = 2;
+/// The first removal may change balances, and the second changes none. The third check then fails only if the smaller
+/// block lets a sweep pass its former work limit.
+const MAX_CHECK_COUNT: usize = 3;
 
 pub struct FeeWorker<A> {
     committed: SharedState,
     /// The debits of the ancestors of the last job that had any, by block and fee.
     debits: HashMap<(BlockId, u64), BlockDebits>,
-    /// The `scanned_count` of `Application::read_funding` for the state at `scanned_height`.
-    scanned_count: u32,
+    /// Those of the state at `scanned_height`.
+    scan_counts: ScanCounts,
     scanned_height: Height,
     application: PhantomData<fn() -> A>,
 }
@@ -30,7 +31,7 @@ impl<A: Application> FeeWorker<A> {
         Self {
             committed,
             debits: HashMap::new(),
-            scanned_count: 0,
+            scan_counts: ScanCounts::default(),
             scanned_height: Height(0),
             application: PhantomData,
         }
@@ -48,11 +49,11 @@ impl<A: Application> FeeWorker<A> {
         let committed = self.committed.clone();
         let state = &committed.read_committed().state;
         if std::mem::replace(&mut self.scanned_height, state.get_height()) != state.get_height() {
-            self.scanned_count = 0;
+            self.scan_counts = ScanCounts::default();
         }
         let mut read_funding = |transactions: &[_]| FundingList {
             height: state.get_height(),
-            items: A::read_funding(state, transactions, &mut self.scanned_count),
+            items: A::read_funding(state, transactions, &mut self.scan_counts),
         };
         Event::FeesChecked(match job {
             FeeJob::Submission(transactions) => {
@@ -96,7 +97,8 @@ impl<A: Application> FeeWorker<A> {
             }
             let pairs = block.get_transactions().iter().zip(&verdicts);
             unpaid_ids.extend(pairs.filter(|(_, is_unpaid)| **is_unpaid).map(|(item, _)| item.get_id()));
-            block = remove_transactions(&block, verdicts);
+            let pairs = verdicts.into_iter().zip(A::find_changed_grants(&ancestors, &block));
+            block = remove_transactions(&block, pairs.map(|(is_unpaid, is_changed)| is_unpaid || is_changed));
         }
         // The uncertain transactions stay in the pool for a later block.
         let block = remove_transactions(&block, A::find_uncertain(state, &ancestors, &block));
