@@ -10,4 +10,5 @@ The last resort remains for a block at its work limit, where a removal lets a sw
 
 **Cost.** A third check. In a block with an unpaid transaction, a new trade key waits until its grant has committed.
 
-**Test.** `second_removal_of_a_proposer_leaves_no_transaction_unpaid` in `crates/exchange/tests/funding.rs`.
+**Tests.** `two_removals_defer_no_transaction_that_pays` in `crates/workers/tests/workers/fees.rs`, and
+`second_removal_of_a_proposer_leaves_no_transaction_unpaid` in `crates/exchange/tests/funding.rs`.

@@ -237,3 +237,15 @@ fn second_removal_of_a_proposer_leaves_no_transaction_unpaid() {
     }
     assert!(second_removal_count > 10, "only {second_removal_count} drafts had a second removal");
 }
+
+#[test]
+fn grant_counts_as_changed_in_an_ancestor_and_anywhere_in_the_block() {
+    let chain = Chain::new(FEE, [(1, 0, 100)]);
+    let delegation = Some(Delegation { account: get_address(1), grant_id: 1 });
+    let parent = chain.build_block([(1, Operation::GrantKey { key: get_address(2) })]);
+    let delegated = [2, 3, 4].map(|key| (key, Payload { delegation, ..build_cancel(1).into() }));
+    let block = chain
+        .build_block(delegated.into_iter().chain([(1, Operation::RevokeKey { key: get_address(3) }.into())]));
+    let verdicts = Exchange::find_changed_grants(&[(&parent, &Exchange::sum_debits(&parent, FEE))], &block);
+    assert_eq!(verdicts, [true, true, false, false]);
+}

@@ -54,3 +54,21 @@ fn block_has_no_transaction_that_the_removal_of_another_has_left_unpaid() {
         );
     }
 }
+
+#[test]
+fn two_removals_defer_no_transaction_that_pays() {
+    let chain = Chain::new(1, 1);
+    let mut worker = chain.boot_node(&SimulatedDisk::new()).workers.fees;
+    let payloads = [DEPENDENT_PAYLOAD, DEPENDENT_PAYLOAD, &[0], DEPENDENT_PAYLOAD];
+    let sign_payload =
+        |(nonce, payload)| sign_transaction(ChainId::default(), 0, nonce, Timestamp(0), payload);
+    let transactions = Vec::from_iter((0..).zip(payloads).map(sign_payload));
+    let position = chain.build_block(1, &[0]).get_header().get_position();
+    let draft = Arc::new(Block::new(position, Default::default(), transactions.clone()));
+    let Event::FeesChecked(FeeReport::Proposal { block, .. }) =
+        worker.handle_job(FeeJob::Proposal { ancestors: Vec::new(), draft })
+    else {
+        panic!("expected FeeReport::Proposal");
+    };
+    assert_eq!(block.get_transactions(), &transactions[2..]);
+}
