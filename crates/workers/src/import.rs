@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use jonquil_engine::{BackfillJob, BackfillReport, PAGE_PART_BYTES, PageVerdict, SyncResponse};
-use jonquil_storage::{BlockLog, ChangeProofStore, Disk, StorageResult, bind_chain, rewrite_small_files};
+use jonquil_storage::{
+    BlockLog, BlockReader, ChangeProofStore, Disk, StorageResult, bind_chain, rewrite_small_files,
+};
 use jonquil_types::{Genesis, Height};
 
 use crate::page::{PageKind, PageServer};
@@ -30,7 +32,8 @@ pub fn import_blocks(
     let mut log = BlockLog::open_log(disk, config.segment_bytes)?;
     // After a start at a lower height, the gap that caused it lies above the commit that was written last.
     log.set_last_height(log.get_reader().find_stored_height(Height(u64::MAX)));
-    let mut pages = PageServer::new(BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone());
+    let source = BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone();
+    let mut pages = PageServer::new(source.clone());
     let mut worker = BackfillWorker::new(&log, change_proofs, config, 0);
     worker.handle_job(BackfillJob::Scan)?;
     // No scrub has found the damage yet.
@@ -42,9 +45,9 @@ pub fn import_blocks(
     }
 
     let first_report = worker.handle_job(BackfillJob::Seek(Height(u64::MAX)))?;
-    copy_pages(&mut worker, &mut pages, PageKind::Commits, first_report)?;
+    copy_pages(&mut worker, &mut pages, &source, PageKind::Commits, first_report)?;
     let report = worker.handle_job(BackfillJob::SeekBlocks)?;
-    let missing_count = copy_pages(&mut worker, &mut pages, PageKind::Blocks, report)?.missing_count;
+    let missing_count = copy_pages(&mut worker, &mut pages, &source, PageKind::Blocks, report)?.missing_count;
     Ok(ImportReport {
         imported_count: first_report.missing_count.saturating_sub(missing_count),
         missing_count,
@@ -55,11 +58,17 @@ pub fn import_blocks(
 fn copy_pages(
     worker: &mut BackfillWorker,
     pages: &mut PageServer,
+    source: &BlockReader,
     kind: PageKind,
     mut report: BackfillReport,
 ) -> Result<BackfillReport, WorkerError> {
     while report.target_height > Height(0) {
-        report = worker.handle_job(build_job(pages, kind, report.target_height)?)?;
+        let job = build_job(pages, kind, report.target_height)?;
+        // A read that failed in an index has denied a height whose block may be intact.
+        if source.rebuild_indexes()? {
+            continue;
+        }
+        report = worker.handle_job(job)?;
         if report.verdict == Some(PageVerdict::Invalid) {
             return Err(WorkerError::InvalidImport { height: report.target_height });
         }

@@ -7,13 +7,13 @@ use anyhow::{Result, ensure};
 use jonquil_node::load_keyless_home;
 use jonquil_storage::FileSystemDisk;
 use jonquil_workers::{ImportReport, import_blocks};
+use jonquil_workload::check::OverlayDisk;
 use serde_json::json;
 
 use crate::output::print_output;
 
 pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
     let home = load_keyless_home(home)?;
-    // Opening the source would create it.
     let block_directory = source.join("blocks");
     ensure!(
         block_directory.is_dir(),
@@ -21,7 +21,7 @@ pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
         block_directory.display()
     );
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
-    let source = Arc::new(FileSystemDisk::open_exclusive(source)?);
+    let source = Arc::new(OverlayDisk::open_directory(source)?);
     let ImportReport { imported_count, missing_count } =
         import_blocks(disk, source, &home.genesis, &home.config.storage)?;
     let text = format!(

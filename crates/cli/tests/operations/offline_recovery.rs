@@ -200,6 +200,9 @@ fn blocks_are_imported_from_another_data_directory() {
     let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
     let log = BlockLog::open_log(disk, DEFAULT_SEGMENT_BYTES).unwrap();
     assert_eq!(log.get_reader().read_block(Height(1)).unwrap(), Some(first));
+    // An index of the source's active segment would hide the blocks that a later copy adds to it.
+    let source_files = fs::read_dir(workspace.get_path("v1/data/blocks")).unwrap();
+    assert_eq!(Vec::from_iter(source_files.map(|entry| entry.unwrap().file_name())), ["0000000000.log"]);
 }
 
 /// Validator 1 is rebuilt from validators 2 and 3, and never starts, so it has their lock without its block.

@@ -383,6 +383,16 @@ fn import_copies_what_another_directory_has_and_rejects_another_branch() {
 }
 
 #[test]
+fn import_rebuilds_a_damaged_index_of_its_source() {
+    let chain = Chain::new(LAST_HEIGHT, 10);
+    let source = chain.build_disk(LAST_HEIGHT);
+    let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()), 0);
+    damage_file(&source, &find_segment_file(&source, 10, ".index"));
+    let report = import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
+    assert_eq!(report.missing_count, 0);
+}
+
+#[test]
 fn import_fills_a_gap_above_the_height_of_the_last_start() {
     let mut chain = Chain::new(60, 3);
     chain.config.segment_bytes = 1;

@@ -21,6 +21,7 @@ use serde::Serialize;
 
 pub(crate) use self::clients::ShownBlocks;
 pub use self::homes::replay_chain;
+pub use self::overlay_disk::OverlayDisk;
 pub use self::sources::run_check;
 use crate::violation::{ViolationLog, write_violations};
 use crate::{History, ReceiptDigest, Violation};

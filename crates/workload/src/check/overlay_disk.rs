@@ -11,7 +11,7 @@ use jonquil_storage::{Disk, DiskFile, FileIdentity, FileSystemDisk};
 use tempfile::TempDir;
 
 /// Reads `original`, and writes to a temporary directory.
-pub(super) struct OverlayDisk {
+pub struct OverlayDisk {
     original: FileSystemDisk,
     changes: FileSystemDisk,
     /// The files of `original` that were removed or replaced.
@@ -29,7 +29,7 @@ fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 impl OverlayDisk {
     /// Fails for a running node, and keeps a node from starting.
-    pub(super) fn open_directory(root: &Path) -> Result<Self> {
+    pub fn open_directory(root: &Path) -> Result<Self> {
         let lock_file = ignore_missing_file(File::open(root.join("lock")))?;
         match lock_file.as_ref().map(File::try_lock_shared).transpose() {
             Err(TryLockError::WouldBlock) => bail!("another process is using this data directory"),
