@@ -379,6 +379,11 @@ impl<C> Streams<C> {
                 self.queue_entry(id, now);
             }
         }
+        // `endpoint` could refuse a resend that is pending elsewhere, and accept a new transaction before it.
+        let is_resend = |entry: &Entry| entry.state == State::InFlight && !entry.is_unaccepted();
+        if self.streams[&key].ids.values().any(|id| is_resend(&self.entries[id])) {
+            self.get_stream(key).mode = Mode::Draining;
+        }
         self.prioritize_stream(key, now);
     }
 
