@@ -14,4 +14,4 @@ at the old one, and accept a later call. Only a move away from a failed endpoint
 **Result.** One run with paused validators had no inversion, and one without pauses had two in about 7,700 confirmed payments. The cause of those is not traced. Two candidates: one stream's
 resends can be split over several calls, and a stream continues past a transaction that has used up `max_send_count` although it may be pending.
 
-**Cost.** After such a move, a signer's new transactions wait for one answer.
+**Cost.** After such a move, a signer's new transactions wait for one answer. In `predict`, refusals end about 4 s after a fivefold overload, instead of 2 s.

@@ -73,7 +73,7 @@ static FIVEFOLD_OVERLOAD: LazyLock<Prediction> =
     LazyLock::new(|| predict_surge("--surge-rate 55000 --surge-duration 10s --duration 19s"));
 
 #[test]
-fn fivefold_overload_keeps_the_goodput_and_ends_unaided() {
+fn fivefold_overload_keeps_the_goodput() {
     let get_goodput = |prediction: &Prediction| prediction.report.surge.as_ref().unwrap().goodput_per_s;
     let capacity = get_goodput(&predict_surge("--surge-rate 14000 --surge-duration 8s --duration 13s"));
     let prediction = &*FIVEFOLD_OVERLOAD;
@@ -82,8 +82,16 @@ fn fivefold_overload_keeps_the_goodput_and_ends_unaided() {
         (0.85..=1.05).contains(&(get_goodput(prediction) / capacity)),
         "capacity {capacity}: {prediction}"
     );
-    assert!(prediction.report.per_second[16..].iter().all(|it| it.counts.refused == 0), "{prediction}");
     assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
+}
+
+/// Expected to fail: the README lists it under "Known issues".
+#[test]
+#[should_panic(expected = "refusals continued")]
+fn refusals_end_two_seconds_after_a_fivefold_overload() {
+    let refused_count: u64 =
+        FIVEFOLD_OVERLOAD.report.per_second[16..].iter().map(|it| it.counts.refused).sum();
+    assert_eq!(refused_count, 0, "refusals continued 2 s after the surge");
 }
 
 /// Expected to fail: the README lists it under "Known issues".
