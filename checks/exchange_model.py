@@ -150,6 +150,8 @@ class State:
     """The origin of the current transaction."""
     later_items: list[Json] = field(default_factory=list)
     """The items that the current signer signed after the current transaction, and that executed before it."""
+    next_items: list[Json] = field(default_factory=list)
+    """The items that follow the current one in its batch."""
     has_scheduled: bool = False
     """Whether the current transaction has set or cleared a deadline."""
 
@@ -262,7 +264,13 @@ class State:
 
     def cancel_order(self, owner: str, operation: Json) -> None:
         named = self.find_named_order(owner, operation["market"], operation["orderId"])
-        orders = self.find_aliased_orders(owner, operation) + ([named] if named else [])
+        replaced = {(item["market"], item["orderId"]) for item in self.next_items if item["op"] == "replace"}
+        orders = [
+            it
+            for it in self.find_aliased_orders(owner, operation)
+            if (it.market, it.order_id) not in replaced
+        ]
+        orders += [named] if named else []
         require_condition(bool(orders), "order_not_found")
         for order in orders:
             del self.orders[owner, order.order_id]
@@ -284,11 +292,8 @@ class State:
         named = self.find_named_order(owner, item["market"], item["orderId"])
         if item["op"] == "replace" and has_failed and not inherited and named:
             remaining += [] if named.origin.is_later_than(self.origin) else [named]
-        if (
-            inherited
-            and not has_failed
-            and (new := self.find_named_order(owner, item["market"], new_order_id))
-        ):
+        new = self.find_named_order(owner, item["market"], new_order_id)
+        if inherited and not has_failed and new and not self.is_voided(new):
             self.set_alias(new, inherited)
         for order, alias in self.list_aliases(owner, new_order_id):
             if valid_from in alias.valid_from_range:
@@ -300,15 +305,6 @@ class State:
                 del self.orders[owner, order.order_id]
             else:
                 self.set_alias(order, Alias(self.origin.grant_id, new_order_id, range(valid_from, 2**64)))
-
-    def update_aborted_aliases(self, owner: str, items: list[Json]) -> None:
-        for index, item in enumerate(items):
-            if item["op"] == "replace":
-                cancel = {"op": "cancel", "market": item["market"], "orderId": item["newOrderId"]}
-                restored = self.find_named_order(owner, item["market"], item["newOrderId"])
-                if cancel in items[:index] and restored and not self.is_voided(restored):
-                    continue
-            self.update_aliases(owner, item, True, self.find_inherited_alias(owner, item))
 
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
@@ -385,10 +381,12 @@ class State:
         require_condition(all(item["op"] in ORDER_OPERATIONS for item in items), "malformed_payload")
         before, receipts = self.copy_state(), []
         for index, item in enumerate(items):
+            self.next_items = items[index + 1 :]
             receipts.append(receipt := self.execute_operation(account, item))
             if mode == "all_or_nothing" and receipt[0] == FAILURE_TAG:
                 vars(self).update(vars(before))
-                self.update_aborted_aliases(account, items)
+                for undone in items:
+                    self.update_aliases(account, undone, True, self.find_inherited_alias(account, undone))
                 return struct.pack("<BIB", BATCH_ABORTED_TAG, index, receipt[1])
         return bytes([BATCH_TAG]) + encode_list(receipts)
 

@@ -137,6 +137,7 @@ impl TransactionContext<'_, '_, '_> {
             _ if !self.ledger.has_version_3() => {}
             Operation::Place { order_id, .. } => self.ledger.end_aliases(order_id),
             Operation::Replace { market, order_id, new_order_id, .. } => {
+                let is_voided = self.voided_orders.find_reason(market, new_order_id).is_some();
                 let aliased = self.ledger.find_aliased_orders(market, order_id);
                 let named = self.ledger.find_order(market, order_id);
                 let named = named
@@ -144,12 +145,11 @@ impl TransactionContext<'_, '_, '_> {
                 if let Some(order) = self
                     .ledger
                     .find_order(market, new_order_id)
-                    .filter(|_| !has_failed && inherited.is_some())
+                    .filter(|_| !has_failed && !is_voided && inherited.is_some())
                 {
                     self.ledger.set_alias(order, inherited);
                 }
                 self.ledger.end_aliases(new_order_id);
-                let is_voided = self.voided_orders.find_reason(market, new_order_id).is_some();
                 for (index, (order_id, order)) in
                     aliased.into_iter().chain(named.map(|it| (order_id, it))).enumerate()
                 {
@@ -166,21 +166,6 @@ impl TransactionContext<'_, '_, '_> {
                 }
             }
             _ => {}
-        }
-    }
-
-    /// Treats each of `items`, whose batch was rolled back, as failed.
-    pub fn update_aborted_aliases(&mut self, items: &[Operation]) {
-        for (index, item) in items.iter().enumerate() {
-            // The rollback has restored the order that the batch cancelled to reuse its ID, and later links reach that one.
-            if let Operation::Replace { market, new_order_id: order_id, .. } = *item
-                && items[..index].contains(&Operation::Cancel { market, order_id })
-                && self.ledger.find_order(market, order_id).is_some()
-                && self.voided_orders.find_reason(market, order_id).is_none()
-            {
-                continue;
-            }
-            self.update_aliases(item, true, self.find_inherited_alias(item));
         }
     }
 }

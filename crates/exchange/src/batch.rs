@@ -40,22 +40,26 @@ impl TransactionContext<'_, '_, '_> {
         self.ledger.budget.begin_batch(items.len(), mode == BatchMode::AllOrNothing);
         match mode {
             BatchMode::PerItem => {
-                let results =
-                    items.iter().map(|item| self.execute_operation(item).unwrap_or_else(Receipt::from));
+                let results = (0..items.len())
+                    .map(|index| self.execute_item(items, index).unwrap_or_else(Receipt::from));
                 Receipt::Batch { results: results.collect() }
             }
             BatchMode::AllOrNothing => self.execute_all_or_nothing(items),
         }
     }
 
+    fn execute_item(&mut self, items: &[Operation], index: usize) -> Result<Receipt, FailureReason> {
+        self.execute_operation(&items[index], &items[index + 1..])
+    }
+
     fn execute_all_or_nothing(&mut self, items: &[Operation]) -> Receipt {
         let trade_count = self.ledger.trades.len();
         self.ledger.overlay.begin_savepoint();
-        let execute_item = |(item_index, item)| match self.execute_operation(item) {
+        let execute_item = |item_index: u32| match self.execute_item(items, item_index as usize) {
             Ok(receipt) if receipt.is_incomplete() => Err((item_index, FailureReason::WorkLimit)),
             result => result.map_err(|reason| (item_index, reason)),
         };
-        let outcome: Result<Vec<Receipt>, _> = (0..).zip(items).map(execute_item).collect();
+        let outcome: Result<Vec<Receipt>, _> = (0..items.len() as u32).map(execute_item).collect();
         self.ledger.budget.end_reversible_batch(outcome.is_err());
         match outcome {
             Ok(results) => {
@@ -73,7 +77,9 @@ impl TransactionContext<'_, '_, '_> {
                         *self.ledger.get_min_price_rank_mut(market, side) = 0;
                     }
                 }
-                self.update_aborted_aliases(items);
+                for item in items {
+                    self.update_aliases(item, true, self.find_inherited_alias(item));
+                }
                 Receipt::BatchAborted { item_index, reason }
             }
         }

@@ -163,7 +163,8 @@ fn execute_request(
         ledger.order_origin = OrderOrigin { valid_from: request.valid_from, grant_id };
         voided_orders = ledger.find_voided_orders(operation.get_items());
     }
-    let result = TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation);
+    let result =
+        TransactionContext { ledger, parameters, owner, voided_orders }.execute_operation(operation, &[]);
     ledger.flush_order_count();
     if !is_fee_paid {
         require_condition(
@@ -192,14 +193,23 @@ pub(crate) fn require_condition(condition: bool, reason: FailureReason) -> Resul
 }
 
 impl TransactionContext<'_, '_, '_> {
-    pub fn execute_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
+    /// `later_items` follow `operation` in its batch.
+    pub fn execute_operation(
+        &mut self,
+        operation: &Operation,
+        later_items: &[Operation],
+    ) -> Result<Receipt, FailureReason> {
         let inherited_alias = self.find_inherited_alias(operation);
-        let result = self.apply_operation(operation);
+        let result = self.apply_operation(operation, later_items);
         self.update_aliases(operation, result.is_err(), inherited_alias);
         result
     }
 
-    fn apply_operation(&mut self, operation: &Operation) -> Result<Receipt, FailureReason> {
+    fn apply_operation(
+        &mut self,
+        operation: &Operation,
+        later_items: &[Operation],
+    ) -> Result<Receipt, FailureReason> {
         let owner = self.owner;
         let is_market_known =
             |market| market < self.parameters.market_count && self.ledger.load_market(market);
@@ -238,7 +248,12 @@ impl TransactionContext<'_, '_, '_> {
                 self.replace_order((order_id, old_order), order, post_only)
             }
             Operation::Cancel { market, order_id } => {
-                let aliased = self.ledger.find_aliased_orders(market, order_id);
+                let mut aliased = self.ledger.find_aliased_orders(market, order_id);
+                // A batch that goes on to replace such an order by its own ID repeats one that was aborted.
+                let is_replaced = |id| {
+                    later_items.iter().any(|item| matches!(*item, Operation::Replace { market: item_market, order_id, .. } if (item_market, order_id) == (market, id)))
+                };
+                aliased.retain(|(id, _)| !is_replaced(*id));
                 let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
                 require_condition(named.is_some() || !aliased.is_empty(), FailureReason::OrderNotFound)?;
                 for (order_id, order) in named.into_iter().chain(aliased) {

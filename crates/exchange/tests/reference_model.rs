@@ -49,6 +49,8 @@ struct Model {
     is_version_3: bool,
     /// Oldest first. An element counts only while its order is open.
     aliases: Vec<Alias>,
+    /// The items of the current batch that have yet to start.
+    later_items: Vec<Operation>,
     max_account_orders: u32,
     /// The origin of the current transaction.
     origin: Origin,
@@ -330,14 +332,8 @@ impl Model {
             return receipt;
         }
         *self = checkpoint;
-        for (index, item) in operation.get_items().iter().enumerate() {
-            let is_restored = matches!(*item, Operation::Replace { market, new_order_id: order_id, .. }
-                if operation.get_items()[..index].contains(&Operation::Cancel { market, order_id })
-                    && self.find_order(owner, market, order_id).is_ok()
-                    && !self.is_voided(owner, market, order_id));
-            if !is_restored {
-                self.follow_item(owner, item, true, self.find_inherited_alias(owner, item));
-            }
+        for item in operation.get_items() {
+            self.follow_item(owner, item, true, self.find_inherited_alias(owner, item));
         }
         receipt
     }
@@ -377,7 +373,7 @@ impl Model {
             }
             _ => return,
         };
-        if let Some(alias) = inherited.filter(|_| !has_failed) {
+        if let Some(alias) = inherited.filter(|_| !has_failed && !self.is_voided(owner, market, new_id)) {
             self.aliases.retain(|it| (it.owner, it.order_id) != (owner, new_id));
             self.aliases.extend((alias.name.1 != new_id).then_some(Alias { order_id: new_id, ..alias }));
         }
@@ -399,7 +395,11 @@ impl Model {
     }
 
     fn execute_batch(&mut self, owner: Address, mode: BatchMode, items: Vec<Operation>) -> Receipt {
-        let results: Vec<_> = items.into_iter().map(|item| self.execute_atomically(owner, item)).collect();
+        let execute_item = |index: usize| {
+            self.later_items = items[index + 1..].to_vec();
+            self.execute_atomically(owner, items[index].clone())
+        };
+        let results: Vec<_> = (0..items.len()).map(execute_item).collect();
         let get_reason =
             |result: &Receipt| result.get_failure_reason().or(result.is_incomplete().then_some(WorkLimit));
         let failure = (0..).zip(&results).find_map(|(index, result)| Some((index, get_reason(result)?)));
@@ -489,7 +489,13 @@ impl Model {
                 )
             }
             Operation::Cancel { market, order_id } => {
-                let ids = self.resolve_alias(signer, market, order_id).into_iter().chain([order_id]);
+                let mut ids = self.resolve_alias(signer, market, order_id);
+                for item in &self.later_items {
+                    if let Operation::Replace { market: item_market, order_id, .. } = *item {
+                        ids.retain(|id| (market, *id) != (item_market, order_id));
+                    }
+                }
+                let ids = ids.into_iter().chain([order_id]);
                 let removed_count = ids.filter(|id| self.remove_order(signer, market, *id).is_ok()).count();
                 (removed_count > 0).then_some(Receipt::EMPTY_SUCCESS).ok_or(OrderNotFound)
             }

@@ -153,6 +153,20 @@ fn aborted_batch_that_reuses_the_id_of_a_cancelled_order_can_be_repeated() {
     assert_eq!(chain.list_order_ids(1), [1]);
 }
 
+#[test]
+fn aborted_batch_that_reuses_an_id_and_a_late_voided_replacement_break_no_chain() {
+    let fail = |order_id, new_order_id| build_replacement(order_id, new_order_id, 0);
+    let shift = build_batch(BatchMode::AllOrNothing, &[build_cancel(1), fail(2, 1)]);
+    assert_eq!(
+        execute_reordered(&[build_bid(1), build_bid(2), shift, build_cancel(1)], &[0, 1, 2, 3]),
+        [0; 0]
+    );
+    let first_chains =
+        [build_bid(2), build_bid(1), fail(2, 3), fail(1, 2), build_replacement(2, 4, 1), build_cancel(4)];
+    let operations = [&first_chains[..], &[build_bid(4), fail(4, 5), build_cancel(5)]].concat();
+    assert_eq!(execute_reordered(&operations, &[0, 1, 2, 3, 5, 6, 7, 4, 8]), [0; 0]);
+}
+
 /// Returns interleaved chains that each end with a cancel, and never share an ID if all links succeed.
 fn draw_chains(rng: &mut ChaCha8Rng) -> Vec<Operation> {
     let (id_count, mut open_ids, mut items) = (rng.random_range(2..=4), Vec::new(), Vec::new());

@@ -311,7 +311,9 @@ impl Submissions {
                 return connection.abort_calls().await;
             };
             if is_exclusive {
-                call.end_exclusive_submission();
+                let pairs = candidates.iter().zip(&admission.results);
+                let unpaid = pairs.filter(|it| *it.1 == Err(AdmissionError::InsufficientFee.into()));
+                call.end_exclusive_submission(unpaid.map(|(item, _)| item.transaction.get_signer()));
             }
             let held_decision = (!hold.is_complete()).then_some(Err(AdmissionError::InsufficientFee.into()));
             let mut verdicts = admission.results.iter().map(|decision| Some(*decision) == held_decision);

@@ -29,7 +29,7 @@ struct SignerState {
     held_calls: BTreeMap<u64, Arc<Notify>>,
     /// The call and the index of the latest transaction that was accepted.
     last_acceptance: (u64, usize),
-    /// The newest call that was open when an exclusive submission of the signer ended.
+    /// The newest call that was open when an exclusive submission of the signer was refused for its fee.
     last_covered_call: u64,
 }
 
@@ -128,7 +128,7 @@ impl OrderedCall<'_> {
         self.order.0.lock().signers.get(&signer).is_some_and(|it| it.last_acceptance > (self.number, index))
     }
 
-    /// Whether, for each held signer, another call's exclusive submission has ended since this call began.
+    /// Whether, for each held signer, another call's exclusive submission has been refused since this call began.
     pub fn is_covered(&self) -> bool {
         let state = self.order.0.lock();
         let mut signers = self.held_signers.iter().filter_map(|signer| state.signers.get(signer));
@@ -136,11 +136,12 @@ impl OrderedCall<'_> {
     }
 
     /// Call it instead of `release_signers`, once a submission that no later call could pass has been decided.
-    pub fn end_exclusive_submission(&mut self) {
+    /// Only a refusal answers for the later calls: after an acceptance, the first upstream may still refuse them.
+    pub fn end_exclusive_submission(&mut self, unpaid_signers: impl Iterator<Item = Address>) {
         let mut state = self.order.0.lock();
         let call_count = state.call_count;
-        for signer in &self.held_signers {
-            state.update_signer(*signer, |it| it.last_covered_call = call_count);
+        for signer in unpaid_signers {
+            state.update_signer(signer, |it| it.last_covered_call = call_count);
         }
         drop(state);
         self.release_signers();
@@ -186,12 +187,22 @@ mod tests {
     }
 
     #[test]
+    fn an_accepted_exclusive_submission_covers_no_later_call() {
+        let (order, signer) = (SignerOrder::default(), PublicKey([1; 32]));
+        let (mut first, mut second) = (order.begin_call(), order.begin_call());
+        first.hold_signer(signer);
+        assert!(first.submit_or_hold(signer) && !second.submit_or_hold(signer));
+        first.end_exclusive_submission(std::iter::empty());
+        assert!(second.wait_for_turn().now_or_never().is_some() && !second.is_covered());
+    }
+
+    #[test]
     fn an_exclusive_submission_delays_and_covers_the_open_calls_of_its_signer() {
         let (order, signer) = (SignerOrder::default(), PublicKey([1; 32]));
         let (mut first, mut second) = (order.begin_call(), order.begin_call());
         first.hold_signer(signer);
         assert!(first.submit_or_hold(signer) && !first.is_covered() && !second.submit_or_hold(signer));
-        first.end_exclusive_submission();
+        first.end_exclusive_submission([signer].into_iter());
         assert!(second.wait_for_turn().now_or_never().is_some() && second.is_covered());
         let mut third = order.begin_call();
         assert!(!third.submit_or_hold(signer) && !third.is_covered());
