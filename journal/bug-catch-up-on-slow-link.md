@@ -14,4 +14,7 @@ receives both the gossip and the blocks, sheds the gossip until it is at the tip
 **Test:** `block_sync_ends_on_a_link_that_is_a_quarter_faster_than_the_chain` and `restore_ends_if_each_transfer_takes_longer_than_the_request_timeout`
 in `crates/engine/tests/sync`, and `small_lag_that_persists_sheds_work` in `crates/engine/tests/catch_up.rs`.
 
+**Still open:** The script passed three times with this fix. After the later changes to gossip it failed in two of three runs: the link stays full, and the lag stays at 13 blocks.
+The cause is not traced. Begin with what a node that sheds gossip still receives, pulls and repairs.
+
 **Cost:** After a timeout the window takes a few round trips to grow again.

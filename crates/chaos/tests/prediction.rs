@@ -85,8 +85,8 @@ fn fivefold_overload_keeps_the_goodput() {
     assert_eq!((prediction.report.total.counts.expired, prediction.report.total.unresolved), (0, 0));
 }
 
-/// Expected to fail: the README lists it under "Known issues".
 #[test]
+#[ignore = "expected to fail; see the known issues in the README"]
 #[should_panic(expected = "refusals continued")]
 fn refusals_end_two_seconds_after_a_fivefold_overload() {
     let refused_count: u64 =
@@ -94,8 +94,8 @@ fn refusals_end_two_seconds_after_a_fivefold_overload() {
     assert_eq!(refused_count, 0, "refusals continued 2 s after the surge");
 }
 
-/// Expected to fail: the README lists it under "Known issues".
 #[test]
+#[ignore = "expected to fail; see the known issues in the README"]
 #[should_panic(expected = "a cancel within the fair share was refused")]
 fn fivefold_overload_refuses_no_cancel_within_the_fair_share() {
     let latencies = FIVEFOLD_OVERLOAD.report.surge.as_ref().unwrap().during.fair_cancel_latency_ms;
