@@ -23,6 +23,7 @@ from validator_sets import verify_change_proof
 HOST = "127.0.0.1"
 TIMEOUT_SECONDS = 120
 ACCOUNTS = ("alice", "bob", "fees")
+LATEST_RULES_VERSION = 3
 FEE = 3
 HALT_DISTANCE = 600
 """The blocks in which every node restarts once to set `halt_height`."""
@@ -83,8 +84,8 @@ class Node:
 
 
 class Chain:
-    def __init__(self, old_binary: Path, directory: Path) -> None:
-        self.old_binary, self.directory = old_binary, directory
+    def __init__(self, old_binary: Path, old_rules_version: int, directory: Path) -> None:
+        self.old_binary, self.old_rules_version, self.directory = old_binary, old_rules_version, directory
         names = [*(f"validator-{index}" for index in range(5)), "follower", "archive"]
         ports = itertools.count(reserve_port_range())
         self.nodes = [
@@ -235,7 +236,9 @@ def write_old_chain(chain: Chain) -> None:
     chain.validators[0].stop_process()
     chain.send_operations(order_id=20)
     require_equal(
-        "under rules 1, an order rests after an early cancel", chain.rests_after_early_cancel(30), True
+        "only under rules 1, an order rests after an early cancel",
+        chain.rests_after_early_cancel(30),
+        chain.old_rules_version == 1,
     )
 
 
@@ -258,7 +261,9 @@ def continue_chain(chain: Chain) -> None:
     )
     chain.send_transaction("cancel --key alice.key --market 0 --order-id 21")
     chain.send_operations(order_id=50)
-    require_equal("under rules 2, an early cancel voids its order", chain.rests_after_early_cancel(60), False)
+    require_equal(
+        "under the new rules, an early cancel voids its order", chain.rests_after_early_cancel(60), False
+    )
     chain.change_validators("--remove validator-3", chain.validators[1:4])
     balances = chain.run_client(f"query account {chain.addresses['fees']}", chain.follower)["balances"]
     require_equal("each transaction paid its fee", int(balances[0]["free"]), FEE * len(chain.transaction_ids))
@@ -277,7 +282,11 @@ def replay_chain(chain: Chain, new_binary: Path, halt_height: int) -> None:
     )
     versions = chain.verify_rules_versions(blocks)
     actual = [set(part) - {None} for part in (versions[:halt_height], versions[halt_height:])]
-    require_equal("the rules version rises after the halt height", actual, [{1}, {2}])
+    require_equal(
+        "the rules version rises after the halt height",
+        actual,
+        [{chain.old_rules_version}, {LATEST_RULES_VERSION}],
+    )
 
 
 def check_upgrade(chain: Chain, new_binary: Path) -> None:
@@ -303,11 +312,12 @@ def check_upgrade(chain: Chain, new_binary: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old_binary", type=Path, help="a jonquil binary with execution rules version 1")
+    parser.add_argument("old_binary", type=Path, help="a jonquil binary with earlier execution rules")
     parser.add_argument("new_binary", type=Path)
+    parser.add_argument("--old-rules-version", type=int, default=2, help="default: %(default)s")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
-        chain = Chain(arguments.old_binary.resolve(), Path(directory))
+        chain = Chain(arguments.old_binary.resolve(), arguments.old_rules_version, Path(directory))
         for node in chain.nodes:
             stack.callback(node.stop_process)
         check_upgrade(chain, arguments.new_binary.resolve())
