@@ -45,6 +45,10 @@ pub trait Disk: Send + Sync {
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove_file(&self, path: &str) -> io::Result<()>;
     fn sync_directory(&self, directory: &str) -> io::Result<()>;
+    /// Returns an unpredictable number for a new file. A simulation derives it from its state, to stay reproducible.
+    fn generate_secret(&self) -> u64 {
+        rand::random()
+    }
 }
 
 /// An open file. Written bytes are durable only after `sync_data`.

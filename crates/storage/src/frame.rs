@@ -334,16 +334,33 @@ impl FrameReader {
         })
     }
 
-    /// Returns the offset of the frame that follows the invalid one at `offset`, or at least the file size.
-    pub fn find_next_frame(&self, offset: u64) -> StorageResult<u64> {
-        for start in (offset..self.size).step_by(CHUNK_BYTES as usize) {
-            let bytes = self.read_range(start, (CHUNK_BYTES + HEADER_BYTES - 1).min(self.size - start))?;
-            let mut headers = (start..).zip(bytes.array_windows());
-            match headers.find_map(|(at, header)| Some((at, decode_header(at, header)?))) {
-                // A payload holds the bytes of users, so it is searched only if its header is invalid.
-                Some((at, [length, _])) if at == offset => return Ok(at + HEADER_BYTES + u64::from(length)),
-                Some((at, _)) => return Ok(at),
-                None => {}
+    /// Returns the end of the frame that begins at `offset`, unless more than one bit of its header is wrong.
+    pub fn find_frame_end(&self, offset: u64) -> StorageResult<Option<u64>> {
+        let bytes = self.read_range(offset, HEADER_BYTES.min(self.size - offset))?;
+        let Some(header) = bytes.first_chunk() else { return Ok(None) };
+        let flip_bit = |bit_index: usize| {
+            let mut corrected: HeaderBytes = *header;
+            corrected[bit_index / 8] ^= 1 << (bit_index % 8);
+            corrected
+        };
+        let mut candidates = std::iter::once(*header).chain((0..8 * header.len()).map(flip_bit));
+        let fields = candidates.find_map(|candidate| decode_header(offset, &candidate));
+        Ok(fields.map(|[length, _]| offset + HEADER_BYTES + u64::from(length)))
+    }
+
+    /// Returns the first offset from `first_offset` on with a valid header that `prefix` follows, or the file size.
+    /// A payload can contain such a header, so `prefix` must be unknown to whoever chose the payload.
+    pub fn find_frame_with_prefix(&self, first_offset: u64, prefix: &[u8]) -> StorageResult<u64> {
+        let window_bytes = HEADER_BYTES as usize + prefix.len();
+        let is_frame = |(offset, window): &(u64, &[u8])| {
+            let header = window.strip_suffix(prefix).and_then(<[u8]>::first_chunk);
+            header.is_some_and(|header| decode_header(*offset, header).is_some())
+        };
+        for start in (first_offset..self.size).step_by(CHUNK_BYTES as usize) {
+            let bytes =
+                self.read_range(start, (CHUNK_BYTES + window_bytes as u64 - 1).min(self.size - start))?;
+            if let Some((offset, _)) = (start..).zip(bytes.windows(window_bytes)).find(is_frame) {
+                return Ok(offset);
             }
         }
         Ok(self.size)
@@ -376,7 +393,7 @@ impl FrameReader {
         Ok(bytes)
     }
 
-    fn build_decode_error(&self, offset: u64, error: io::Error) -> StorageError {
+    pub fn build_decode_error(&self, offset: u64, error: io::Error) -> StorageError {
         self.build_damage_error(format!("the frame at offset {offset} does not decode: {error}"))
     }
 

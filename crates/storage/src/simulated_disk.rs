@@ -350,6 +350,10 @@ impl SimulatedDisk {
 }
 
 impl Disk for SimulatedDisk {
+    fn generate_secret(&self) -> u64 {
+        ChaCha8Rng::seed_from_u64(self.0.lock().last_inode_number).random()
+    }
+
     fn create_directory(&self, _directory: &str) -> io::Result<()> {
         self.0.lock().count_operation()
     }

@@ -6,7 +6,8 @@
 use jonquil_types::{CertifiedBlock, ExecutionOutput};
 
 use super::BlockReader;
-use super::segment::{LOG_FORMAT, RecordKind, UnsealedSegment, append_commit_records, format_log_path};
+use super::record::RecordKind;
+use super::segment::{UnsealedSegment, append_commit_records};
 use crate::error::StorageResult;
 use crate::frame::FrameWriter;
 
@@ -54,8 +55,9 @@ impl BackfillWriter {
         self.has_outputs = output.is_some();
         let opened = self.open_segment.take().map_or_else(|| self.create_segment(), Ok)?;
         let (writer, segment) = self.open_segment.insert(opened);
-        let body_offset = writer.append_value(&(RecordKind::Body, &certified.block))?;
-        segment.add_commit(height, append_commit_records(writer, certified, output, body_offset)?);
+        let body_offset = segment.tag.append_record(writer, RecordKind::Body, &certified.block)?;
+        segment
+            .add_commit(height, append_commit_records(writer, segment.tag, certified, output, body_offset)?);
         if writer.get_size() >= self.segment_bytes || segment.commit_offsets.len() == MAX_SEGMENT_BLOCKS {
             self.seal_segment()
         } else if writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES {
@@ -78,7 +80,6 @@ impl BackfillWriter {
     fn create_segment(&mut self) -> StorageResult<(FrameWriter, UnsealedSegment)> {
         let sequence = self.next_sequence;
         self.next_sequence = sequence.saturating_add(1);
-        let writer = FrameWriter::create_file(&*self.reader.disk, &format_log_path(sequence), LOG_FORMAT)?;
-        Ok((writer, UnsealedSegment::new(sequence)))
+        UnsealedSegment::create_log(&*self.reader.disk, sequence)
     }
 }

@@ -5,12 +5,10 @@ use std::ops::Range;
 use jonquil_types::{Height, encode_value};
 
 use super::BlockReader;
+use super::record::RecordPrefix;
 use super::segment::LOG_FORMAT;
 use crate::error::{StorageError, StorageResult};
 use crate::frame::{FrameReader, HEADER_BYTES};
-
-/// The size of the `RecordKind` that precedes the value of a record.
-const KIND_BYTES: u64 = 1;
 
 /// Locates the concatenated encodings of `(CertifiedBlock, ExecutionOutput)` for a list of commits, or those
 /// of `CertifiedBlock` alone.
@@ -25,10 +23,12 @@ enum Extent {
 impl Extent {
     /// Verifies the checksum of the record at `offset`, and returns the location of its value.
     fn from_record(log: &FrameReader, offset: u64) -> StorageResult<Self> {
-        let byte_count = log.verify_payload(offset)?.saturating_sub(KIND_BYTES) as usize;
+        let payload_bytes = log.verify_payload(offset)?;
+        let (_, prefix_bytes) = RecordPrefix::read_unchecked(log, offset)?;
+        let byte_count = payload_bytes.saturating_sub(prefix_bytes) as usize;
         Ok(Self::File {
             path: log.get_path().to_owned(),
-            offset: offset + HEADER_BYTES + KIND_BYTES,
+            offset: offset + HEADER_BYTES + prefix_bytes,
             byte_count,
         })
     }

@@ -8,6 +8,7 @@ mod availability;
 mod backfill;
 mod extents;
 mod reader;
+mod record;
 mod reindex;
 mod scan;
 mod segment;
@@ -24,10 +25,11 @@ pub use self::backfill::BackfillWriter;
 pub use self::extents::CommitExtents;
 pub use self::reader::BlockReader;
 use self::reader::Catalog;
+use self::record::{RecordKind, SegmentTag, read_record, read_retagged_payload};
 pub use self::segment::StoredCommit;
 use self::segment::{
-    DIRECTORY, FIRST_BACKFILL_SEQUENCE, LOG_FORMAT, RecordKind, SegmentRange, UndecidedBody, UnsealedSegment,
-    append_commit_records, format_log_path, is_backfilled, open_log, parse_log_name, read_record,
+    DIRECTORY, FIRST_BACKFILL_SEQUENCE, SegmentRange, UndecidedBody, UnsealedSegment, append_commit_records,
+    format_log_path, is_backfilled, open_log, parse_log_name,
 };
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult, discard_damage};
@@ -148,11 +150,15 @@ impl BlockLog {
         self.reader.catalog.write().last_height = height;
     }
 
+    fn get_active_tag(&self) -> SegmentTag {
+        self.reader.catalog.read().active.tag
+    }
+
     fn append_body(&mut self, block: &Block) -> StorageResult<u64> {
         let stored_body = self.reader.catalog.read().active.find_body(block.get_id());
         let offset = match stored_body {
             Some(body) => body.offset,
-            None => self.writer.append_value(&(RecordKind::Body, block))?,
+            None => self.get_active_tag().append_record(&mut self.writer, RecordKind::Body, block)?,
         };
         let body = UndecidedBody { height: block.get_height(), block_id: block.get_id(), offset };
         self.reader.catalog.write().active.add_body(body);
@@ -171,7 +177,8 @@ impl BlockLog {
         }
         self.has_outputs = Some(output.is_some());
         let body_offset = self.append_body(&certified.block)?;
-        let offset = append_commit_records(&mut self.writer, certified, output, body_offset)?;
+        let tag = self.get_active_tag();
+        let offset = append_commit_records(&mut self.writer, tag, certified, output, body_offset)?;
         self.reader.catalog.write().add_commit(height, offset, output.is_some());
         // Later commits avoid a file that has failed.
         let is_damaged = self.reader.catalog.read().is_active_damaged;
@@ -224,14 +231,14 @@ fn start_segment(
     sequence: u64,
     predecessors: &[UnsealedSegment],
 ) -> StorageResult<(FrameWriter, UnsealedSegment)> {
-    let mut writer = FrameWriter::create_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
-    let mut segment = UnsealedSegment::new(sequence);
+    let (mut writer, mut segment) = UnsealedSegment::create_log(disk, sequence)?;
     for predecessor in predecessors {
         for body in &predecessor.undecided_bodies {
             if segment.find_body(body.block_id).is_some() {
                 continue;
             }
-            let payload = open_log(disk, predecessor.sequence).and_then(|log| log.read_payload(body.offset));
+            let payload = open_log(disk, predecessor.sequence)
+                .and_then(|log| read_retagged_payload(&log, body.offset, segment.tag));
             if let Some(payload) = discard_damage(payload)? {
                 segment.add_body(UndecidedBody { offset: writer.append_payload(&payload)?, ..*body });
             }

@@ -12,10 +12,8 @@ use jonquil_types::{
 use parking_lot::RwLock;
 use rangemap::RangeSet;
 
-use super::segment::{
-    RecordKind, SegmentRange, StoredCommit, UnsealedSegment, format_log_path, is_backfilled, open_log,
-    read_record,
-};
+use super::record::{RecordPrefix, read_record};
+use super::segment::{SegmentRange, StoredCommit, UnsealedSegment, format_log_path, is_backfilled, open_log};
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult};
 use crate::frame::FrameReader;
@@ -153,7 +151,7 @@ impl BlockReader {
     pub fn read_metadata(&self, height: Height) -> StorageResult<Option<(BlockMetadata, StoredCommit)>> {
         self.read_newest_copy(height, |log, commit| {
             let (_, _, metadata) = log.decode_payload(commit.body_offset, |mut payload| {
-                <(RecordKind, Header, BlockMetadata)>::deserialize(&mut payload)
+                <(RecordPrefix, Header, BlockMetadata)>::deserialize(&mut payload)
             })?;
             Ok(Some((metadata, commit)))
         })
@@ -167,7 +165,7 @@ impl BlockReader {
     ) -> StorageResult<Option<(BlockNonces, Certificate)>> {
         self.read_newest_copy(height, |log, commit| {
             let nonces = log.decode_payload(commit.body_offset, |mut payload| {
-                RecordKind::deserialize(&mut payload)?;
+                RecordPrefix::deserialize(&mut payload)?;
                 BlockNonces::decode_block(payload, time)
             })?;
             Ok(Some((nonces, commit.certificate)))

@@ -6,7 +6,8 @@ use std::io;
 use borsh::BorshDeserialize;
 use jonquil_types::Header;
 
-use super::segment::{RecordKind, StoredCommit, UndecidedBody, UnsealedSegment, is_backfilled};
+use super::record::{RecordKind, RecordPrefix, SegmentTag};
+use super::segment::{StoredCommit, UndecidedBody, UnsealedSegment, is_backfilled};
 use crate::error::{StorageError, StorageResult};
 use crate::frame::{FrameReader, HEADER_BYTES};
 
@@ -15,12 +16,23 @@ struct Scan {
     /// The offsets of the intact bodies and receipts.
     intact_offsets: BTreeSet<u64>,
     has_damage: bool,
+    /// `None` in a segment of version 1 or 2, and if the beginning of the file is lost.
+    tag: Option<SegmentTag>,
 }
 
 /// Indexes each commit whose three records are intact. The other heights between them get `LOST_COMMIT_OFFSET`.
 pub(super) fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<UnsealedSegment> {
-    let mut scan =
-        Scan { segment: UnsealedSegment::new(sequence), intact_offsets: BTreeSet::new(), has_damage: false };
+    // No user chooses the first bytes of the first record, so its tag counts even if its frame is invalid.
+    let tag = match RecordPrefix::read_unchecked(log, HEADER_BYTES) {
+        Err(StorageError::Damaged { .. }) => None,
+        result => result?.0.tag,
+    };
+    let mut scan = Scan {
+        segment: UnsealedSegment::new(sequence),
+        intact_offsets: BTreeSet::new(),
+        has_damage: false,
+        tag,
+    };
     let mut offset = HEADER_BYTES;
     while offset < log.get_size() {
         match log.read_payload(offset) {
@@ -29,7 +41,7 @@ pub(super) fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<Unseal
                 offset += HEADER_BYTES + payload.len() as u64;
             }
             Err(StorageError::Damaged { .. }) => {
-                (scan.has_damage, offset) = (true, log.find_next_frame(offset)?);
+                (scan.has_damage, offset) = (true, scan.find_next_record(log, offset)?);
             }
             Err(error) => return Err(error),
         }
@@ -38,8 +50,22 @@ pub(super) fn scan_log(sequence: u64, log: &FrameReader) -> StorageResult<Unseal
 }
 
 impl Scan {
+    /// Returns the offset of the first record after the invalid one at `offset`, or at least the file size.
+    fn find_next_record(&mut self, log: &FrameReader, offset: u64) -> StorageResult<u64> {
+        match (log.find_frame_end(offset)?, self.tag) {
+            (Some(end_offset), _) => Ok(end_offset),
+            (None, Some(tag)) => log.find_frame_with_prefix(offset + 1, &tag.to_bytes()),
+            (None, None) => {
+                self.segment.has_unscanned_bytes = offset + HEADER_BYTES < log.get_size();
+                Ok(log.get_size())
+            }
+        }
+    }
+
     fn add_record(&mut self, offset: u64, mut payload: &[u8]) -> io::Result<()> {
-        match RecordKind::deserialize(&mut payload)? {
+        let prefix = RecordPrefix::deserialize(&mut payload)?;
+        self.tag = prefix.tag;
+        match prefix.kind {
             RecordKind::Commit => return self.add_commit(offset, &StoredCommit::try_from_slice(payload)?),
             RecordKind::Body if !is_backfilled(self.segment.sequence) => {
                 let header = Header::deserialize(&mut payload)?;

@@ -12,27 +12,21 @@ use jonquil_types::{
     BlockId, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, ExecutionResult, Header, Height,
 };
 
+use super::record::{RecordKind, SegmentTag};
 use crate::disk::Disk;
-use crate::error::StorageResult;
+use crate::error::{IoContext, StorageResult};
 use crate::frame::{FileFormat, FrameReader, FrameWriter, HEADER_BYTES, remove_file};
 
 pub(super) const DIRECTORY: &str = "blocks";
 /// Version 2 has the layout of version 1, whose readers would execute every block under the first rules.
-pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 2 };
+/// Version 3 adds the tag of each record.
+pub(super) const LOG_FORMAT: FileFormat = FileFormat { magic: *b"JQBL", version: 3 };
 /// Segments from this sequence on are backfilled: their records are in descending order of height.
 pub(super) const FIRST_BACKFILL_SEQUENCE: u64 = 9_000_000_000;
 const INDEX_FORMAT: FileFormat = FileFormat { magic: *b"JQBI", version: 1 };
 const INDEX_ENTRY_BYTES: u64 = HEADER_BYTES + size_of::<u64>() as u64;
 /// The index entry of a height whose records a scan has not found intact. No record has this offset.
 const LOST_COMMIT_OFFSET: u64 = 0;
-
-/// The first byte of a record, followed by a `Block`, `Receipts` or `StoredCommit`.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum RecordKind {
-    Body,
-    Receipts,
-    Commit,
-}
 
 /// The small record that decides a height. The block and the receipts precede it in its segment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,6 +63,10 @@ pub(super) struct UnsealedSegment {
     pub commit_offsets: VecDeque<u64>,
     /// The bodies are oldest first.
     pub undecided_bodies: Vec<UndecidedBody>,
+    /// The tag of the records that this process appends.
+    pub tag: SegmentTag,
+    /// Whether a scan ended at an invalid frame header, because it had no tag to search for.
+    pub has_unscanned_bytes: bool,
 }
 
 /// Beyond it the oldest body is forgotten; it then comes from a peer, or is written again on commit.
@@ -92,10 +90,6 @@ pub(super) fn open_log(disk: &dyn Disk, sequence: u64) -> StorageResult<FrameRea
     FrameReader::open_frames(disk, &format_log_path(sequence), LOG_FORMAT)
 }
 
-pub(super) fn read_record<T: BorshDeserialize>(log: &FrameReader, offset: u64) -> StorageResult<T> {
-    log.read_value::<(RecordKind, T)>(offset).map(|(_, value)| value)
-}
-
 pub(super) fn is_backfilled(sequence: u64) -> bool {
     sequence >= FIRST_BACKFILL_SEQUENCE
 }
@@ -103,12 +97,13 @@ pub(super) fn is_backfilled(sequence: u64) -> bool {
 /// Writes the receipts and the commit of the body at `body_offset`, and returns the offset of the commit.
 pub(super) fn append_commit_records(
     writer: &mut FrameWriter,
+    tag: SegmentTag,
     certified: &CertifiedBlock,
     output: Option<&ExecutionOutput>,
     body_offset: u64,
 ) -> StorageResult<u64> {
     let append_receipts =
-        |output: &ExecutionOutput| writer.append_value(&(RecordKind::Receipts, &output.receipts));
+        |output: &ExecutionOutput| tag.append_record(writer, RecordKind::Receipts, &output.receipts);
     let commit = StoredCommit {
         header: certified.block.get_header().clone(),
         certificate: certified.certificate.clone(),
@@ -116,7 +111,7 @@ pub(super) fn append_commit_records(
         body_offset,
         receipts_offset: output.map(append_receipts).transpose()?,
     };
-    writer.append_value(&(RecordKind::Commit, commit))
+    tag.append_record(writer, RecordKind::Commit, &commit)
 }
 
 impl SegmentRange {
@@ -170,6 +165,12 @@ impl SegmentRange {
 impl UnsealedSegment {
     pub fn new(sequence: u64) -> Self {
         Self { sequence, ..Self::default() }
+    }
+
+    /// Creates the log of a segment with a new tag. Its name is not yet durable.
+    pub fn create_log(disk: &dyn Disk, sequence: u64) -> StorageResult<(FrameWriter, Self)> {
+        let writer = FrameWriter::create_file(disk, &format_log_path(sequence), LOG_FORMAT)?;
+        Ok((writer, Self { tag: SegmentTag(disk.generate_secret()), ..Self::new(sequence) }))
     }
 
     /// Returns `None` before the first commit.
@@ -237,7 +238,12 @@ impl UnsealedSegment {
     /// Writes the index of the fsynced log, or removes a log without commits and returns `None`.
     pub fn seal_files(&self, disk: &dyn Disk) -> StorageResult<Option<SegmentRange>> {
         let Some(range) = self.get_range() else {
-            return remove_file(disk, &format_log_path(self.sequence)).map(|()| None);
+            let path = format_log_path(self.sequence);
+            match self.has_unscanned_bytes {
+                true => disk.rename_file(&path, &format!("{path}.damaged")).add_context("rename", &path)?,
+                false => remove_file(disk, &path)?,
+            }
+            return Ok(None);
         };
         range.write_index(disk, self.commit_offsets.iter().copied())?;
         Ok(Some(range))

@@ -5,5 +5,6 @@ mod block_log;
 mod checkpoint;
 mod failed_sync;
 mod fixtures;
+mod forged_frames;
 mod other_files;
 mod vote_log;
