@@ -14,5 +14,4 @@ its commit had survived above a torn one. The start now also reads it from that 
 **Test:** `damage_in_a_segment_without_an_index_costs_one_commit_and_no_byte` and `body_of_a_torn_commit_stays_undecided_below_an_intact_commit` in
 `crates/storage/tests`; `damaged_index_is_rebuilt_without_a_peer` in `crates/workers/tests`.
 
-**Cost:** A torn tail stays in its file. If the 12 bytes of a frame header are damaged, the scan searches that payload, in which a user could have placed
-a frame for that exact file offset. Peers and clients would reject its certificate, but a replay verifies no signature.
+**Cost:** A torn tail stays in its file. The search for the next header could [accept a forged frame](bug-scan-accepts-forged-frame.md), and now needs a tag.
