@@ -15,6 +15,7 @@ pub enum ErrorKind {
     HistoryPruned = 1005,
     InvalidTransaction = 1006,
     SlowSubscriber = 1007,
+    PredecessorMissing = 1008,
     InvalidParams = -32602,
     InternalError = -32603,
 }
@@ -71,7 +72,8 @@ impl ErrorKind {
             | Self::NodeBehind
             | Self::MempoolFull
             | Self::RateLimited
-            | Self::SlowSubscriber => RetryHint::Later,
+            | Self::SlowSubscriber
+            | Self::PredecessorMissing => RetryHint::Later,
         }
     }
 

@@ -51,6 +51,9 @@ pub struct SendTransactionsParameters {
     /// Number of this call on its connection, from 0. Concurrent calls are admitted in this order.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sequence: Option<u64>,
+    /// For each transaction, the nonce of its signer's transaction that must execute first. The list may be empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "As::<Vec<Option<DisplayFromStr>>>")]
+    pub predecessors: Vec<Option<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -243,12 +243,14 @@ pub enum Refusal {
 }
 
 /// What the driver knows about the call behind an `Event::Submit`.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Submitter {
     /// Submissions of different connections do not share a signer's turns or refusals.
     pub connection_id: u64,
     /// How long the call has waited in this node. It counts toward the wait for credit.
     pub wait_time: std::time::Duration,
+    /// For each transaction, the nonce of its signer's transaction that must execute first. The list may be empty.
+    pub predecessors: Vec<Option<u64>>,
 }
 
 impl Refusal {

@@ -50,8 +50,13 @@ impl Workload {
         let mut transactions = transactions.into_iter();
         for index in 0..transactions.len().div_ceil(GOSSIP_BATCH_LENGTH) {
             let batch = transactions.by_ref().take(GOSSIP_BATCH_LENGTH).collect();
-            let results =
-                self.mempool.insert_transactions(batch, ValidatorIndex((index % 100) as u16), Now::default());
+            let results = self.mempool.insert_submissions(
+                batch,
+                &[],
+                None,
+                ValidatorIndex((index % 100) as u16),
+                Now::default(),
+            );
             assert!(results.iter().all(Result::is_ok));
         }
     }

@@ -125,7 +125,11 @@ impl<P: Protocol> EngineThread<P> {
                 self.next_token += 1;
                 self.pending_submissions.insert(token, reply);
                 let wait_time = arrival.received_at.map(|time| time.elapsed()).unwrap_or_default();
-                let submitter = Submitter { connection_id: arrival.connection_id, wait_time };
+                let submitter = Submitter {
+                    connection_id: arrival.connection_id,
+                    wait_time,
+                    predecessors: arrival.predecessors,
+                };
                 self.handle_event(Event::Submit { token, submitter, transactions })
             }
         }

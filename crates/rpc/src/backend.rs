@@ -22,7 +22,7 @@ pub trait Backend: Send + Sync + 'static {
     /// `reply` means that the transactions may still execute, and closes the connection of the submitter.
     fn submit_transactions(&self, transactions: Vec<Transaction>, reply: oneshot::Sender<Admission>);
 
-    /// As `submit_transactions`. Only a follower needs the source, and only a validator the arrival.
+    /// As `submit_transactions`. Only a follower needs the source.
     fn submit_with_source(
         &self,
         _: SubmissionSource,
@@ -107,11 +107,13 @@ pub enum SubmissionSource {
     Feed,
 }
 
-/// Where and when a call reached the RPC server. The default stands for the feed.
-#[derive(Clone, Copy, Debug, Default)]
+/// Where and when a call reached the RPC server, and its conditions. The default connection stands for the feed.
+#[derive(Clone, Debug, Default)]
 pub struct CallArrival {
     pub connection_id: u64,
     pub received_at: Option<Instant>,
+    /// For each transaction, the nonce of its signer's transaction that must execute first. The list may be empty.
+    pub predecessors: Vec<Option<u64>>,
 }
 
 /// The answer to [`Backend::submit_transactions`].

@@ -73,6 +73,10 @@ pub enum TransactionError {
 }
 
 impl NonceKey {
+    pub fn from_nonce(signer: Address, nonce: u64) -> Self {
+        Self::from_digest(hash_parts(&[&signer.0, &nonce.to_le_bytes()]))
+    }
+
     fn from_digest(digest: crate::Hash) -> Self {
         Self(digest.0.as_chunks().0[0])
     }

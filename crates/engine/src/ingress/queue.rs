@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use jonquil_mempool::Charge;
-use jonquil_types::{Address, MonotonicTime, Priority, Transaction};
+use jonquil_types::{Address, MonotonicTime, NonceKey, Priority, Transaction};
 
 use crate::block_budget::TYPICAL_WORK;
 
@@ -15,12 +15,13 @@ const MAX_QUEUED_WORK: u64 = 32_768 * TYPICAL_WORK;
 /// An account with at most this many waiting transactions is no cause of an overload.
 const MAX_SMALL_ACCOUNT_LENGTH: usize = 40;
 
-/// Identifies the result that a submission is waiting for, and what it is charged.
+/// Identifies the result that a submission is waiting for, what it is charged, and what must precede it.
 #[derive(Clone, Copy)]
 pub(super) struct Ticket {
     pub(super) call_number: u64,
     pub(super) index: usize,
     pub(super) charge: Charge,
+    pub(super) predecessor: Option<NonceKey>,
 }
 
 pub(super) struct Submission {
@@ -175,7 +176,8 @@ mod tests {
         let arrivals = [(0, Normal), (0, Normal), (0, Normal), (1, Normal), (2, Normal), (2, High)];
         for (index, (account, priority)) in arrivals.into_iter().enumerate() {
             let transaction = sign_transaction(ChainId::default(), account, index as u64, Timestamp(0), b"");
-            let ticket = Ticket { call_number: 0, index, charge: Charge { work: 1, space: 1 } };
+            let ticket =
+                Ticket { call_number: 0, index, charge: Charge { work: 1, space: 1 }, predecessor: None };
             queue.push_submission(Submission {
                 ticket,
                 connection_id: 0,

@@ -5,30 +5,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use jonquil_mempool::Mempool;
-use jonquil_types::{Address, Transaction, TransactionId};
+use jonquil_mempool::{Mempool, SortKey};
+use jonquil_types::{Address, Timestamp, Transaction, TransactionId};
 
 /// Has only transactions that were pending at the last commit or since, so the pool bounds its size.
 #[derive(Default)]
 pub(super) struct Resends {
-    /// The key is the signer and the position in the pool's order of arrival.
-    unpublished: BTreeMap<(Address, u64), Transaction>,
+    /// The key is the signer and the position among its transactions.
+    unpublished: BTreeMap<(Address, SortKey), Transaction>,
     /// Also has the published ones, so that each is published at most once.
     ids: BTreeSet<TransactionId>,
 }
 
 impl Resends {
     pub(super) fn record_resend(&mut self, transaction: &Transaction, mempool: &Mempool) {
-        if let Some(arrival_index) = mempool.get_gossip_arrival_index(&transaction.get_id())
+        if let Some(position) = mempool.get_resend_position(&transaction.get_id())
             && self.ids.insert(transaction.get_id())
         {
-            self.unpublished.insert((transaction.get_signer(), arrival_index), transaction.clone());
+            self.unpublished.insert((transaction.get_signer(), position), transaction.clone());
         }
     }
 
     /// Removes the unpublished transactions of `signer`, and yields them in order.
     pub(super) fn take_unpublished(&mut self, signer: Address) -> impl Iterator<Item = Transaction> {
-        self.unpublished.extract_if((signer, 0)..=(signer, u64::MAX), |_, _| true).map(|entry| entry.1)
+        let keys = (signer, SortKey::default())..=(signer, (Timestamp(u64::MAX), u64::MAX));
+        self.unpublished.extract_if(keys, |_, _| true).map(|entry| entry.1)
     }
 
     pub(super) fn remove_finished(&mut self, mempool: &Mempool) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jonquil_mempool::{Charge, FeeJob, FundingList, Inserted};
-use jonquil_types::{Transaction, TransactionId, VerifiedTransaction};
+use jonquil_types::{NonceKey, Transaction, TransactionId, VerifiedTransaction};
 
 use super::queue::{Submission, Ticket};
 use super::{Conditions, Ingress};
@@ -27,7 +27,7 @@ impl Ingress {
     pub(crate) fn handle_submission(
         &mut self,
         token: u64,
-        Submitter { connection_id, wait_time }: Submitter,
+        Submitter { connection_id, wait_time, predecessors }: Submitter,
         transactions: Vec<Transaction>,
         conditions: &Conditions,
         context: &mut Context,
@@ -42,9 +42,13 @@ impl Ingress {
         let is_waiting = !self.queue.is_empty();
         self.calls.set_height(conditions.height);
         for (index, transaction) in transactions.into_iter().enumerate() {
-            let ticket = Ticket { call_number, index, charge: self.mempool.compute_charge(&transaction) };
+            let nonce = predecessors.get(index).copied().flatten();
+            let predecessor = nonce.map(|nonce| NonceKey::from_nonce(transaction.get_signer(), nonce));
+            let ticket =
+                Ticket { call_number, index, charge: self.mempool.compute_charge(&transaction), predecessor };
             // A resend adds no work for the other validators, and must learn its status even in an overload.
             if let Some(result) = self.mempool.find_known_result(&transaction) {
+                self.mempool.accept_resend(&transaction.get_id(), predecessor);
                 self.record_resend(&transaction, context);
                 self.calls.record_result(ticket, result.map_err(Refusal::Refused), context);
             } else {
@@ -185,11 +189,15 @@ impl Ingress {
                 .into_iter()
                 .for_each(|ticket| self.finish_unpublished(ticket, Err(refusal), context));
         }
+        let predecessors: Vec<_> = tickets.iter().map(|ticket| ticket.predecessor).collect();
         let (origin, now) = (context.get_own_index(), context.now);
-        let results = match funding {
-            Some(funding) => self.mempool.insert_funded(transactions.clone(), &funding, origin, now),
-            None => self.mempool.insert_transactions(transactions.clone(), origin, now),
-        };
+        let results = self.mempool.insert_submissions(
+            transactions.clone(),
+            &predecessors,
+            funding.as_ref(),
+            origin,
+            now,
+        );
         for ((ticket, transaction), result) in tickets.into_iter().zip(transactions).zip(results) {
             if result == Ok(Inserted::New) {
                 self.publish_transaction(transaction.into_inner(), ticket.charge, context);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use jonquil_types::{Funding, Now, Priority, Transaction, ValidatorIndex, VerifiedTransaction};
+use jonquil_types::{Funding, NonceKey, Now, Priority, Transaction, ValidatorIndex, VerifiedTransaction};
 
 use super::containers::Slot;
-use super::queues::{Entry, Location};
+use super::queues::{Acceptance, Entry, Location};
 use super::quota::{Quota, Usage};
 use super::{AdmissionError, Inserted, Mempool};
 
@@ -16,13 +16,20 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// A transaction is post-dated if it arrives more than this long before its `valid_from`.
 const POST_DATING_MARGIN: Duration = Duration::from_millis(500);
 
+/// What only a client's submission has to satisfy.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Requirements<'a> {
+    /// Without it, the fee is left to audits and to the check of own blocks.
+    pub funding: Option<&'a Funding>,
+    pub predecessor: Option<NonceKey>,
+}
+
 impl Mempool {
-    /// `transaction` must pass `check_replay`. Without `funding`, the fee is left to audits and to the check of
-    /// own blocks.
+    /// `transaction` must pass `check_replay`.
     pub(super) fn insert_entry(
         &mut self,
         transaction: VerifiedTransaction,
-        funding: Option<&Funding>,
+        Requirements { funding, predecessor }: Requirements<'_>,
         origin: ValidatorIndex,
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
@@ -41,9 +48,17 @@ impl Mempool {
         let reservation = (self.fees.as_mut().zip(funding))
             .map(|(fees, funding)| fees.reserve_fee(funding, location).ok_or(AdmissionError::InsufficientFee))
             .transpose()?;
+        // This check is last, because any other refusal tells the client more.
+        if !self.has_predecessor(predecessor) {
+            if let Some((fees, reservation)) = self.fees.as_mut().zip(reservation) {
+                fees.release_reservation(reservation);
+            }
+            return Err(AdmissionError::PredecessorMissing);
+        }
         self.arrival_count += 1;
         self.store_entry(Entry {
             origin,
+            acceptance: if self.own_index == Some(origin) { Acceptance::Local } else { Acceptance::Gossip },
             priority: Priority::Normal,
             cost: self.compute_cost(&transaction),
             arrived_at: now.monotonic,

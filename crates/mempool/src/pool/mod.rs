@@ -17,6 +17,7 @@ mod queues;
 mod quota;
 mod replay;
 mod selection;
+mod submissions;
 mod undecided;
 mod unverified;
 
@@ -38,8 +39,10 @@ use self::deferred::DeferredList;
 use self::expiry::ExpiryIndex;
 use self::fees::FeeState;
 pub use self::fees::{FeeJob, FeeReport, FundingList, ProposalDraft};
+use self::insertion::Requirements;
 use self::post_dated::PostDatedSet;
 use self::queues::AccountQueues;
+pub use self::queues::SortKey;
 use self::quota::Quota;
 use self::replay::ReplaySet;
 pub use self::selection::SelectionRequest;
@@ -116,6 +119,8 @@ pub enum AdmissionError {
          (a trade key without a current grant is its own payer)"
     )]
     InsufficientFee,
+    #[error("this node has neither accepted nor committed the predecessor of the transaction")]
+    PredecessorMissing,
 }
 
 /// What a transaction takes of the two resources that limit admission.
@@ -300,12 +305,6 @@ impl Mempool {
         self.find_by_id(id).map(|slot| self.queues.entries[slot].arrived_at)
     }
 
-    /// Returns the position in the order of arrival of a pending transaction that another origin has admitted.
-    pub fn get_gossip_arrival_index(&self, id: &TransactionId) -> Option<u64> {
-        let entry = &self.queues.entries[self.find_by_id(id)?];
-        (self.own_index != Some(entry.origin)).then_some(entry.arrival_index)
-    }
-
     /// Checks `transaction` against the committed chain.
     fn check_replay(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let committed_time = self.replay_set.get_committed_time();
@@ -337,20 +336,6 @@ impl Mempool {
         self.prefix_index.prefetch_key(self.get_prefix(&transaction.get_id()));
     }
 
-    /// Calls [`Self::insert_transaction`] for each of `transactions`, and overlaps their cache misses.
-    pub fn insert_transactions(
-        &mut self,
-        transactions: Vec<VerifiedTransaction>,
-        origin: ValidatorIndex,
-        now: Now,
-    ) -> Vec<Result<Inserted, AdmissionError>> {
-        let mut results = Vec::with_capacity(transactions.len());
-        self.visit_prefetched(transactions, true, |mempool, item| {
-            results.push(mempool.insert_transaction(item, origin, now))
-        });
-        results
-    }
-
     /// Moves held gossip into the pool. `arrivals` has the origin and the arrival time of each of `transactions`.
     /// They passed [`Self::filter_unverified`] when the committed height was `filtered_height`.
     /// A refused transaction is repaired from peers if a block includes it.
@@ -365,7 +350,7 @@ impl Mempool {
             let (origin, arrived_at) = arrivals.next().expect("arrivals has one item per transaction");
             mempool.release_unverified(&transaction.get_id());
             if !needs_replay_check || mempool.check_replay(&transaction).is_ok() {
-                _ = mempool.insert_entry(transaction, None, origin, arrived_at);
+                _ = mempool.insert_entry(transaction, Requirements::default(), origin, arrived_at);
             }
         });
     }
@@ -433,7 +418,7 @@ impl Mempool {
         now: Now,
     ) -> Result<Inserted, AdmissionError> {
         self.check_replay(&transaction)?;
-        self.insert_entry(transaction, None, origin, now)
+        self.insert_entry(transaction, Requirements::default(), origin, now)
     }
 
     fn remove_expired(&mut self, max_count: usize) {

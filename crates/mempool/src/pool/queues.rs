@@ -32,9 +32,20 @@ pub enum Location {
     Included,
 }
 
+/// Whether this validator's own gossip has the entry before its signer's later transactions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Acceptance {
+    /// Only another origin has admitted it.
+    Gossip,
+    /// A client has resent it to this validator, which publishes a copy before the signer's next transaction.
+    Resend,
+    Local,
+}
+
 pub struct Entry {
     pub transaction: VerifiedTransaction,
     pub origin: ValidatorIndex,
+    pub acceptance: Acceptance,
     /// Computed when the entry enters its queue or the `PostDatedSet`.
     pub priority: Priority,
     /// A copy, so that selection reads no payload.

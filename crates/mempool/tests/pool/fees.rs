@@ -53,7 +53,10 @@ impl FeeFixture {
     fn submit_transaction(&mut self, transaction: VerifiedTransaction) -> Result<Inserted, AdmissionError> {
         let (funding, now) =
             (self.read_funding(std::slice::from_ref(&transaction)), build_now(self.pool.time_ms));
-        self.pool.mempool.insert_funded(vec![transaction], &funding, ValidatorIndex(OWN_INDEX), now).remove(0)
+        self.pool
+            .mempool
+            .insert_submissions(vec![transaction], &[], Some(&funding), ValidatorIndex(OWN_INDEX), now)
+            .remove(0)
     }
 
     fn run_audits_until(&mut self, end_ms: u64) {

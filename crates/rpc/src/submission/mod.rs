@@ -62,6 +62,8 @@ struct Candidate<'a> {
     /// Index of the transaction in the call.
     index: usize,
     transaction: Transaction,
+    /// The nonce of the signer's transaction that must execute first.
+    predecessor: Option<u64>,
     registration: Registration<'a>,
     /// The highest height at which an acceptance shows that no block has the transaction.
     max_pending_height: Height,
@@ -100,6 +102,7 @@ impl RefusalMeaning for Refusal {
                 }
                 MempoolFull => ErrorKind::MempoolFull,
                 AccountLimit => ErrorKind::RateLimited,
+                PredecessorMissing => ErrorKind::PredecessorMissing,
             },
         };
         kind.with_message(self)
@@ -112,6 +115,16 @@ impl RefusalMeaning for Refusal {
     fn may_hide_commit(self) -> bool {
         self.matches_resend()
             || matches!(self, Refusal::ChainStalled | Refusal::ChainHalted | Refusal::NodeBehind)
+    }
+}
+
+fn check_counts(transaction_count: usize, predecessor_count: usize) -> Result<(), String> {
+    if transaction_count > MAX_SUBMISSION_COUNT {
+        Err(format!("{transaction_count} transactions exceed the limit of {MAX_SUBMISSION_COUNT}"))
+    } else if ![0, transaction_count].contains(&predecessor_count) {
+        Err(format!("predecessors has {predecessor_count} items, expected {transaction_count}"))
+    } else {
+        Ok(())
     }
 }
 
@@ -166,22 +179,23 @@ impl Submissions {
         parameters: SendTransactionParameters,
         connection: Arc<Connection>,
     ) -> ItemResult {
-        self.admit_transactions(&[parameters.transaction], None, None, &connection).await.remove(0)
+        self.admit_transactions(&[parameters.transaction], &[], None, None, &connection).await.remove(0)
     }
 
     pub async fn send_transactions(
         &self,
-        SendTransactionsParameters { transactions, sequence }: SendTransactionsParameters,
+        SendTransactionsParameters { transactions, sequence, predecessors }: SendTransactionsParameters,
         connection: Arc<Connection>,
     ) -> Result<Vec<SubmissionResult>, RpcError> {
-        if transactions.len() > MAX_SUBMISSION_COUNT {
-            let message =
-                format!("{} transactions exceed the limit of {MAX_SUBMISSION_COUNT}", transactions.len());
-            drop(transactions);
+        if let Err(message) = check_counts(transactions.len(), predecessors.len()) {
+            drop((transactions, predecessors));
             connection.skip_sequence(sequence).await;
             return Err(ErrorKind::InvalidParams.with_message(message));
         }
-        let results = self.admit_transactions(&transactions, sequence, None, &connection).await.into_iter();
+        let results = self
+            .admit_transactions(&transactions, &predecessors, sequence, None, &connection)
+            .await
+            .into_iter();
         Ok(results
             .map(|result| result.map_or_else(SubmissionResult::Error, SubmissionResult::Result))
             .collect())
@@ -191,6 +205,7 @@ impl Submissions {
     async fn admit_transactions(
         &self,
         encoded: &[Base64],
+        predecessors: &[Option<u64>],
         sequence: Option<u64>,
         deadline: Option<Instant>,
         connection: &Arc<Connection>,
@@ -214,7 +229,8 @@ impl Submissions {
                 continue;
             };
             match self.create_candidate(index, transaction, connection, subscriber.as_ref()) {
-                Ok(candidate) => candidates.push(candidate),
+                Ok(candidate) => candidates
+                    .push(Candidate { predecessor: predecessors.get(index).copied().flatten(), ..candidate }),
                 Err(resend) => {
                     let build_index_error = || {
                         ErrorKind::NodeBehind
@@ -260,7 +276,7 @@ impl Submissions {
                 return Err(PossibleResend { index, transaction, refusal, is_indexed });
             }
         };
-        Ok(Candidate { index, transaction, registration, max_pending_height })
+        Ok(Candidate { index, transaction, predecessor: None, registration, max_pending_height })
     }
 
     /// Whether a follower refuses every new transaction, because its index lacks the recent blocks.
@@ -298,8 +314,11 @@ impl Submissions {
         let (mut hold, mut call) = (FeeHold::new(self, deadline), connection.signer_order.begin_call());
         let mut held: Vec<_> =
             candidates.extract_if(.., |item| !call.submit_or_hold(item.transaction.get_signer())).collect();
-        let build_arrival =
-            |time: Instant| CallArrival { connection_id: connection.id, received_at: Some(time.into_std()) };
+        let build_arrival = |time: Instant| CallArrival {
+            connection_id: connection.id,
+            received_at: Some(time.into_std()),
+            predecessors: Vec::new(),
+        };
         let mut reply = self.request_admission(&candidates, hold.get_source(), build_arrival(received_at));
         if let Some(sequence) = sequence {
             connection.complete_sequence(sequence);
@@ -363,7 +382,13 @@ impl Submissions {
         match self.get_phase_refusal() {
             None if !candidates.is_empty() => {
                 let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
-                self.backend.submit_with_source(source, arrival, transactions, reply);
+                let predecessors = candidates.iter().map(|item| item.predecessor).collect();
+                self.backend.submit_with_source(
+                    source,
+                    CallArrival { predecessors, ..arrival },
+                    transactions,
+                    reply,
+                );
             }
             refusal => {
                 let refusal = refusal.unwrap_or(Refusal::ChainStalled);
@@ -382,7 +407,7 @@ impl Submissions {
     ) {
         let mut possible_resends = Vec::new();
         for (candidate, decision) in candidates.into_iter().zip(decisions) {
-            let Candidate { index, transaction, registration, max_pending_height } = candidate;
+            let Candidate { index, transaction, registration, max_pending_height, .. } = candidate;
             registration.record_decision(decision.is_ok());
             let was_pending = decision == Ok(Inserted::AlreadyPending);
             let pending = TransactionResult {

@@ -93,7 +93,7 @@ impl Fixture {
         self.call_count += 1;
         self.ingress.handle_submission(
             self.call_count,
-            self.submitter,
+            self.submitter.clone(),
             transactions.to_vec(),
             &self.conditions,
             &mut self.context,

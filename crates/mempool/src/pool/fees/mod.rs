@@ -9,17 +9,15 @@ mod reservations;
 
 use std::sync::Arc;
 
-use jonquil_types::{
-    Block, BlockId, Funding, Height, MonotonicTime, Now, TransactionId, ValidatorIndex, VerifiedTransaction,
-};
+use jonquil_types::{Block, BlockId, Funding, Height, MonotonicTime, TransactionId, VerifiedTransaction};
 
 use self::audit_schedule::{AUDIT_AGE, AuditSchedule, EntryId};
 pub use self::draft::ProposalDraft;
 pub(super) use self::reservations::Reservation;
 use self::reservations::Reservations;
+use super::Mempool;
 use super::containers::Slot;
 use super::queues::{Entry, Location};
-use super::{AdmissionError, Inserted, Mempool};
 
 #[derive(Clone, Debug)]
 pub enum FeeJob {
@@ -37,7 +35,7 @@ pub enum FeeJob {
 /// Answers the [`FeeJob`] of the same name.
 #[derive(Clone, Debug)]
 pub enum FeeReport {
-    /// The input for [`Mempool::insert_funded`].
+    /// The input for [`Mempool::insert_submissions`].
     Submission {
         transactions: Vec<VerifiedTransaction>,
         funding: FundingList,
@@ -72,6 +70,10 @@ pub(super) struct FeeState {
 impl FeeState {
     pub fn reserve_fee(&mut self, funding: &Funding, location: Location) -> Option<Reservation> {
         self.reservations.reserve_fee(funding, location == Location::PostDated)
+    }
+
+    pub fn release_reservation(&mut self, reservation: Reservation) {
+        self.reservations.release_reservation(reservation);
     }
 
     pub fn record_insertion(&mut self, slot: Slot, entry: &Entry) {
@@ -109,30 +111,7 @@ impl Mempool {
         self.fees.as_ref().map_or(0, |fees| fees.removed_count)
     }
 
-    /// Like [`Self::insert_transactions`], but refuses a transaction that its payer cannot pay for.
-    pub fn insert_funded(
-        &mut self,
-        transactions: Vec<VerifiedTransaction>,
-        funding: &FundingList,
-        origin: ValidatorIndex,
-        now: Now,
-    ) -> Vec<Result<Inserted, AdmissionError>> {
-        self.release_settled(funding.height);
-        let insert_transaction = |(transaction, item): (VerifiedTransaction, _)| {
-            self.check_replay(&transaction)?;
-            let result = self.insert_entry(transaction.clone(), Some(item), origin, now);
-            if result != Err(AdmissionError::InsufficientFee) || !self.has_unfinished_commit() {
-                return result;
-            }
-            // The balance may already lack what the transactions of the last block still reserve.
-            self.remove_committed(usize::MAX);
-            self.release_settled(funding.height);
-            self.insert_entry(transaction, Some(item), origin, now)
-        };
-        transactions.into_iter().zip(&funding.items).map(insert_transaction).collect()
-    }
-
-    fn release_settled(&mut self, state_height: Height) {
+    pub(super) fn release_settled(&mut self, state_height: Height) {
         if let Some(fees) = &mut self.fees {
             fees.reservations.release_settled(state_height);
         }

@@ -92,7 +92,11 @@ impl EngineThread {
             Input::Submission { arrival, transactions, reply } => {
                 self.next_token += 1;
                 self.pending_submissions.insert(self.next_token, reply);
-                let submitter = Submitter { connection_id: arrival.connection_id, ..Submitter::default() };
+                let submitter = Submitter {
+                    connection_id: arrival.connection_id,
+                    predecessors: arrival.predecessors,
+                    ..Submitter::default()
+                };
                 Some(Event::Submit { token: self.next_token, submitter, transactions })
             }
         }

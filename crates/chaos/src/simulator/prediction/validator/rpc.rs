@@ -133,7 +133,7 @@ impl Validator {
                 .send_response(client, Response::Admission(id, results.into_iter().flatten().collect()));
         }
         let (sender, reply) = oneshot::channel();
-        let arrival = CallArrival { connection_id: client as u64, received_at: None };
+        let arrival = CallArrival { connection_id: client as u64, ..CallArrival::default() };
         self.inbox.push_inputs([(
             Lane::Submission,
             Input::Submission { arrival, transactions: admitted, reply: sender },
