@@ -55,7 +55,7 @@ groups:
           summary: A validator has signed conflicting votes. getEvidence names it.
           runbook: docs/operations.md#conflicting-votes
       - alert: RollbackDetected
-        expr: jonquil_rollbacks_detected_total > 0
+        expr: jonquil_vote_log_rolled_back > 0 or jonquil_rollbacks_detected_total > 0
         annotations:
           summary: The vote log was lost, copied or old, or the key runs on two nodes.
           runbook: docs/operations.md#detected-rollback

@@ -68,6 +68,10 @@ define_metrics! {
         /// Peers that are disconnected for a proven fault.
         quarantined_peers: Gauge,
     }
+    VoteLogMetrics {
+        /// 1 while the validator signs nothing because its vote log is lost, copied or old.
+        vote_log_rolled_back: Gauge,
+    }
     BackfillMetrics {
         /// Highest height whose block or receipts are missing, or 0.
         backfill_height: Gauge,

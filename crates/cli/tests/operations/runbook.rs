@@ -139,6 +139,19 @@ fn one_copied_home_recovers_by_itself_and_two_need_adoption() {
         .assert_failure("recover adopt-vote-log --home v3", "missing, damaged or known to be old");
 }
 
+#[test]
+fn rollback_alert_fires_while_the_handshake_has_no_quorum() {
+    let mut network = Network::create_homes();
+    fs::remove_file(network.workspace.get_path("v0/data/votes.log")).unwrap();
+    network.start_nodes([0, 1]);
+    network.operators[..2].iter().for_each(|operator| operator.wait_for_readiness("recovering"));
+    network.operators[0].wait_for_metric("vote_log_rolled_back", 1.0);
+    assert_eq!(network.operators[1].read_metric("vote_log_rolled_back"), Some(0.0));
+    network.start_nodes([2, 3]);
+    network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);
+    assert_eq!(network.operators[0].read_metric("vote_log_rolled_back"), Some(0.0));
+}
+
 fn set_halt_height(network: &Network, index: usize, height: u64) {
     network.operators[index].edit_config(&network.workspace, |text| {
         let other_settings = text.split("[engine]").next().unwrap();

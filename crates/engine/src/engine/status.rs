@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jonquil_types::limits::{MAX_BLOCK_COST, MAX_BLOCK_TRANSACTIONS};
-use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics};
+use jonquil_types::metrics::{AdmissionMetrics, QuarantineMetrics, VoteLogMetrics};
 use jonquil_types::{Counters, EngineStatus, NodePhase, Round, scale_block_count};
 
 use super::Engine;
@@ -96,6 +96,8 @@ impl Engine {
         }
         .add_counters(&mut counters);
         QuarantineMetrics { quarantined_peers: self.get_peer_table().quarantined_peers.len() as u64 }
+            .add_counters(&mut counters);
+        VoteLogMetrics { vote_log_rolled_back: consensus.is_rolled_back().into() }
             .add_counters(&mut counters);
         sync.get_backfill().add_counters(&mut counters, pipeline.get_executed_height());
         EngineStatus {
