@@ -81,6 +81,8 @@ impl FrameWriter {
     }
 
     fn create_empty(disk: &dyn Disk, path: &str) -> StorageResult<Self> {
+        // A leftover temporary file can be a hard link to the current file of another directory.
+        remove_file(disk, path)?;
         Ok(Self {
             file: disk.create_file(path).add_context("create", path)?,
             path: path.to_owned(),

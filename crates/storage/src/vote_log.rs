@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_types::{Height, Lock, PublicKey, SigningState};
+use jonquil_types::{Height, Lock, PublicKey, SigningState, ValidatorHistory};
 
 use self::migration::{FrameV1, FrameV2};
 use crate::disk::{Disk, FileIdentity};
@@ -110,6 +110,17 @@ impl VoteLog {
     /// Reads the log. An intact state is durable on return. A missing, damaged or copied log stays so until
     /// the first append, so a crash before the rollback bounds are known cannot hide the loss.
     pub fn open_log(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
+        let (mut log, content) = Self::read_log(disk)?;
+        // Rewriting drops a torn tail, and persists a frame that so far was only in the page cache.
+        if let VoteLogContent::Intact(state) = &content {
+            log.append_state(state)?;
+        }
+        Ok((log, content))
+    }
+
+    /// Like `open_log`, but writes no file until the first append, so the state may not be durable. A write retires
+    /// the marker, also in every directory that has a hard link to it.
+    pub fn read_log(disk: Arc<dyn Disk>) -> StorageResult<(Self, VoteLogContent)> {
         let mut log = Self {
             disk,
             writer: None,
@@ -129,11 +140,14 @@ impl VoteLog {
             }
             Err(error) => return Err(error),
         };
-        // Rewriting drops a torn tail, and persists a frame that so far was only in the page cache.
-        if let VoteLogContent::Intact(state) = &content {
-            log.append_state(state)?;
-        }
         Ok((log, content))
+    }
+
+    /// If the log names no key, takes the signer of `content` for it, so that a state of another key saves a copy.
+    pub fn identify_key(&mut self, content: &VoteLogContent, history: &ValidatorHistory) {
+        if let VoteLogContent::Copied(state) | VoteLogContent::Intact(state) = content {
+            self.public_key = self.public_key.or_else(|| state.find_signer(history));
+        }
     }
 
     /// Finds the marker that the last frame refers to, and classifies the state of that frame.

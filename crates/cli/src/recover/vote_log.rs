@@ -49,9 +49,11 @@ struct VerifiedExport {
 /// The log of another key counts as missing.
 fn open_own_log(home: &Path, node: &StoppedNode) -> Result<(VoteLog, VoteLogContent, SigningKey)> {
     let key = read_key_file(&home.join(KEY_FILE_NAME))?;
-    let (log, content) = VoteLog::open_log(node.disk.clone())?;
+    let ((mut log, content), history) =
+        (VoteLog::read_log(node.disk.clone())?, node.change_proofs.get_history());
+    log.identify_key(&content, &history);
     if let VoteLogContent::Copied(state) | VoteLogContent::Intact(state) = &content
-        && let Some(owner) = find_vote_log_key(home, state, &node.change_proofs.get_history())
+        && let Some(owner) = find_vote_log_key(home, state, &history)
         && owner != key.get_public_key()
     {
         eprintln!("warning: the vote log belongs to the key {owner}, not to {KEY_FILE_NAME}");

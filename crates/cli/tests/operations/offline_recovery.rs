@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_node::{DATA_DIRECTORY_NAME, GENESIS_FILE_NAME, KEY_FILE_NAME, write_json_file, write_key_file};
-use jonquil_storage::{BlockLog, ChangeProofStore, DEFAULT_SEGMENT_BYTES, Disk, FileSystemDisk, VoteLog};
+use jonquil_storage::{
+    BlockLog, ChangeProofStore, DEFAULT_SEGMENT_BYTES, Disk, FileSystemDisk, VOTE_LOG_PATH, VoteLog,
+};
 use jonquil_types::testing::*;
 use jonquil_types::*;
 
@@ -185,6 +187,37 @@ fn vote_log_with_the_votes_of_another_key_is_neither_exported_nor_adopted() {
     workspace.assert_failure("recover adopt-vote-log --home v0", "belongs to the key");
     let expected_key = derive_validator_key(0, ValidatorIndex(1)).get_public_key();
     assert_eq!(rebuild_vote_log(&workspace, &[2, 3]).0.public_key, Some(expected_key));
+}
+
+#[test]
+fn keyless_vote_log_of_another_key_is_saved_before_its_rebuild() {
+    let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
+    let [old_state, ..] =
+        [0, 2, 3].map(|index| create_locked_home(&workspace, index, &history, 1..=1, Round(0)));
+    [2, 3].into_iter().for_each(|index| export_votes(&workspace, index));
+    write_key_file(&workspace.get_path("other.key"), &derive_validator_key(0, ValidatorIndex(1))).unwrap();
+    fs::copy(workspace.get_path("other.key"), workspace.get_path("v0/validator.key")).unwrap();
+    workspace.run_json("recover vote-log --home v0 --from v2.votes v3.votes");
+
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
+    let saved_name =
+        disk.list_files("").unwrap().into_iter().find(|name| name.starts_with("replaced-votes-"));
+    disk.rename_file(&saved_name.expect("a copy is saved"), VOTE_LOG_PATH).unwrap();
+    assert_eq!(VoteLog::open_log(disk).unwrap().1.into_signing_state().unwrap().votes, old_state.votes);
+}
+
+#[test]
+fn commands_that_only_read_a_backup_of_hard_links_leave_the_original_vote_log_intact() {
+    let (workspace, history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
+    let state = create_locked_home(&workspace, 0, &history, 1..=1, Round(0));
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command.args(["-al", "v0", "v9"]).current_dir(workspace.get_path("")).status().unwrap().success()
+    );
+    export_votes(&workspace, 9);
+    workspace.assert_failure("recover vote-log --home v9 --from v9.votes", "is left unchanged");
+    let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
+    assert_eq!(VoteLog::open_log(disk).unwrap().1.into_signing_state(), Some(state));
 }
 
 #[test]

@@ -370,6 +370,21 @@ fn restores_on_the_real_disk_are_detected() {
     }
 }
 
+/// A crash leaves the temporary file, which the next start of either directory must not write in place.
+#[test]
+fn start_of_a_backup_of_hard_links_does_not_overwrite_the_original_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_log =
+        |name| VoteLog::open_log(Arc::new(FileSystemDisk::new(directory.path().join(name)))).unwrap();
+    open_log("data").0.append_state(&build_state(1)).unwrap();
+    run_shell_command(directory.path(), "touch data/votes.log.tmp; cp -al data links");
+    open_log("data").1.into_signing_state().unwrap();
+    let read_original = || std::fs::read(directory.path().join("data").join(VOTE_LOG_PATH)).unwrap();
+    let original_bytes = read_original();
+    open_log("links");
+    assert!(read_original() == original_bytes);
+}
+
 /// The links share each appended frame, until the log is replaced by a new file.
 #[test]
 fn backup_of_hard_links_is_a_rollback_once_it_lacks_a_frame() {
