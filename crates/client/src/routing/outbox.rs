@@ -69,6 +69,10 @@ impl Outbox {
         self.is_on_trial = true;
     }
 
+    pub fn is_on_trial(&self) -> bool {
+        self.is_on_trial
+    }
+
     pub fn push_attempt(&mut self, attempt: Attempt, now: MonotonicTime) {
         self.queue.push_back((now, attempt));
     }

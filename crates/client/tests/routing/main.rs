@@ -393,3 +393,12 @@ fn signer_that_has_moved_to_dead_endpoints_returns_to_a_recovered_one() {
     let is_late_refusal = |it: &&Record| it.submitted_at > recovered_at && it.height.is_none();
     assert_eq!(network.records.values().filter(is_late_refusal).count(), 0);
 }
+
+#[test]
+fn slow_first_answer_after_a_stalled_node_causes_no_refusal() {
+    let mut network = start_network(2000);
+    network.behaviors.fill(Behavior::SlowAdmission(600));
+    network.behaviors[0] = Behavior::Stalled;
+    network.run_load(20, 1);
+    assert_eq!(finish_run(&mut network, 0).refused_count, 0);
+}

@@ -94,7 +94,8 @@ impl<C> Streams<C> {
         while let Some((_, endpoint)) = self.flush_times.get_first().filter(|(time, _)| *time <= now) {
             let limit = self.outboxes[endpoint].get_call_limit(now);
             if limit == 0 {
-                if !routes.is_leaving(endpoint) {
+                // A trial closes the window of an idle node too. Its answer or its timeout ends it.
+                if !routes.is_leaving(endpoint) && !self.outboxes[endpoint].is_on_trial() {
                     self.shed_queue(endpoint, routes, now);
                 }
                 self.schedule_flush(endpoint, now + TICK_INTERVAL);
