@@ -1,10 +1,13 @@
-# Python's `submit_change` can raise after the change has committed
+# Python's `submit_change` could raise after the change had committed
 
-**Found** by a model tester, in the client's code. In `python-change-raises-after-commit`, a proxy answers `getParameters` with
-`NodeBehind` for 1 s after the change proof, and the call raises `NodeBehindError`. Without the proxy, none of five changes raised
-on a healthy chain with 1 s blocks.
+**Found by** a model tester, in the client's code.
 
-**Cause.** The binding reads the new parameters once after the commit, and does not retry within the call's timeout. Repeating the
-call is safe.
+**Symptom.** An endpoint that answered `NodeBehind` for 1 s after it had shown the change proof made the call raise `NodeBehindError`.
 
-**Possible fix, not made.** Retry that read until `change_timeout`.
+**Cause.** The binding read the new parameters only once. `submit_validator_change` had the same mistake: one failed call ended it, although a node had accepted the change.
+
+**Fix.** `wait_for_parameters` repeats the read for `change_timeout`. After an acceptance, only the proof, a fork or `change_timeout` ends a submission.
+
+**Test.** `submitted_change_outlasts_errors_after_its_acceptance`.
+
+**Cost.** If all endpoints fail after an acceptance, the call ends after `change_timeout` instead of at once.

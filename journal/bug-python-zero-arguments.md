@@ -1,8 +1,13 @@
-# Two arguments of 0 raise `InvalidParamsError` in Python
+# Two arguments of 0 raised `InvalidParamsError` in Python
 
-**Found** by a model tester, in the client's code. In `python-zero-arguments`, `get_block(0)` and `get_account_history(address,
-limit=0)` raise `InvalidParamsError`, where docs/python.md states `ValueError`.
+**Found by** a model tester, in the client's code.
 
-**Cause.** The binding checks only the integer types, and the node refuses the values.
+**Symptom.** `get_block(0)` and `get_account_history(address, limit=0)` raised `InvalidParamsError`, where docs/python.md states `ValueError`.
 
-**Possible fix, not made.** Check both arguments in the binding.
+**Cause.** The binding checked only the integer types, and the node refused the values.
+
+**Fix.** The binding checks both arguments.
+
+**Test.** `test_invalid_arguments_name_the_cause`.
+
+**Cost.** None.

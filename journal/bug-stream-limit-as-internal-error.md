@@ -1,9 +1,11 @@
-# The 1,025th stream on one endpoint fails as `InternalError`
+# The 1,025th stream on one endpoint failed as `InternalError`
 
-**Found** by a model tester, in the client's code. In `stream-limit-as-internal-error`, the first poll of that stream raises
-`InternalError` with the hint `otherNode`. Its message does name the limit.
+**Found by** a model tester, in the client's code.
 
-**Cause.** The node answers -32006 without `data`, and `convert_error_object` in `crates/client/src/connection.rs` maps every such
-error to `InternalError`.
+**Cause.** The node answers the JSON-RPC error -32006 without `data`, and the library took every such error for `InternalError`.
 
-**Possible fix, not made.** Map that code to `RateLimited`, as for `client_subscriptions`.
+**Fix.** That code is `RateLimited`, like the limit on a client's subscriptions. The stream tries the other endpoints, and all again until `stream_timeout`.
+
+**Test.** `subscription_limit_is_a_rate_limit`.
+
+**Cost.** None.

@@ -87,6 +87,10 @@ class SlowSubscriberError(RpcError):
     """The node ended a subscription that was read too slowly."""
 
 
+class PredecessorMissingError(RpcError):
+    """The node has not accepted an earlier transaction of the signer, which this one must not overtake."""
+
+
 class InvalidParamsError(RpcError):
     """A parameter of the request is invalid."""
 

@@ -10,8 +10,14 @@ from .operations import Delegation, Side, TimeInForce
 _T = TypeVar("_T")
 
 
+class _Deliverable:
+    """A stream uses the slot to learn that an interrupt has discarded the object before the caller got it."""
+
+    __slots__ = ("_delivery_guard",)
+
+
 @dataclass(frozen=True, slots=True)
-class Verified:
+class Verified(_Deliverable):
     """A value that the commit certificate of the block at `height` proves."""
 
     height: int

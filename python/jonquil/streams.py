@@ -31,7 +31,7 @@ class Stream(BaseStream[T]):
     def receive_update(self, timeout: float | None = None) -> T:
         """Raise `TimeoutError` after `timeout` seconds without an update."""
         # A call between the removal of the update and `return` would let a signal handler discard it.
-        while (update := self._native.taken_update) is None:
+        while (update := self._native.guarded_update) is None:
             self._native.wait_for_update().wait_for_result(timeout)
         return update
 

@@ -181,6 +181,10 @@ def test_invalid_arguments_name_the_cause(localnet: Localnet, client: Client) ->
         Client("missing.json", localnet.endpoints)
     with pytest.raises(ValueError, match="address: invalid address"):
         client.get_account("jq1")
+    with pytest.raises(ValueError, match="height must be at least 1"):
+        client.get_block(0)
+    with pytest.raises(ValueError, match="limit must be at least 1"):
+        client.get_account_history(jonquil.SigningKey.derive_test_account(0).address, limit=0)
 
 
 def test_every_rpc_error_has_a_class() -> None:

@@ -1,7 +1,10 @@
 """Streams and account history."""
 
+import _thread
 import asyncio
 import itertools
+import operator
+import pickle
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -149,3 +152,31 @@ def test_polls_without_waiting_receive_the_blocks_between_them(client: Client) -
         return block_count
 
     wait_until(lambda: poll_blocks() >= 5)
+
+
+def test_interrupt_after_the_builtin_next_loses_no_block(client: Client) -> None:
+    stream, heights = client.subscribe_blocks(from_height=1), []
+    for _ in range(20):
+        # The selector raises the signal after the stream has returned, and runs no Python code.
+        blocks = itertools.compress(stream, map(operator.not_, iter(_thread.interrupt_main, 0)))
+        with pytest.raises(KeyboardInterrupt):
+            next(blocks)
+        heights.append(next(stream).height)
+    assert heights == list(range(1, 21))
+
+
+def test_update_that_the_caller_drops_is_not_repeated(client: Client) -> None:
+    def reject_update(_update: object) -> None:
+        raise KeyboardInterrupt
+
+    stream = client.subscribe_blocks(from_height=1)
+    next(stream)
+    with suppress(KeyboardInterrupt):
+        reject_update(next(stream))
+    with suppress(KeyboardInterrupt):
+        _ = [next(stream), reject_update(None)]  # type: ignore[func-returns-value]
+    with suppress(KeyboardInterrupt):
+        next(map(reject_update, stream))
+    block = next(stream)
+    assert block.height == 5
+    assert pickle.loads(pickle.dumps(block)) == block

@@ -15,6 +15,7 @@ use jsonrpsee::core::client::{
 };
 use jsonrpsee::core::traits::ToRpcParams;
 use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::types::error::TOO_MANY_SUBSCRIPTIONS_CODE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -210,6 +211,20 @@ impl Connection {
 fn convert_error_object(object: &ErrorObjectOwned) -> RpcError {
     match object.data().and_then(|data| serde_json::from_str::<ErrorData>(data.get()).ok()) {
         Some(data) => RpcError::from_data(data, object.message().to_owned()),
+        None if object.code() == TOO_MANY_SUBSCRIPTIONS_CODE => {
+            ErrorKind::RateLimited.with_message(object.message())
+        }
         None => ErrorKind::InternalError.with_message(object.message()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subscription_limit_is_a_rate_limit() {
+        let object = ErrorObjectOwned::owned(-32006, "too many subscriptions", None::<()>);
+        assert_eq!(convert_error_object(&object).kind, ErrorKind::RateLimited);
     }
 }

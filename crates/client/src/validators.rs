@@ -11,12 +11,13 @@ use jonquil_api::{
     BlockDetail, Encoded, GetValidatorChangesParameters, SendValidatorChangeParameters,
     ValidatorChangesResult, methods,
 };
+use jonquil_exchange::ChainParameters;
 use jonquil_types::{ChangeProof, Epoch, SignedChange, ValidatorHistory};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
-use crate::{Client, ClientError, VerificationError, Verifier};
+use crate::{Client, ClientError, VerificationError, Verified, Verifier};
 
 /// A change is sent again at this interval until it is committed, since validators do not store it.
 const CHANGE_RESEND_INTERVAL: Duration = Duration::from_millis(200);
@@ -115,7 +116,7 @@ impl Client {
         let submit_until_committed = async {
             self.fetch_validator_changes().await?;
             // Each node in turn comes first, because one may accept the change and then withhold it.
-            let mut turns = self.route.order.iter().cycle();
+            let (mut turns, mut is_accepted) = (self.route.order.iter().cycle(), false);
             loop {
                 if let Some(proof) = verifier.get_history().get_proofs_from(epoch).first() {
                     return Ok(proof.clone());
@@ -124,7 +125,12 @@ impl Client {
                 let mut client = self.with_first_endpoint(*turns.next().expect("a route has an endpoint"));
                 // Each follower refuses the change, and a validator may be the last endpoint.
                 client.max_read_attempt_count = usize::MAX;
-                client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await?;
+                match client.try_endpoints(methods::SEND_VALIDATOR_CHANGE, &parameters, verify).await {
+                    Ok(()) => is_accepted = true,
+                    // An error would suggest that the change has failed, although it may commit.
+                    Err(error) if is_accepted && !error.is_fork() => {}
+                    Err(error) => return Err(error),
+                }
                 if verifier.get_epoch() <= epoch {
                     sleep(CHANGE_RESEND_INTERVAL).await;
                 }
@@ -132,5 +138,21 @@ impl Client {
         };
         let limit = self.context.config.change_timeout;
         timeout(limit, submit_until_committed).await.unwrap_or(Err(ClientError::ChangeTimeout))
+    }
+
+    /// [`Self::get_parameters`] after a change, whose proof a node may show before it has applied that block. It repeats
+    /// the read for `change_timeout`.
+    pub async fn wait_for_parameters(&self) -> Result<Verified<ChainParameters>, ClientError> {
+        let started_at = Instant::now();
+        loop {
+            match self.get_parameters().await {
+                Err(error)
+                    if !error.is_fork() && started_at.elapsed() < self.context.config.change_timeout =>
+                {
+                    sleep(CHANGE_RESEND_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
     }
 }

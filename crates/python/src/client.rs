@@ -218,7 +218,7 @@ impl NativeClient {
     fn submit_change(&self, py: Python<'_>, change: PathBuf, approvals: Vec<PathBuf>) -> PyResult<Call> {
         self.start_call(py, async move |client| {
             client.submit_change_files(&change, &approvals).await?;
-            anyhow::Ok(client.get_parameters().await?)
+            anyhow::Ok(client.wait_for_parameters().await?)
         })
     }
 
@@ -230,6 +230,9 @@ impl NativeClient {
         height: Option<u64>,
         include_transaction_ids: bool,
     ) -> PyResult<Call> {
+        if height == Some(0) {
+            return Err(build_value_error("height must be at least 1, found 0"));
+        }
         let detail = if include_transaction_ids { BlockDetail::TransactionIds } else { BlockDetail::Header };
         self.start_call(py, async move |client| client.get_block(height.map(Height), detail).await)
     }
@@ -259,6 +262,9 @@ impl NativeClient {
         limit: u32,
     ) -> PyResult<Call> {
         let address = convert_argument("address", address)?;
+        if limit == 0 {
+            return Err(build_value_error("limit must be at least 1, found 0"));
+        }
         let cursor = cursor.map(|cursor| convert_argument("cursor", cursor)).transpose()?;
         self.start_call(py, async move |client| client.get_account_history(address, cursor, limit).await)
     }

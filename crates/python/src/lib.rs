@@ -7,6 +7,7 @@ mod call;
 mod changes;
 mod client;
 mod conversion;
+mod delivery;
 mod errors;
 mod executor;
 mod record_class;

@@ -12,13 +12,15 @@ use tokio::task::AbortHandle;
 
 use crate::call::Call;
 use crate::conversion::{PythonResult, ToPython};
+use crate::delivery::guard_delivery;
 use crate::errors::{build_closed_error, convert_error};
 use crate::executor::Executor;
 
 /// The task pauses while this many updates are waiting for the caller.
 const MAX_QUEUED_UPDATES: usize = 64;
 
-type Update = Result<Box<dyn ToPython + Send + Sync>, ClientError>;
+type UpdateValue = Box<dyn ToPython + Send + Sync>;
+type Update = Result<UpdateValue, ClientError>;
 
 /// An update of a [`BookStream`], and the book after it.
 pub struct BookState(pub Verified<BookUpdate>, pub OrderBook);
@@ -33,6 +35,10 @@ pub struct NativeStream {
 #[derive(Default)]
 struct UpdateQueue {
     updates: VecDeque<Update>,
+    /// How often a caller has asked for an update.
+    take_count: u64,
+    /// The result of the latest of those calls, which the interpreter may yet discard.
+    last_update: Option<UpdateValue>,
     /// Set when a caller waits for an update, and cleared by an error.
     is_requested: bool,
     is_closed: bool,
@@ -109,6 +115,44 @@ impl ToPython for OpenedStream {
     }
 }
 
+impl UpdateQueue {
+    /// Does nothing if a caller has asked for an update since `take_count`.
+    fn restore_update(&mut self, take_count: u64) {
+        if let Some(update) = self.last_update.take_if(|_| self.take_count == take_count) {
+            self.updates.push_front(Ok(update));
+        }
+    }
+}
+
+impl NativeStream {
+    /// `prepare_update` takes the converted update and its `take_count`.
+    fn convert_next_update<'py>(
+        &self,
+        py: Python<'py>,
+        prepare_update: impl FnOnce(&Bound<'py, PyAny>, u64) -> PyResult<()>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        self.executor.check_usability(py)?;
+        let (mut next_update, mut is_closed, mut take_count) = (None, false, 0);
+        self.queue.send_modify(|queue| {
+            queue.take_count += 1;
+            (next_update, is_closed, take_count) =
+                (queue.updates.pop_front(), queue.is_closed, queue.take_count);
+        });
+        let update = match next_update {
+            _ if is_closed => return Err(build_closed_error(py)),
+            None => return Ok(None),
+            Some(update) => update.map_err(|error| convert_error(py, &error))?,
+        };
+        // The conversion runs Python code, in which a signal handler may raise.
+        let result = update.to_python(py).and_then(|it| prepare_update(&it, take_count).map(|()| Some(it)));
+        self.queue.send_modify(|queue| match result {
+            Ok(_) => queue.last_update = (queue.take_count == take_count).then_some(update),
+            Err(_) => queue.updates.push_front(Ok(update)),
+        });
+        result
+    }
+}
+
 #[pymethods]
 impl NativeStream {
     /// The call completes when there is an update to take, or the stream is closed.
@@ -127,18 +171,20 @@ impl NativeStream {
     /// after each call, and their exception would discard the result.
     #[getter(taken_update)]
     fn take_update<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
-        self.executor.check_usability(py)?;
-        let (mut next_update, mut is_closed) = (None, false);
-        self.queue
-            .send_modify(|queue| (next_update, is_closed) = (queue.updates.pop_front(), queue.is_closed));
-        match next_update {
-            _ if is_closed => Err(build_closed_error(py)),
-            None => Ok(None),
-            Some(Err(error)) => Err(convert_error(py, &error)),
-            // The conversion runs Python code, in which a signal handler may raise.
-            Some(Ok(update)) => (update.to_python(py).map(Some))
-                .inspect_err(|_| self.queue.send_modify(|queue| queue.updates.push_front(Ok(update)))),
-        }
+        self.convert_next_update(py, |_, _| Ok(()))
+    }
+
+    /// `taken_update` for a blocking call. The update returns to the stream if the caller never receives it.
+    #[getter(guarded_update)]
+    fn take_guarded_update<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        self.convert_next_update(py, |update, take_count| {
+            let (queue, executor) = (self.queue.clone(), Arc::downgrade(&self.executor));
+            guard_delivery(update, move || {
+                if executor.upgrade().is_some_and(|executor| !executor.is_forked()) {
+                    queue.send_modify(|queue| queue.restore_update(take_count));
+                }
+            })
+        })
     }
 
     fn close(&self) {

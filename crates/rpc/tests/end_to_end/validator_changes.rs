@@ -119,3 +119,29 @@ async fn change_is_submitted_once_and_only_with_a_quorum() {
     }
     assert_eq!(client.get_validator_history().await.unwrap().get_epoch(), Epoch(1));
 }
+
+#[tokio::test]
+async fn submitted_change_outlasts_errors_after_its_acceptance() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    let (answer_count, proxy_chain) = (std::sync::atomic::AtomicUsize::new(0), chain.clone());
+    // The first answer is to `getValidatorChanges`, and the second accepts the change.
+    let fail_two_answers = move |result: &mut serde_json::Value| {
+        if result.get("proofs").is_none() && result.get("proof").is_none() {
+            return;
+        }
+        match answer_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) {
+            2 => {
+                proxy_chain.commit_block(Vec::new());
+                *result = "malformed".into();
+            }
+            4 => *result = "malformed".into(),
+            _ => {}
+        }
+    };
+    let proxy = crate::proxy::start_proxy(node.get_endpoint(), |_| (), fail_two_answers).await;
+    let client = chain.build_client(&[proxy]);
+    let proof = client.submit_validator_change(&sign_rotation(&chain, 4)).await.unwrap();
+    assert_eq!(client.wait_for_parameters().await.unwrap().get_height(), proof.header.height);
+}
