@@ -87,7 +87,8 @@ impl BlockLog {
             sealed.extend(segment.seal_files(&*disk)?);
         }
         sealed.sort_by_key(|range| (!is_backfilled(range.sequence), range.sequence));
-        let reader = BlockReader { disk, catalog: Arc::new(RwLock::new(Catalog::new(sealed, active))) };
+        let catalog = Arc::new(RwLock::new(Catalog::new(sealed, active)));
+        let reader = BlockReader { disk, catalog, failed_indexes: Arc::default() };
         for height in unsealed.iter().flat_map(UnsealedSegment::iter_lost_heights) {
             reader.verify_commit(height);
         }

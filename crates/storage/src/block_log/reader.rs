@@ -9,7 +9,7 @@ use jonquil_types::{
     BlockMetadata, BlockNonces, Certificate, CertifiedBlock, CertifiedHeader, ExecutionOutput, Header,
     Height, Timestamp,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::record::{RecordPrefix, read_record};
@@ -34,8 +34,6 @@ pub(super) struct Catalog {
     pub unreadable_heights: RangeSet<Height>,
     /// Whether a read has failed at a height of the active segment.
     pub is_active_damaged: bool,
-    /// For each sequence whose index has failed a read, whether that index has been rebuilt.
-    pub failed_indexes: BTreeMap<u64, bool>,
 }
 
 /// A handle to the block log. A commit is visible as soon as it is written, before its fsync: its
@@ -45,6 +43,9 @@ pub(super) struct Catalog {
 pub struct BlockReader {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) catalog: Arc<RwLock<Catalog>>,
+    /// For each sequence whose index stayed unreadable, whether `rebuild_indexes` has replaced it. It is locked
+    /// during a rebuild, and before `catalog`.
+    pub(super) failed_indexes: Arc<Mutex<BTreeMap<u64, bool>>>,
 }
 
 impl Catalog {
@@ -79,7 +80,7 @@ impl Catalog {
         self.available_heights.extend(range.to_heights().filter(|_| has_outputs));
     }
 
-    fn has_segment(&self, sequence: u64) -> bool {
+    pub fn has_segment(&self, sequence: u64) -> bool {
         self.iter_ranges().any(|range| range.sequence == sequence)
     }
 
@@ -254,8 +255,8 @@ impl BlockReader {
         known_offset: Option<u64>,
         height: Height,
     ) -> StorageResult<(FrameReader, StoredCommit)> {
-        let offset = known_offset.map_or_else(|| self.read_commit_offset(range, height), Ok)?;
         let log = open_log(&*self.disk, range.sequence)?;
+        let offset = known_offset.map_or_else(|| self.read_commit_offset(range, height), Ok)?;
         let commit: StoredCommit = read_record(&log, offset)?;
         if commit.header.height != height {
             return Err(

@@ -124,7 +124,7 @@ impl SegmentRange {
         })
     }
 
-    fn format_index_path(&self) -> String {
+    pub fn format_index_path(&self) -> String {
         format!("{DIRECTORY}/{:010}-{}-{}.index", self.sequence, self.first_height, self.last_height)
     }
 

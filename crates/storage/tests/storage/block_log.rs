@@ -2,7 +2,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use jonquil_storage::{
-    BlockLog, BlockReader, FileSystemDisk, ReadFault, SimulatedDisk, StorageResult, discard_damage,
+    BlockLog, BlockReader, FileSystemDisk, ReadFault, SimulatedDisk, StorageError, StorageResult,
+    discard_damage,
 };
 use jonquil_types::{BlockRecord, Height};
 
@@ -123,6 +124,7 @@ fn bit_flip_is_detected_and_never_returned() {
     };
     visit_bit_flips(&intact_disk, |disk, offset| {
         let is_in_log_header = read_log_headers(disk) != read_log_headers(&intact_disk);
+        let is_in_index = log_paths.iter().all(|path| read_file(disk, path) == read_file(&intact_disk, path));
         let reader = open_log(disk).get_reader().clone();
         let mut unavailable_count = 0;
         for (height, (expected_block, expected_output)) in (1..).map(Height).zip(&expected) {
@@ -132,8 +134,37 @@ fn bit_flip_is_detected_and_never_returned() {
             assert!(block.is_none_or(|block| block == *expected_block), "offset {offset}");
             assert!(output.is_none_or(|output| output == *expected_output), "offset {offset}");
         }
-        assert_eq!(unavailable_count == 0, is_in_log_header, "offset {offset}");
+        assert_eq!(unavailable_count == 0, is_in_log_header || is_in_index, "offset {offset}");
     });
+}
+
+const INDEX_PATH: &str = "blocks/0000000000-1-3.index";
+
+#[test]
+fn read_rebuilds_a_damaged_index_each_time_and_denies_no_height() {
+    let disk = build_disk(1..=4);
+    let reader = open_log(&disk).get_reader().clone();
+    for offset in 0..read_file(&disk, INDEX_PATH).len() {
+        disk.edit_file(INDEX_PATH, |bytes| bytes[offset] ^= 1).unwrap();
+        assert!((1..=4).all(|height| reader.verify_commit(Height(height)).is_some()), "offset {offset}");
+    }
+    disk.to_shared().remove_file(INDEX_PATH).unwrap();
+    assert_commits(&reader, 1..=4);
+}
+
+#[test]
+fn heights_of_an_index_that_cannot_be_rebuilt_are_unreadable_and_not_damaged() {
+    let disk = build_disk(1..=4);
+    let reader = open_log(&disk).get_reader().clone();
+    disk.edit_file(INDEX_PATH, |bytes| bytes[0] ^= 1).unwrap();
+    disk.set_capacity(Some(0));
+    for height in (1..=3).map(Height) {
+        assert!(matches!(reader.locate_commit(height), Err(StorageError::Unreadable { .. })));
+        assert_eq!(reader.find_unreadable_height(height), height);
+    }
+    disk.set_capacity(None);
+    assert!(reader.rebuild_indexes().unwrap());
+    assert_eq!(reader.find_missing_height(Height(4)), Height(0));
 }
 
 #[test]

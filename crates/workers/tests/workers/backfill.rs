@@ -205,7 +205,8 @@ fn damaged_or_missing_file_is_found_and_repaired() {
             let running_node = is_running.then(|| chain.boot_node(&disk));
             apply_fault(&disk, &find_segment_file(&disk, 2, extension));
             let mut node = running_node.unwrap_or_else(|| chain.boot_node(&disk));
-            assert!(scrub_log(&mut node) > 0);
+            // A read rebuilds an index, so no height is missing meanwhile.
+            assert_eq!(scrub_log(&mut node) > 0, extension == ".log");
             backfill_from(&mut node, &mut peer).unwrap();
             assert_eq!(scrub_log(&mut node), 0);
 
