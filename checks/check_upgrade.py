@@ -23,7 +23,7 @@ from validator_sets import verify_change_proof
 HOST = "127.0.0.1"
 TIMEOUT_SECONDS = 120
 ACCOUNTS = ("alice", "bob", "fees")
-LATEST_RULES_VERSION = 3
+LATEST_RULES_VERSION = 4
 FEE = 3
 HALT_DISTANCE = 600
 """The blocks in which every node restarts once to set `halt_height`."""

@@ -1,6 +1,6 @@
 """A reference model of docs/exchange.md for the own accounts, whose markets nobody else uses.
 
-It follows rules version 2, which every block of a checked network has. It has no limit on work or state,
+It follows the latest rules, which every block of a checked network has. It has no limit on work or state,
 because the own books stay small.
 """
 
@@ -40,7 +40,7 @@ REASONS = {
     "invalid_quantity": 19,
 }
 CLOCK_SKEW_ALLOWANCE_MICROSECONDS = 5_000_000
-MAX_ALIASED_ORDERS, MAX_NAMED_ORDERS = 8, 2
+MAX_ORDER_ALIASES, MAX_NAMED_ORDERS = 4, 2
 ALIAS_SEQUENCES = itertools.count()
 SUCCESS_RECEIPT = bytes(17)
 SIDES = ENUMERATIONS["side"]
@@ -103,7 +103,8 @@ class Order:
     quantity: int
     time_in_force: str
     origin: Origin = Origin()
-    alias: Alias | None = None
+    aliases: tuple[Alias, ...] = ()
+    """At most one for each signer."""
 
     def get_hold(self) -> tuple[int, int]:
         """Returns the asset and the amount."""
@@ -236,21 +237,43 @@ class State:
         return self.orders.pop((owner, self.find_order(owner, operation).order_id))
 
     def list_aliases(self, owner: str, order_id: int) -> list[tuple[Order, Alias]]:
-        """The oldest alias is first."""
+        """Returns those with the greatest `valid_from` up to the current one, oldest first."""
         aliases = [
-            (order, order.alias)
+            (order, alias)
             for order in self.orders.values()
-            if order.owner == owner and order.alias
-            if (order.alias.grant_id, order.alias.order_id) == (self.origin.grant_id, order_id)
+            if order.owner == owner and (alias := self.find_own_alias(order)) and alias.order_id == order_id
+            if alias.valid_from_range.start <= self.origin.valid_from
         ]
-        return sorted(aliases, key=lambda item: item[1].sequence)
+        start = max((alias.valid_from_range.start for _, alias in aliases), default=None)
+        newest = (item for item in aliases if item[1].valid_from_range.start == start)
+        return sorted(newest, key=lambda item: item[1].sequence)
+
+    def find_own_alias(self, order: Order) -> Alias | None:
+        return next((alias for alias in order.aliases if alias.grant_id == self.origin.grant_id), None)
+
+    def list_other_aliases(self, order: Order) -> list[Alias]:
+        return [alias for alias in order.aliases if alias.grant_id != self.origin.grant_id]
 
     def find_aliased_orders(self, owner: str, operation: Json) -> list[Order]:
         aliases = self.list_aliases(owner, operation["orderId"])
-        current = [item for item in aliases if self.origin.valid_from in item[1].valid_from_range]
-        start = max((alias.valid_from_range.start for _, alias in current), default=None)
-        newest = (order for order, alias in current if alias.valid_from_range.start == start)
-        return [order for order in newest if order.market == operation["market"]]
+        current = (order for order, alias in aliases if self.origin.valid_from in alias.valid_from_range)
+        return [order for order in current if order.market == operation["market"]]
+
+    def list_matched_orders(self, owner: str, item: Json) -> list[Order]:
+        """Returns the orders whose alias `item` names, if it is a cancel or a cancel-all."""
+        return [
+            order
+            for order in self.orders.values()
+            if item["op"] != "replace" and order.owner == owner and (alias := self.find_own_alias(order))
+            if matches_order(item, order.market, alias.order_id)
+            if order in self.find_aliased_orders(owner, {"market": order.market, "orderId": alias.order_id})
+        ]
+
+    def select_aliased_orders(self, owner: str, item: Json) -> list[Order]:
+        """Leaves out the orders that a later item of the batch replaces."""
+        replaced = {(it["market"], it["orderId"]) for it in self.next_items if it["op"] == "replace"}
+        orders = self.list_matched_orders(owner, item)
+        return [order for order in orders if (order.market, order.order_id) not in replaced]
 
     def find_named_order(self, owner: str, market: int, order_id: int) -> Order | None:
         order = self.orders.get((owner, order_id))
@@ -260,29 +283,19 @@ class State:
         if item["op"] != "replace" or not self.find_aliased_orders(owner, item):
             return None
         order = self.find_named_order(owner, item["market"], item["orderId"])
-        return order.alias if order else None
+        return self.find_own_alias(order) if order else None
 
     def cancel_order(self, owner: str, operation: Json) -> None:
         named = self.find_named_order(owner, operation["market"], operation["orderId"])
-        replaced = {(item["market"], item["orderId"]) for item in self.next_items if item["op"] == "replace"}
-        orders = [
-            it
-            for it in self.find_aliased_orders(owner, operation)
-            if (it.market, it.order_id) not in replaced
-        ]
-        orders += [named] if named else []
+        orders = self.select_aliased_orders(owner, operation) + ([named] if named else [])
         require_condition(bool(orders), "order_not_found")
         for order in orders:
             del self.orders[owner, order.order_id]
 
-    def set_alias(self, order: Order, alias: Alias | None) -> None:
-        alias = replace(alias, sequence=next(ALIAS_SEQUENCES)) if alias else None
-        is_other_id = alias and alias.order_id != order.order_id
-        self.orders[order.owner, order.order_id] = replace(order, alias=alias if is_other_id else None)
-        for evicted, _ in self.list_aliases(order.owner, alias.order_id if alias else 0)[
-            :-MAX_ALIASED_ORDERS
-        ]:
-            self.set_alias(evicted, None)
+    def set_alias(self, order: Order, alias: Alias) -> None:
+        own = [alias] if alias.order_id != order.order_id else []
+        aliases = *self.list_other_aliases(order), *own
+        self.orders[order.owner, order.order_id] = replace(order, aliases=aliases)
 
     def update_aliases(self, owner: str, item: Json, has_failed: bool, inherited: Alias | None) -> None:
         if item["op"] not in ("place", "replace"):
@@ -294,17 +307,19 @@ class State:
             remaining += [] if named.origin.is_later_than(self.origin) else [named]
         new = self.find_named_order(owner, item["market"], new_order_id)
         if inherited and not has_failed and new and not self.is_voided(new):
-            self.set_alias(new, inherited)
+            self.set_alias(new, replace(inherited, sequence=next(ALIAS_SEQUENCES)))
         for order, alias in self.list_aliases(owner, new_order_id):
             if valid_from in alias.valid_from_range:
                 ended = replace(alias, valid_from_range=range(alias.valid_from_range.start, valid_from))
-                self.orders[owner, order.order_id] = replace(order, alias=ended)
+                self.set_alias(order, ended)
         for index, order in enumerate(remaining):
-            is_excess = index >= MAX_NAMED_ORDERS and order.order_id != new_order_id
+            is_full = index >= MAX_NAMED_ORDERS or len(self.list_other_aliases(order)) == MAX_ORDER_ALIASES
+            is_excess = is_full and order.order_id != new_order_id
             if is_excess or self.is_voided(replace(order, order_id=new_order_id)):
                 del self.orders[owner, order.order_id]
             else:
-                self.set_alias(order, Alias(self.origin.grant_id, new_order_id, range(valid_from, 2**64)))
+                terms = new_order_id, range(valid_from, 2**64), next(ALIAS_SEQUENCES)
+                self.set_alias(order, Alias(self.origin.grant_id, *terms))
 
     def fill_order(self, taker: Order, maker: Order, quantity: int) -> bytes:
         """Returns the encoding of the fill."""
@@ -356,7 +371,7 @@ class State:
         resting = 0 if order.time_in_force == "ioc" else remaining
         if resting:
             self.orders[order.owner, order.order_id] = replace(
-                order, quantity=resting, origin=self.origin, alias=None
+                order, quantity=resting, origin=self.origin, aliases=()
             )
         return b"\0" + encode_list(fills) + encode_list(self_trade_ids) + struct.pack("<Q", resting)
 
@@ -367,11 +382,13 @@ class State:
             return SUCCESS_RECEIPT
         return self.place_order(order, operation["postOnly"] or order.time_in_force == "post_only")
 
-    def cancel_orders(self, owner: str, market: int | None, from_order_id: int) -> bytes:
+    def cancel_orders(self, owner: str, operation: Json) -> bytes:
+        aliased = self.select_aliased_orders(owner, operation)
         keys = [
             key
             for key, order in self.orders.items()
-            if order.owner == owner and market in (None, order.market) and order.order_id >= from_order_id
+            if order.owner == owner
+            if matches_order(operation, order.market, order.order_id) or order in aliased
         ]
         for key in keys:
             del self.orders[key]
@@ -406,8 +423,8 @@ class State:
                 return self.replace_order(account, operation)
             case {"op": "cancel"}:
                 self.cancel_order(account, operation)
-            case {"op": "cancel_all", "market": market, "fromOrderId": from_order_id}:
-                return self.cancel_orders(account, market, from_order_id)
+            case {"op": "cancel_all"}:
+                return self.cancel_orders(account, operation)
             case {"op": "schedule_cancel", "deadline": deadline}:
                 self.schedule_cancel(account, deadline)
             case {"op": "reduce"}:
@@ -431,6 +448,9 @@ class State:
         except OperationError as error:
             vars(self).update(vars(before))
             receipt = encode_failure(error.args[0])
+        for order in before.list_matched_orders(account, operation):
+            if (key := (account, order.order_id)) in self.orders:
+                self.orders[key] = replace(order, aliases=tuple(self.list_other_aliases(order)))
         self.update_aliases(account, operation, receipt[0] == FAILURE_TAG, inherited)
         return receipt
 

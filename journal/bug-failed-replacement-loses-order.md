@@ -10,7 +10,10 @@
 **Still open.** After that abort, `replace 1 by 3; cancel 3` also removes order 2. A signer that did not wait for the receipt sends the same bytes, and must be left with no order.
 Giving no alias in that case was tried: a second model tester then showed an order that filled after the confirmed cancel of its chain. An open order is the worse error.
 
-**Cost.** A cancel misses its order if eight later failed replacements of other open orders with that same ID all overtake it.
+No rule can satisfy both. Execution sees only the signed bytes and their order, and those are equal for the two signers. The signing time does not tell them apart, because a program
+need not read a receipt that exists. A flag in the payload would, but that is a new transaction format. A program avoids the case by giving each replacement an ID that no open order has.
+
+**Cost.** Dropping the oldest element let a cancel miss its order, until [rules version 4](bug-cancel-misses-aliased-order.md) removed the limit.
 
 **Tests.** `failed_replacements_keep_their_orders_for_a_signer_that_reuses_the_new_id` and `aborted_batch_that_reuses_the_id_of_a_cancelled_order_can_be_repeated` in
 `crates/exchange/tests/voiding.rs`.

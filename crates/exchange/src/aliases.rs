@@ -1,7 +1,7 @@
 //! Lets the rest of a chain of replacements reach an order that a failed replacement has left under its old ID.
 //!
 //! The signer may have sent the next link without waiting for the failure, so the new ID becomes an alias of the
-//! order. An order has at most one alias, which its queue entry names and which is deleted with it.
+//! order. An order has at most one alias for each signer, which its queue entry names and which is deleted with it.
 //! See `journal/bug-replacement-chain.md`.
 
 use arrayvec::ArrayVec;
@@ -11,11 +11,16 @@ use jonquil_types::{Address, Timestamp};
 
 use crate::execution::TransactionContext;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
-use crate::schema::{AliasId, Order, OrderOrigin, QueueEntry, build_alias_key, build_order_key};
+use crate::schema::{
+    AliasId, Order, OrderAliases, QueueEntry, build_alias_key, build_alias_prefix, build_order_key,
+};
 use crate::{MarketId, Operation, OrderId};
 
-/// Orders that can have the same alias, each for another range of `valid_from`.
+/// Orders in the list of one [`AliasId`]. From rules version 4 on they have the same `valid_from`, so all but the last
+/// `MAX_NAMED_ORDERS` have an empty range.
 pub const MAX_ALIASED_ORDERS: usize = 8;
+/// Signers that can have an alias for one order. It bounds the work of a fill.
+pub const MAX_ORDER_ALIASES: usize = 4;
 /// Orders that one alias names for one transaction. It bounds the work of a cancel.
 const MAX_NAMED_ORDERS: usize = 2;
 
@@ -39,11 +44,34 @@ fn decode_orders(bytes: Option<&[u8]>) -> AliasedOrders {
 
 impl Ledger<'_, '_> {
     fn build_alias_id(&self, order_id: OrderId) -> AliasId {
-        AliasId { grant_id: self.order_origin.grant_id, order_id }
+        let valid_from = self.has_version_4().then_some(self.order_origin.valid_from);
+        AliasId { grant_id: self.order_origin.grant_id, order_id, valid_from }
     }
 
-    fn read_aliased_orders(&self, order_id: OrderId) -> AliasedOrders {
-        decode_orders(self.overlay.get_value(&build_alias_key(self.account, self.build_alias_id(order_id))))
+    /// Returns the first list of the current signer from the key with `order_id` and `valid_from` on.
+    fn seek_alias_id(&mut self, order_id: OrderId, valid_from: Option<Timestamp>) -> Option<AliasId> {
+        let grant_id = self.order_origin.grant_id;
+        let prefix = build_alias_prefix(self.account, grant_id);
+        let start = build_alias_key(self.account, AliasId { grant_id, order_id, valid_from });
+        self.overlay.iter_prefix(&prefix, &start).next().map(|(key, _)| AliasId::decode_key(key))
+    }
+
+    /// Returns the lowest ID from `start_id` on that the current signer has as an alias.
+    pub(crate) fn find_next_alias(&mut self, start_id: OrderId) -> Option<OrderId> {
+        self.seek_alias_id(start_id, None).map(|alias| alias.order_id)
+    }
+
+    /// Returns the lists that can give `order_id` a meaning for the current transaction: that of rules version 3, and the
+    /// newest one that is not later than the transaction.
+    fn list_alias_ids(&mut self, order_id: OrderId) -> ArrayVec<AliasId, 2> {
+        let has_id = |alias: &AliasId| alias.order_id == order_id;
+        let Some(first) = self.seek_alias_id(order_id, None).filter(has_id) else { return ArrayVec::new() };
+        let newest = self.seek_alias_id(order_id, Some(self.order_origin.valid_from)).filter(has_id);
+        first.valid_from.is_none().then_some(first).into_iter().chain(newest).collect()
+    }
+
+    fn read_aliased_orders(&self, alias: AliasId) -> AliasedOrders {
+        decode_orders(self.overlay.get_value(&build_alias_key(self.account, alias)))
     }
 
     fn update_aliased_orders(
@@ -66,9 +94,9 @@ impl Ledger<'_, '_> {
 
     /// Records that the current transaction uses `order_id` for another order.
     fn end_aliases(&mut self, order_id: OrderId) {
-        if !self.read_aliased_orders(order_id).is_empty() {
+        for alias in self.list_alias_ids(order_id) {
             let valid_from = self.order_origin.valid_from;
-            self.update_aliased_orders(self.account, self.build_alias_id(order_id), |orders| {
+            self.update_aliased_orders(self.account, alias, |orders| {
                 for order in orders.iter_mut().filter(|order| order.valid_from <= valid_from) {
                     order.reused_at = order.reused_at.min(valid_from);
                 }
@@ -76,23 +104,35 @@ impl Ledger<'_, '_> {
         }
     }
 
-    fn read_queue_entry(&self, order: Order) -> (QueueEntry, OrderOrigin, Option<AliasId>) {
-        let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
-        QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT))
+    fn read_queue_value(&self, order: Order) -> &[u8] {
+        self.overlay.get_value(&order.level.build_queue_key(order.sequence)).expect(SCHEMA_INVARIANT)
     }
 
-    fn read_alias(&self, order: Order) -> Option<Alias> {
-        let (entry, _, alias) = self.read_queue_entry(order);
-        let orders = decode_orders(self.overlay.get_value(&build_alias_key(entry.owner, alias?)));
-        alias.zip(orders.into_iter().find(|aliased| aliased.order_id == entry.order_id))
+    /// Returns the alias of `order` that the current signer would replace, and the others.
+    fn split_aliases(&self, order: Order) -> (Option<AliasId>, OrderAliases) {
+        let mut aliases = QueueEntry::decode_aliases(self.read_queue_value(order));
+        let is_own = |alias: &AliasId| !self.has_version_4() || alias.grant_id == self.order_origin.grant_id;
+        (aliases.iter().position(is_own).map(|index| aliases.remove(index)), aliases)
     }
 
-    /// Replaces the alias of `order`. A full list loses its oldest element, whose ID has been reused the most often.
+    fn read_alias(&self, order_id: OrderId, order: Order) -> Option<Alias> {
+        let alias = self.split_aliases(order).0?;
+        let aliased = self.read_aliased_orders(alias).into_iter().find(|it| it.order_id == order_id)?;
+        Some((alias, aliased))
+    }
+
+    fn can_have_alias(&self, order: Order) -> bool {
+        self.is_within_reserve() && !self.split_aliases(order).1.is_full()
+    }
+
+    /// Replaces the current signer's alias of `order`. A full list loses its oldest element.
     fn set_alias(&mut self, order: Order, alias: Option<Alias>) {
-        let (entry, origin, old_alias) = self.read_queue_entry(order);
+        let (entry, origin) = QueueEntry::decode_stored(self.read_queue_value(order));
+        let (old_alias, mut aliases) = self.split_aliases(order);
         // A cancel would otherwise find the order twice.
         let alias = alias.filter(|(alias, _)| alias.order_id != entry.order_id);
-        let value = entry.encode_value(origin, alias.map(|(alias, _)| alias));
+        aliases.extend(alias.map(|(alias, _)| alias));
+        let value = entry.encode_value(origin, &aliases);
         self.overlay.put_value(&order.level.build_queue_key(order.sequence), &value);
         if let Some(old_alias) = old_alias {
             self.delete_alias(entry, old_alias);
@@ -105,14 +145,42 @@ impl Ledger<'_, '_> {
         }
     }
 
-    /// Returns the orders that have the alias `order_id` for the current transaction.
-    pub(crate) fn find_aliased_orders(&self, market: MarketId, order_id: OrderId) -> NamedOrders {
-        let mut orders = self.read_aliased_orders(order_id);
-        orders.retain(|order| (order.valid_from..order.reused_at).contains(&self.order_origin.valid_from));
-        let valid_from = orders.iter().map(|order| order.valid_from).max();
-        let newest = orders.into_iter().filter(|order| Some(order.valid_from) == valid_from);
-        let read_order = |AliasedOrder { order_id, .. }| Some((order_id, self.find_order(market, order_id)?));
+    /// Returns the orders of `market`, or of all markets, that have the alias `order_id` for the current transaction.
+    pub(crate) fn find_aliased_orders(&mut self, market: Option<MarketId>, order_id: OrderId) -> NamedOrders {
+        let aliases = self.list_alias_ids(order_id);
+        let orders = aliases.iter().flat_map(|alias| self.read_aliased_orders(*alias));
+        let orders = orders
+            .filter(|order| (order.valid_from..order.reused_at).contains(&self.order_origin.valid_from));
+        let valid_from = orders.clone().map(|order| order.valid_from).max();
+        let newest = orders.filter(|order| Some(order.valid_from) == valid_from);
+        let read_order = |AliasedOrder { order_id, .. }| {
+            let order: Order = self.get_entry(&build_order_key(self.account, order_id))?;
+            market.is_none_or(|market| market == order.level.market).then_some((order_id, order))
+        };
         newest.filter_map(read_order).take(MAX_NAMED_ORDERS).collect()
+    }
+
+    /// Returns the aliased orders that a cancel or a cancel-all removes. A batch that goes on to replace such an order
+    /// by its own ID, in `later_items`, repeats one that was aborted.
+    pub(crate) fn select_aliased_orders(
+        &mut self,
+        market: Option<MarketId>,
+        order_id: OrderId,
+        later_items: &[Operation],
+    ) -> NamedOrders {
+        let mut orders = self.find_aliased_orders(market, order_id);
+        orders.retain(|(id, order)| {
+            let key = (order.level.market, *id);
+            let is_replaced = later_items.iter().any(
+                |item| matches!(*item, Operation::Replace { market, order_id, .. } if (market, order_id) == key),
+            );
+            // The chain of the alias has ended, so the order must follow that of the replacement.
+            if is_replaced && self.has_version_4() {
+                self.set_alias(*order, None);
+            }
+            !is_replaced
+        });
+        orders
     }
 
     /// Returns the open order `order_id` of the current account in `market`.
@@ -125,10 +193,10 @@ impl Ledger<'_, '_> {
 impl TransactionContext<'_, '_, '_> {
     /// Returns the alias of the order that `item` replaces, if that ID is also an alias. The replacement may then be
     /// meant for the other order, so the chain of this one must still reach it.
-    pub fn find_inherited_alias(&self, item: &Operation) -> Option<Alias> {
+    pub fn find_inherited_alias(&mut self, item: &Operation) -> Option<Alias> {
         let Operation::Replace { market, order_id, .. } = *item else { return None };
-        let is_ambiguous = !self.ledger.find_aliased_orders(market, order_id).is_empty();
-        self.ledger.read_alias(self.ledger.find_order(market, order_id).filter(|_| is_ambiguous)?)
+        let is_ambiguous = !self.ledger.find_aliased_orders(Some(market), order_id).is_empty();
+        self.ledger.read_alias(order_id, self.ledger.find_order(market, order_id).filter(|_| is_ambiguous)?)
     }
 
     /// Follows the execution of `item`. `inherited` is the result of [`Self::find_inherited_alias`] before that.
@@ -138,7 +206,7 @@ impl TransactionContext<'_, '_, '_> {
             Operation::Place { order_id, .. } => self.ledger.end_aliases(order_id),
             Operation::Replace { market, order_id, new_order_id, .. } => {
                 let is_voided = self.voided_orders.find_reason(market, new_order_id).is_some();
-                let aliased = self.ledger.find_aliased_orders(market, order_id);
+                let aliased = self.ledger.find_aliased_orders(Some(market), order_id);
                 let named = self.ledger.find_order(market, order_id);
                 let named = named
                     .filter(|order| has_failed && inherited.is_none() && !self.ledger.is_later_order(*order));
@@ -154,7 +222,7 @@ impl TransactionContext<'_, '_, '_> {
                     aliased.into_iter().chain(named.map(|it| (order_id, it))).enumerate()
                 {
                     // Without an alias, the cancel that ends the chain would not reach the order.
-                    let can_alias = index < MAX_NAMED_ORDERS && self.ledger.is_within_reserve();
+                    let can_alias = index < MAX_NAMED_ORDERS && self.ledger.can_have_alias(order);
                     if is_voided || order_id != new_order_id && !can_alias {
                         self.ledger.cancel_order(self.ledger.account, order_id, order);
                     } else {

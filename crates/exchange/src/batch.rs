@@ -78,7 +78,8 @@ impl TransactionContext<'_, '_, '_> {
                     }
                 }
                 for item in items {
-                    self.update_aliases(item, true, self.find_inherited_alias(item));
+                    let inherited_alias = self.find_inherited_alias(item);
+                    self.update_aliases(item, true, inherited_alias);
                 }
                 Receipt::BatchAborted { item_index, reason }
             }

@@ -6,8 +6,8 @@ use crate::budget::Step;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{
-    Balance, Level, LevelId, Order, QueueEntry, build_level_prefix, build_order_key, convert_price_rank,
-    decode_value, encode_inline,
+    Balance, Level, LevelId, Order, OrderAliases, QueueEntry, build_level_prefix, build_order_key,
+    convert_price_rank, decode_value, encode_inline,
 };
 use crate::{Fill, OrderId, Receipt, TimeInForce, Trade};
 
@@ -135,7 +135,7 @@ impl Ledger<'_, '_> {
     /// Whether the signer of the current transaction placed `order` with a greater `valid_from`.
     pub fn is_later_order(&self, order: Order) -> bool {
         let value = self.overlay.get_value(&order.level.build_queue_key(order.sequence));
-        let (_, origin, _) = QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT));
+        let (_, origin) = QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT));
         origin.grant_id == self.order_origin.grant_id && origin.valid_from > self.order_origin.valid_from
     }
 
@@ -217,7 +217,7 @@ impl Ledger<'_, '_> {
         self.put_entry(&build_order_key(owner, order_id), &order);
         self.overlay.insert_value(
             &level_id.build_queue_key(sequence),
-            &QueueEntry { owner, order_id }.encode_value(self.order_origin, None),
+            &QueueEntry { owner, order_id }.encode_value(self.order_origin, &[]),
         );
         self.change_order_count(owner, 1);
     }
@@ -229,12 +229,12 @@ impl Ledger<'_, '_> {
             self.put_entry(&order_key, &Order { quantity: order.quantity - quantity, ..order });
         } else {
             self.overlay.delete_value(&order_key);
-            let mut alias = None;
+            let mut aliases = OrderAliases::new();
             self.overlay.update_value(&order.level.build_queue_key(order.sequence), |value| {
-                alias = QueueEntry::decode_stored(value.expect(SCHEMA_INVARIANT)).2;
+                aliases = QueueEntry::decode_aliases(value.expect(SCHEMA_INVARIANT));
                 None::<&[u8]>
             });
-            if let Some(alias) = alias {
+            for alias in aliases {
                 self.delete_alias(entry, alias);
             }
             self.change_order_count(entry.owner, -1);

@@ -72,9 +72,9 @@ impl Ledger<'_, '_> {
             let Some((deadline, owner)) = self.find_passed_deadline() else { return };
             self.account = owner;
             self.budget.begin_transaction(owner, 0);
-            let receipt = self.cancel_all_orders(owner, None, 0);
+            let (_, next_order_id) = self.cancel_all_orders(owner, None, 0, None);
             self.flush_order_count();
-            if receipt.is_incomplete() {
+            if next_order_id.is_some() {
                 break;
             }
             self.overlay.delete_value(&build_deadline_queue_key(deadline, owner));

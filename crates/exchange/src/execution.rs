@@ -248,12 +248,7 @@ impl TransactionContext<'_, '_, '_> {
                 self.replace_order((order_id, old_order), order, post_only)
             }
             Operation::Cancel { market, order_id } => {
-                let mut aliased = self.ledger.find_aliased_orders(market, order_id);
-                // A batch that goes on to replace such an order by its own ID repeats one that was aborted.
-                let is_replaced = |id| {
-                    later_items.iter().any(|item| matches!(*item, Operation::Replace { market: item_market, order_id, .. } if (item_market, order_id) == (market, id)))
-                };
-                aliased.retain(|(id, _)| !is_replaced(*id));
+                let aliased = self.ledger.select_aliased_orders(Some(market), order_id, later_items);
                 let named = self.get_open_order(market, order_id).ok().map(|order| (order_id, order));
                 require_condition(named.is_some() || !aliased.is_empty(), FailureReason::OrderNotFound)?;
                 for (order_id, order) in named.into_iter().chain(aliased) {
@@ -262,7 +257,7 @@ impl TransactionContext<'_, '_, '_> {
                 Ok(Receipt::EMPTY_SUCCESS)
             }
             Operation::CancelAll { market, from_order_id } => {
-                Ok(self.ledger.cancel_all_orders(owner, market, from_order_id))
+                Ok(self.ledger.execute_cancel_all(market, from_order_id, later_items))
             }
             Operation::Batch { mode, ref items } => Ok(self.execute_batch(mode, items)),
             Operation::GrantKey { key } => self.ledger.grant_key(owner, key),

@@ -48,7 +48,7 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
-    /// removal. It writes nothing. Each order of another market that it skips decrements `skip_limit`, and the
+    /// removal. It writes nothing. Each order or alias that it skips decrements `skip_limit`, and the
     /// search for a cancel-all fails at 0.
     pub fn find_removed_key(
         &mut self,
@@ -77,7 +77,8 @@ impl Ledger<'_, '_> {
         match *item {
             Operation::Cancel { market, order_id } => {
                 let named = self.find_order(market, order_id).map(|order| (order_id, order));
-                let (order_id, _) = named.or_else(|| self.find_aliased_orders(market, order_id).pop())?;
+                let (order_id, _) =
+                    named.or_else(|| self.find_aliased_orders(Some(market), order_id).pop())?;
                 Some(build_order_key(owner, order_id))
             }
             Operation::CancelAll { market, from_order_id } => {
@@ -90,7 +91,14 @@ impl Ledger<'_, '_> {
                     }
                     *skip_limit = skip_limit.checked_sub(1)?;
                 }
-                None
+                let mut start_id = (from_order_id > 0).then_some(from_order_id)?;
+                loop {
+                    let alias = self.find_next_alias(start_id)?;
+                    if let Some((order_id, _)) = self.find_aliased_orders(market, alias).pop() {
+                        return Some(build_order_key(owner, order_id));
+                    }
+                    (*skip_limit, start_id) = (skip_limit.checked_sub(1)?, alias.checked_add(1)?);
+                }
             }
             Operation::RevokeKey { key } => {
                 self.get_grant_id(owner, key).map(|_| build_grant_key(owner, key))

@@ -74,6 +74,11 @@ impl<'a, 'state> Ledger<'a, 'state> {
         self.rules_version >= RulesVersion::V3
     }
 
+    /// Earlier rules keep eight aliases for an ID and one for an order, and a cancel-all matches none.
+    pub fn has_version_4(&self) -> bool {
+        self.rules_version >= RulesVersion::V4
+    }
+
     pub fn get_min_price_rank_mut(&mut self, market: MarketId, side: Side) -> &mut u64 {
         if self.min_price_ranks.len() <= market.into() {
             self.min_price_ranks.resize(usize::from(market) + 1, [0; 2]);

@@ -31,7 +31,7 @@ mod state_limits;
 mod supply;
 mod trade_keys;
 
-pub use aliases::MAX_ALIASED_ORDERS;
+pub use aliases::{MAX_ALIASED_ORDERS, MAX_ORDER_ALIASES};
 pub use batch::MAX_BATCH_ITEMS;
 pub use budget::*;
 pub use cancel_log::*;

@@ -148,7 +148,7 @@ mod tests {
         for stride in [1, 2, 3, 64] {
             let build_entry = |order_id| {
                 let entry = QueueEntry { owner: jonquil_types::PublicKey([0; 32]), order_id };
-                (level_id.build_queue_key(order_id * stride), entry.encode_value(Default::default(), None))
+                (level_id.build_queue_key(order_id * stride), entry.encode_value(Default::default(), &[]))
             };
             let state = State::from_entries((0..order_count).map(build_entry)).unwrap();
             let level = Level { next_sequence: order_count * stride, ..Level::default() };

@@ -6,7 +6,7 @@
 //! | `1 ‖ address ‖ asset` | [`Balance`], and for asset 0 the [`ListHeads`](crate::ListHeads) |
 //! | `2 ‖ address ‖ order_id` | [`Order`] |
 //! | `3 ‖ market ‖ side ‖ price rank` | [`Level`] |
-//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], [`OrderOrigin`] and an optional [`AliasId`], without trailing zeros |
+//! | `4 ‖ market ‖ side ‖ price rank ‖ sequence` | [`QueueEntry`], [`OrderOrigin`] and a counted list of [`AliasId`], without trailing zeros |
 //! | `5 ‖ address ‖ trade key` | [`GrantId`] |
 //! | `6 ‖ address` | [`GrantCounters`] |
 //! | `7` | [`StateLimits`](crate::StateLimits), unless they are the default |
@@ -21,19 +21,21 @@
 //! | `16 ‖ asset` | The supply as a `u128` |
 //! | `17 ‖ market` | [`Market`](crate::Market), from the first parameter change on |
 //! | `18` | The block interval in microseconds as a `u64`, once a change has set it |
-//! | `19 ‖ address ‖ grant ID ‖ order_id` | The orders that have this alias |
+//! | `19 ‖ address ‖ grant ID ‖ order_id ‖ !valid_from` | The orders that got this alias at `valid_from` |
 //! | `20` | The greatest `valid_from` of the recent cancels of signers without an account |
 //!
 //! The price rank ascends from the best price on both sides. Rules version 1 writes no origin, and no key
-//! from `7` on. Version 2 writes no alias, and no key from `19` on.
+//! from `7` on. Version 2 writes no alias, and no key from `19` on. Version 3 writes key `19` without `valid_from`.
+
+use std::io::{self, Read};
 
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use jonquil_state::MAX_KEY_BYTES;
+use jonquil_state::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use jonquil_types::{Address, PublicKey, Timestamp};
 
 use crate::ledger::SCHEMA_INVARIANT;
-use crate::{AssetId, DecodeError, GrantId, MarketId, OrderId, Side, TimeInForce};
+use crate::{AssetId, DecodeError, GrantId, MAX_ORDER_ALIASES, MarketId, OrderId, Side, TimeInForce};
 
 pub const PARAMETERS_KEY: &[u8] = &[0];
 pub const BALANCE_TAG: u8 = 1;
@@ -115,7 +117,12 @@ pub struct OrderOrigin {
 pub struct AliasId {
     pub grant_id: GrantId,
     pub order_id: OrderId,
+    /// That of the failed replacement. `None` for an alias of rules version 3, which has one list for all.
+    pub valid_from: Option<Timestamp>,
 }
+
+/// At most one for each signer.
+pub type OrderAliases = ArrayVec<AliasId, MAX_ORDER_ALIASES>;
 
 /// The counters are never deleted, so that an account does not reuse a grant ID.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -142,10 +149,14 @@ pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError>
     borsh::from_slice(bytes).map_err(|_| DecodeError("state value"))
 }
 
+fn compute_trimmed_length(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1)
+}
+
 /// Encodes `value` without its trailing zero bytes.
 pub fn encode_trimmed(value: &impl BorshSerialize) -> InlineBytes {
     let mut bytes = encode_inline(value);
-    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1));
+    bytes.truncate(compute_trimmed_length(&bytes));
     bytes
 }
 
@@ -197,8 +208,23 @@ pub fn build_head_page_key(account: Address, grant_id: GrantId) -> InlineBytes {
     concatenate_parts(&[&[HEAD_PAGE_TAG], &account.0, &grant_id.to_be_bytes()])
 }
 
-pub fn build_alias_key(owner: Address, AliasId { grant_id, order_id }: AliasId) -> InlineBytes {
-    concatenate_parts(&[&[ALIAS_TAG], &owner.0, &grant_id.to_be_bytes(), &order_id.to_be_bytes()])
+pub fn build_alias_prefix(owner: Address, grant_id: GrantId) -> InlineBytes {
+    concatenate_parts(&[&[ALIAS_TAG], &owner.0, &grant_id.to_be_bytes()])
+}
+
+/// The keys of one ID descend by `valid_from`, so one seek finds the alias that applies to a transaction.
+pub fn build_alias_key(owner: Address, AliasId { grant_id, order_id, valid_from }: AliasId) -> InlineBytes {
+    let rank = valid_from.map(|valid_from| (!valid_from.0).to_be_bytes());
+    let rank = rank.as_slice().as_flattened();
+    concatenate_parts(&[&build_alias_prefix(owner, grant_id), &order_id.to_be_bytes(), rank])
+}
+
+impl AliasId {
+    pub fn decode_key(key: &[u8]) -> Self {
+        let (words, _) = key[1 + size_of::<Address>()..].as_chunks();
+        let valid_from = words.get(2).map(|rank| Timestamp(!u64::from_be_bytes(*rank)));
+        Self { grant_id: u64::from_be_bytes(words[0]), order_id: u64::from_be_bytes(words[1]), valid_from }
+    }
 }
 
 pub fn build_deadline_key(owner: Address) -> InlineBytes {
@@ -256,17 +282,28 @@ impl LevelId {
 }
 
 impl QueueEntry {
-    pub fn encode_value(self, origin: OrderOrigin, alias: Option<AliasId>) -> InlineBytes {
-        let suffix = encode_trimmed(&(origin, alias));
-        concatenate_parts(&[&self.owner.0, &self.order_id.to_le_bytes(), &suffix])
+    const FIXED_LENGTH: usize = size_of::<(Self, OrderOrigin)>();
+
+    pub fn encode_value(self, origin: OrderOrigin, aliases: &[AliasId]) -> ArrayVec<u8, MAX_VALUE_BYTES> {
+        let mut bytes = ArrayVec::new();
+        let result = (self, origin, aliases.len() as u8).serialize(&mut bytes);
+        let result = result.and_then(|()| aliases.iter().try_for_each(|alias| alias.serialize(&mut bytes)));
+        result.expect("a queue entry with MAX_ORDER_ALIASES fits a value");
+        bytes.truncate(compute_trimmed_length(&bytes).max(size_of::<Self>()));
+        bytes
     }
 
     /// Decodes a value of the node's own state.
-    pub fn decode_stored(bytes: &[u8]) -> (Self, OrderOrigin, Option<AliasId>) {
-        const LENGTH: usize = size_of::<(QueueEntry, OrderOrigin, AliasId)>() + size_of::<bool>();
-        let (entry, origin, has_alias, alias): (_, _, bool, _) =
-            decode_trimmed::<_, LENGTH>(bytes).expect(SCHEMA_INVARIANT);
-        (entry, origin, has_alias.then_some(alias))
+    pub fn decode_stored(bytes: &[u8]) -> (Self, OrderOrigin) {
+        let bytes = &bytes[..bytes.len().min(Self::FIXED_LENGTH)];
+        decode_trimmed::<_, { Self::FIXED_LENGTH }>(bytes).expect(SCHEMA_INVARIANT)
+    }
+
+    /// Decodes the rest of such a value.
+    pub fn decode_aliases(bytes: &[u8]) -> OrderAliases {
+        let Some([count, bytes @ ..]) = bytes.get(Self::FIXED_LENGTH..) else { return OrderAliases::new() };
+        let mut padded = bytes.chain(io::repeat(0));
+        (0..*count).map(|_| AliasId::deserialize_reader(&mut padded).expect(SCHEMA_INVARIANT)).collect()
     }
 }
 

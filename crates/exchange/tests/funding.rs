@@ -192,6 +192,11 @@ fn cancel_of_an_alias_is_a_removal() {
     let has_removal =
         |order_id| has_own_removal(&chain, 0, build_cancel(order_id), &mut ScanCounts::default());
     assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
+    let has_removal = |from_order_id| {
+        let cancel_all = Operation::CancelAll { market: None, from_order_id };
+        has_own_removal(&chain, 0, cancel_all, &mut ScanCounts::default())
+    };
+    assert_eq!([1, 2, 3].map(has_removal), [true, true, false]);
 }
 
 #[test]

@@ -30,6 +30,7 @@ struct Alias {
     /// The delegation of the signer, and the ID that it uses.
     name: (Option<Delegation>, OrderId),
     valid_from_range: std::ops::Range<u64>,
+    is_version_4: bool,
 }
 
 #[derive(Clone, Default)]
@@ -47,6 +48,7 @@ struct Model {
     entries: Vec<(AccountList, Address, Position)>,
     is_version_2: bool,
     is_version_3: bool,
+    is_version_4: bool,
     /// Oldest first. An element counts only while its order is open.
     aliases: Vec<Alias>,
     /// The items of the current batch that have yet to start.
@@ -327,26 +329,81 @@ impl Model {
     fn execute_atomically(&mut self, owner: Address, operation: Operation) -> Receipt {
         let (checkpoint, inherited) = (self.clone(), self.find_inherited_alias(owner, &operation));
         let receipt = self.execute_operation(owner, operation.clone()).unwrap_or_else(Receipt::from);
+        let matched_ids = checkpoint.list_matched_ids(owner, &operation);
         if receipt.get_failure_reason().is_none() {
+            self.consume_aliases(owner, &matched_ids);
             self.follow_item(owner, &operation, false, inherited);
             return receipt;
         }
         *self = checkpoint;
+        self.consume_aliases(owner, &matched_ids);
         for item in operation.get_items() {
             self.follow_item(owner, item, true, self.find_inherited_alias(owner, item));
         }
         receipt
     }
 
+    /// Returns the indexes of the aliases `id` of the current signer's open orders. From version 4 on, a newer alias hides an
+    /// older one.
+    fn list_visible_aliases(&self, owner: Address, id: OrderId) -> Vec<usize> {
+        let is_open =
+            |alias: &Alias| self.orders.iter().any(|it| (it.0, it.1.order_id) == (owner, alias.order_id));
+        let aliases = self.aliases.iter().enumerate().filter(|(_, it)| {
+            (it.owner, it.name) == (owner, (self.origin.0, id))
+                && is_open(it)
+                && it.valid_from_range.start <= self.origin.1
+        });
+        let start =
+            aliases.clone().filter(|it| it.1.is_version_4).map(|it| it.1.valid_from_range.start).max();
+        let visible = aliases.filter(|(_, it)| !it.is_version_4 || Some(it.valid_from_range.start) == start);
+        visible.map(|(index, _)| index).collect()
+    }
+
     /// Returns the IDs of the open orders of `market` that have the alias `id`.
     fn resolve_alias(&self, owner: Address, market: MarketId, id: OrderId) -> Vec<OrderId> {
-        let is_open =
-            |alias: &&Alias| self.orders.iter().any(|it| (it.0, it.1.order_id) == (owner, alias.order_id));
-        let named = self.aliases.iter().filter(|it| (it.owner, it.name) == (owner, (self.origin.0, id)));
-        let current = named.filter(is_open).filter(|it| it.valid_from_range.contains(&self.origin.1));
+        let named = self.list_visible_aliases(owner, id).into_iter().map(|index| &self.aliases[index]);
+        let current = named.filter(|it| it.valid_from_range.contains(&self.origin.1));
         let start = current.clone().map(|it| it.valid_from_range.start).max();
         let ids = current.filter(|it| Some(it.valid_from_range.start) == start).map(|it| it.order_id);
         ids.filter(|id| self.find_order(owner, market, *id).is_ok()).collect()
+    }
+
+    /// Returns the IDs of the orders whose alias `item` names, if it is a cancel or a cancel-all.
+    fn list_matched_ids(&self, owner: Address, item: &Operation) -> Vec<OrderId> {
+        match *item {
+            Operation::Cancel { market, order_id } => self.resolve_alias(owner, market, order_id),
+            Operation::CancelAll { market, from_order_id } if self.is_version_4 => {
+                let markets = self.markets.keys().filter(|it| market.unwrap_or(**it) == **it);
+                let ids = self.aliases.iter().map(|it| it.name.1).filter(|id| *id >= from_order_id);
+                let resolve_id = |id| markets.clone().flat_map(move |it| self.resolve_alias(owner, *it, id));
+                ids.flat_map(resolve_id).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn consume_aliases(&mut self, owner: Address, order_ids: &[OrderId]) {
+        let is_consumed =
+            |it: &Alias| (it.owner, it.name.0) == (owner, self.origin.0) && order_ids.contains(&it.order_id);
+        self.aliases.retain(|it| !(self.is_version_4 && is_consumed(it)));
+    }
+
+    /// As `list_matched_ids`, without the orders that a later item of the batch replaces.
+    fn select_aliased_ids(&self, owner: Address, item: &Operation) -> Vec<OrderId> {
+        let mut ids = self.list_matched_ids(owner, item);
+        for item in &self.later_items {
+            if let Operation::Replace { market, order_id, .. } = *item {
+                ids.retain(|id| *id != order_id || self.find_order(owner, market, order_id).is_err());
+            }
+        }
+        ids
+    }
+
+    /// Returns the index of the alias of an order that the current signer's next one replaces.
+    fn find_own_alias(&self, owner: Address, order_id: OrderId) -> Option<usize> {
+        self.aliases.iter().position(|it| {
+            (it.owner, it.order_id) == (owner, order_id) && (!self.is_version_4 || it.name.0 == self.origin.0)
+        })
     }
 
     fn find_inherited_alias(&self, owner: Address, item: &Operation) -> Option<Alias> {
@@ -354,7 +411,7 @@ impl Model {
         self.find_order(owner, market, order_id)
             .ok()
             .zip(self.resolve_alias(owner, market, order_id).pop())?;
-        self.aliases.iter().find(|it| (it.owner, it.order_id) == (owner, order_id)).cloned()
+        self.find_own_alias(owner, order_id).map(|index| self.aliases[index].clone())
     }
 
     fn follow_item(&mut self, owner: Address, item: &Operation, has_failed: bool, inherited: Option<Alias>) {
@@ -377,19 +434,20 @@ impl Model {
             self.aliases.retain(|it| (it.owner, it.order_id) != (owner, new_id));
             self.aliases.extend((alias.name.1 != new_id).then_some(Alias { order_id: new_id, ..alias }));
         }
-        for alias in self.aliases.iter_mut().filter(|it| (it.owner, it.name) == (owner, (delegation, new_id)))
-        {
+        for index in self.list_visible_aliases(owner, new_id) {
+            let alias = &mut self.aliases[index];
             if alias.valid_from_range.contains(&valid_from) {
                 alias.valid_from_range.end = valid_from;
             }
         }
         for (index, order_id) in remaining_ids.into_iter().enumerate() {
-            self.aliases.retain(|it| (it.owner, it.order_id) != (owner, order_id));
+            self.find_own_alias(owner, order_id).map(|index| self.aliases.remove(index));
             if self.is_voided(owner, market, new_id) || index >= 2 && order_id != new_id {
                 self.remove_order(owner, market, order_id).unwrap();
             } else if order_id != new_id {
                 let valid_from_range = valid_from..u64::MAX;
-                self.aliases.push(Alias { owner, order_id, name: (delegation, new_id), valid_from_range });
+                let (name, is_version_4) = ((delegation, new_id), self.is_version_4);
+                self.aliases.push(Alias { owner, order_id, name, valid_from_range, is_version_4 });
             }
         }
     }
@@ -489,20 +547,15 @@ impl Model {
                 )
             }
             Operation::Cancel { market, order_id } => {
-                let mut ids = self.resolve_alias(signer, market, order_id);
-                for item in &self.later_items {
-                    if let Operation::Replace { market: item_market, order_id, .. } = *item {
-                        ids.retain(|id| (market, *id) != (item_market, order_id));
-                    }
-                }
-                let ids = ids.into_iter().chain([order_id]);
+                let ids = self.select_aliased_ids(signer, &operation).into_iter().chain([order_id]);
                 let removed_count = ids.filter(|id| self.remove_order(signer, market, *id).is_ok()).count();
                 (removed_count > 0).then_some(Receipt::EMPTY_SUCCESS).ok_or(OrderNotFound)
             }
             Operation::CancelAll { market, from_order_id } => {
+                let aliased_ids = self.select_aliased_ids(signer, &operation);
                 let cancelled = self.orders.extract_if(.., |(owner, order)| {
                     *owner == signer
-                        && order.order_id >= from_order_id
+                        && (order.order_id >= from_order_id || aliased_ids.contains(&order.order_id))
                         && market.unwrap_or(order.market) == order.market
                 });
                 Ok(Receipt::CancelledAll { order_count: cancelled.count() as u32, next_order_id: None })
@@ -814,8 +867,8 @@ fn receipts_and_state_match_the_reference_model() {
     let config =
         Config { cases: 1500, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let covered_cases = std::cell::RefCell::new(BTreeSet::new());
-    // Each case runs under rules version 2 alone, and with an upgrade to version 3.
-    let check_case = |case: Case, version_2_block_count: u64| {
+    // Each case runs under rules version 2 alone, with an upgrade to version 3, and with a further one to version 4.
+    let check_case = |case: Case, version_2_block_count: u64, version_3_block_count: u64| {
         let (mut fee, amounts, blocks, rules) = case;
         let (upgrade_height, max_account_orders) = rules;
         let allocations = (0..).zip(amounts).map(|(index, amount)| (index / 3, (index % 3) as u16, amount));
@@ -841,8 +894,10 @@ fn receipts_and_state_match_the_reference_model() {
             model.is_version_2 = model.height.0 >= upgrade_height;
             model.is_version_3 =
                 model.is_version_2 && model.height.0 - upgrade_height >= version_2_block_count;
-            chain.rules_version =
-                RulesVersion(1 + u16::from(model.is_version_2) + u16::from(model.is_version_3));
+            model.is_version_4 = model.is_version_3
+                && model.height.0 - upgrade_height - version_2_block_count >= version_3_block_count;
+            let versions = [true, model.is_version_2, model.is_version_3, model.is_version_4];
+            chain.rules_version = RulesVersion(versions.map(u16::from).iter().sum());
             (model.height, model.transaction_index, model.trades) = (model.height + 1, 0, Vec::new());
             let (parent, block) = (model.clone(), chain.build_timed_block(operations.clone()));
             model.apply_deadlines();
@@ -868,8 +923,9 @@ fn receipts_and_state_match_the_reference_model() {
         }
     };
     let result = TestRunner::new(config).run(&(0..3u64, amounts, blocks, rules), |case| {
-        check_case(case.clone(), u64::MAX);
-        check_case(case.clone(), case.0);
+        check_case(case.clone(), u64::MAX, u64::MAX);
+        check_case(case.clone(), case.0, u64::MAX);
+        check_case(case.clone(), 0, 2 * case.0);
         Ok(())
     });
     result.unwrap();

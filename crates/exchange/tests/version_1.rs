@@ -4,13 +4,15 @@ mod support;
 
 use jonquil_exchange::*;
 use jonquil_types::{Hash, RulesVersion, hash_value};
-use support::{Chain, build_order, get_address};
+use support::{Chain, build_cancel, build_order, build_replacement, get_address};
 
 const ACCOUNT_COUNT: u64 = 8;
 /// The hash of all state roots, receipts and events. Never update it.
 const EXPECTED_DIGEST: &str = "e06d743056aafebc6daeb843b5cf8381e53168205a468e8102a7ac672e6f7b8c";
 /// The same for rules version 2.
 const EXPECTED_VERSION_2_DIGEST: &str = "87157bb5766326d020549d52840580b252853c48979ff59961f75a55ed7b070d";
+/// The same for rules version 3.
+const EXPECTED_VERSION_3_DIGEST: &str = "dfa442a2b97287bed73dbc757a7737ce7ea9b3f09eb6b6328c10d04e38d8ad66";
 
 /// Depends on no library's algorithm, so that the digest outlives updates.
 fn draw_number(counter: &mut u64, bound: u64) -> u64 {
@@ -65,6 +67,15 @@ fn build_large_blocks() -> [Vec<(u64, u64, Payload)>; 2] {
     ]
 }
 
+/// Returns a block in which a list of aliases overflows, and a cancel and a cancel-all name the ID.
+fn build_alias_block() -> Vec<(u64, u64, Payload)> {
+    let fail = |id| [(2000, build_order(id, Side::Buy, 1, 1)), (2000 + id, build_replacement(id, 50, 0))];
+    let cancels =
+        [(2020, build_cancel(50)), (2050, Operation::CancelAll { market: None, from_order_id: 50 })];
+    let operations = (20..30).flat_map(fail).chain(cancels);
+    operations.map(|(valid_from, operation)| (2, valid_from, operation.into())).collect()
+}
+
 fn compute_digest(rules_version: RulesVersion) -> String {
     let (mut counter, mut digest) = (0, Hash::default());
     for fee in [0, 3] {
@@ -75,6 +86,7 @@ fn compute_digest(rules_version: RulesVersion) -> String {
         chain.rules_version = rules_version;
         let mut blocks =
             Vec::from_iter((0..40).map(|_| (0..100).map(|_| draw_transaction(&mut counter)).collect()));
+        blocks.extend((rules_version >= RulesVersion::V3).then(build_alias_block));
         blocks.extend((fee > 0).then(build_large_blocks).into_iter().flatten());
         for transactions in blocks {
             chain.commit_block(&chain.build_timed_block(transactions));
@@ -94,4 +106,9 @@ fn results_of_rules_version_1_are_pinned() {
 #[test]
 fn results_of_rules_version_2_are_pinned() {
     assert_eq!(compute_digest(RulesVersion::V2), EXPECTED_VERSION_2_DIGEST);
+}
+
+#[test]
+fn results_of_rules_version_3_are_pinned() {
+    assert_eq!(compute_digest(RulesVersion::V3), EXPECTED_VERSION_3_DIGEST);
 }

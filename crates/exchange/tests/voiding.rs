@@ -187,11 +187,37 @@ fn draw_chains(rng: &mut ChaCha8Rng) -> Vec<Operation> {
 
 #[test]
 fn interleaved_chains_leave_no_order_in_random_execution_orders() {
+    assert_random_programs_leave_no_order(draw_chains);
+}
+
+#[test]
+fn interleaved_chains_that_end_with_a_cancel_all_leave_no_order() {
+    let widen_cancel = |item| match item {
+        Operation::Cancel { order_id, .. } => Operation::CancelAll { market: None, from_order_id: order_id },
+        item => item,
+    };
+    assert_random_programs_leave_no_order(|rng| draw_chains(rng).into_iter().map(widen_cancel).collect());
+}
+
+#[test]
+fn interleaved_chains_in_batches_leave_no_order() {
+    assert_random_programs_leave_no_order(|rng| {
+        let mut batches = vec![Vec::new()];
+        for operation in draw_chains(rng) {
+            batches.last_mut().unwrap().extend_from_slice(operation.get_items());
+            batches.extend(rng.random_ratio(1, 2).then(Vec::new));
+        }
+        let batches = batches.iter().filter(|items| !items.is_empty());
+        batches.map(|items| build_batch(BatchMode::PerItem, items)).collect()
+    });
+}
+
+fn assert_random_programs_leave_no_order(draw_items: impl Fn(&mut ChaCha8Rng) -> Vec<Operation>) {
     const SIGNER_COUNT: u64 = 500;
     for seed in 0..200 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut draw_program = || {
-            let mut items = Vec::from_iter((0..).zip(draw_chains(rng)));
+            let mut items = Vec::from_iter((0..).zip(draw_items(rng)));
             for _ in 0..rng.random_range(0..4) {
                 let item = items.remove(rng.random_range(0..items.len()));
                 items.insert(rng.random_range(0..=items.len()), item);

@@ -52,8 +52,9 @@ impl RulesVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// The version of every new block, and the highest that this build can execute.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Version 1 has no entry.
     fn to_entry(self) -> Option<ReputationEntry> {
