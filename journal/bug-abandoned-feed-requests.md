@@ -7,3 +7,5 @@
 **Fix.** The read itself holds and charges the budget.
 
 **Test.** `an_abandoned_read_holds_and_charges_the_budget` in `crates/follower/src/feed/server.rs`.
+
+**Cost.** A read whose connection has closed keeps its part of the sync budget until it ends.

@@ -8,3 +8,5 @@ replay.
 **Fix.** A running stream reads the state directly. Replays, which run one at a time, bypass the limit of the disk queue.
 
 **Test.** `an_idle_account_stream_continues_while_its_node_catches_up` in `crates/rpc/tests/end_to_end/dispatch.rs`.
+
+**Cost.** The reads of running streams are not shed in an overload.

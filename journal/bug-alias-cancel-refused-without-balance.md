@@ -7,3 +7,5 @@
 **Fix.** It uses the lookups of execution, with the transaction's signer and `valid_from`.
 
 **Test.** `cancel_of_an_alias_is_a_removal` in `crates/exchange/tests/funding.rs`.
+
+**Cost.** One more lookup at admission for a cancel whose ID names no order.

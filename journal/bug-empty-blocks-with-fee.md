@@ -8,3 +8,5 @@ window of heights. The worker then took the gap for a snapshot restore, and empt
 **Fix.** The job has the whole last window of committed blocks. The worker skips those that its state has.
 
 **Test.** `draft_comes_with_a_whole_window_of_committed_blocks` in `crates/engine/tests/fee_jobs.rs`.
+
+**Cost.** A fee job keeps up to a window of committed blocks in memory.

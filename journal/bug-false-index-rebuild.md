@@ -7,3 +7,5 @@
 **Fix.** The shared search waits first.
 
 **Test.** `a_refusal_at_a_height_that_is_not_yet_dispatched_waits_for_it` in `crates/rpc/tests/end_to_end/negative_answers.rs`.
+
+**Cost.** Such a refusal waits until its height is dispatched.

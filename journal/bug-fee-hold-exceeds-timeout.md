@@ -7,3 +7,5 @@
 **Fix.** The hold ends at the deadline, with `NodeBehind`.
 
 **Test.** `a_hold_ends_at_the_timeout_of_a_waiting_call` in `crates/rpc/tests/end_to_end/fee_hold.rs`.
+
+**Cost.** A call with a short `timeoutMs` can get `NodeBehind` instead of the final refusal.

@@ -11,3 +11,5 @@ node has refused something for lack of capacity. Ending the hold of a mixed call
 earlier library keeps the bug.
 
 **Test.** `answers_that_the_only_node_holds_for_a_fee_cause_no_refusal` in `crates/client/tests/routing/main.rs`.
+
+**Cost.** On such a connection, the library notices a real overload up to 1 s later.

@@ -8,3 +8,5 @@
 
 **Test.** `a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once` and `a_delivery_keeps_whether_the_upstream_already_held_a_transaction` in
 `crates/follower/src/forwarding/`.
+
+**Cost.** None.

@@ -7,3 +7,5 @@
 **Fix.** A certificate replaces the last push of a full queue. After skipping pushes, the feed sends its newest certificate.
 
 **Test.** `a_full_queue_keeps_the_newest_certificate` in `crates/follower/src/upstream/pushes.rs`.
+
+**Cost.** The replaced push must be requested again.

@@ -9,3 +9,5 @@ that waits for `active` after a restore is not refused.
 
 **Test.** `a_follower_forwards_a_transaction_only_if_its_index_covers_the_window` in `crates/rpc/tests/end_to_end/index_rebuild.rs`, and the readiness
 test in `health.rs`.
+
+**Cost.** One index search for each health check.

@@ -7,3 +7,5 @@
 **Fix.** A submission that does not fit is a batch of its own.
 
 **Test.** `a_batch_never_exceeds_its_largest_submission_or_the_batch_size` in `crates/follower/src/forwarding/tests.rs`.
+
+**Cost.** Some batches are smaller.

@@ -7,3 +7,5 @@
 **Fix.** After each read of a page the source's are too, and the page is read again.
 
 **Test.** `import_rebuilds_a_damaged_index_of_its_source` in `crates/workers/tests/workers/backfill.rs`.
+
+**Cost.** A page with a damaged index is read twice.

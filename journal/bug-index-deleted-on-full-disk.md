@@ -8,3 +8,5 @@ tested, so `ENOSPC` counted as damage.
 **Fix.** An error without a number is classified by its kind.
 
 **Test.** `exhausted_resource_is_transient_also_when_a_library_has_wrapped_its_error` in `crates/rpc/src/index/store_tests.rs`.
+
+**Cost.** None.

@@ -8,3 +8,5 @@
 A damaged block below a gap does not fail lookups, because the index claims nothing there.
 
 **Test.** `blocks_below_a_gap_are_indexed` in `crates/rpc/tests/end_to_end/index_coverage.rs`.
+
+**Cost.** The index also stores the blocks below a gap, and needs a new format, which the first start rebuilds.

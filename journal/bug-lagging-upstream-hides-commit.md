@@ -9,3 +9,5 @@ that the nonce was used.
 transaction up. It never replaces a refusal for overload, which a lying upstream could otherwise make final.
 
 **Test.** `a_used_nonce_supersedes_the_final_refusal_of_a_lagging_upstream` in `crates/follower/src/forwarding/delivery.rs`.
+
+**Cost.** Such a refusal waits until the follower has reached that upstream's height.

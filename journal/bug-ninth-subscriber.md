@@ -7,3 +7,5 @@
 **Fix.** Each subscriber counts toward the limit of the tracker instead, whose eviction closes the connection.
 
 **Test.** `every_connection_that_sent_a_transaction_gets_its_confirmation` in `crates/rpc/tests/end_to_end/dispatch.rs`.
+
+**Cost.** Each further sender of a transaction takes an entry of the tracker.

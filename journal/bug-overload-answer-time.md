@@ -19,3 +19,5 @@ The outage of 1.9 s is that of two validators of seven, because a node without a
 
 Over 1% of the cancels within the fair share are still refused in such a surge, as at cbbbf93, so that test is expected to fail. The likely cause is that the window is too wide
 until the capacity has been measured, and the backlog from that uses up the overdraft for cancels.
+
+**Cost.** A call that has already waited in the server is refused sooner.

@@ -10,3 +10,5 @@ another thread and would leave a window. The check is on the notification path, 
 segments only for a height below all of them.
 
 **Test.** `a_pruned_block_is_served_from_no_cache` in `crates/rpc/tests/end_to_end/history.rs`.
+
+**Cost.** One check of the available heights for each read from the cache.

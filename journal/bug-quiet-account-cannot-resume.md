@@ -8,3 +8,5 @@
 after 256 blocks, so that a busy account still gets its error quickly.
 
 **Test.** `a_stream_resumes_from_a_pruned_height_unless_it_would_miss_an_entry` in `crates/rpc/tests/end_to_end/account_streams.rs`.
+
+**Cost.** Up to 256 block reads when a stream meets a pruned height.

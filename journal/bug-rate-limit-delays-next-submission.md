@@ -7,3 +7,5 @@
 **Fix.** It does, after its predecessor.
 
 **Test.** `a_rate_limited_submission_does_not_delay_its_successor` in `crates/rpc/tests/end_to_end/rate_limits.rs`.
+
+**Cost.** The refusal of a numbered call waits for its predecessor.

@@ -8,3 +8,5 @@
 confirmations.
 
 **Test.** `a_removed_validator_ends_its_streams_and_confirmations` in `crates/rpc/tests/end_to_end/dispatch.rs`.
+
+**Cost.** Clients of a removed validator must reconnect.

@@ -7,3 +7,5 @@
 **Fix.** The source is read through the overlay that `check --home` uses, so no file in it changes.
 
 **Test.** `blocks_are_imported_from_another_data_directory` in `crates/cli/tests/operations`.
+
+**Cost.** Each import repeats any repair of its source, because none is stored.

@@ -7,3 +7,5 @@
 **Fix.** An index entry only starts a lookup. Unless that finds the block, the answer allows a retry.
 
 **Test.** `a_follower_without_blocks_gives_no_final_refusal_for_an_entry_of_its_old_index` in `crates/rpc/tests/end_to_end/negative_answers.rs`.
+
+**Cost.** A resend to a restoring node can get a refusal that allows a retry, where it got a final one.

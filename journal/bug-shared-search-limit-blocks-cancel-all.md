@@ -7,3 +7,5 @@
 **Fix.** Beyond it each payer has a share of a reserve, as in execution: 1,024 skipped orders, for 32 payers.
 
 **Test.** `searches_of_one_payer_leave_a_share_to_the_others` in `crates/exchange/tests/funding.rs`.
+
+**Cost.** The searches of one height can skip a quarter more orders.

@@ -8,3 +8,5 @@
 manual states the requirement. It compares with the machine's memory, not with the limit of a container.
 
 **Test.** `default_limit_exceeds_8_gigabytes_only_on_a_validator` in `crates/node/src/memory_check.rs`.
+
+**Cost.** None.

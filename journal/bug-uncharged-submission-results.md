@@ -10,3 +10,5 @@ notifications had a fixed size, and no eviction frees it.
 
 **Test.** `the_results_of_an_open_submission_are_charged`, `an_unsent_book_snapshot_is_charged_to_its_connection` and
 `cached_notifications_leave_room_within_a_low_total_limit` in `crates/rpc/tests/end_to_end/memory_limits.rs`.
+
+**Cost.** A connection reaches its buffer limit sooner, and the notification cache may be smaller.

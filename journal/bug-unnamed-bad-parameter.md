@@ -7,3 +7,5 @@
 **Fix.** `serde_path_to_error` adds it.
 
 **Test.** `invalid_params_names_the_member_with_a_bad_value` in `crates/rpc/tests/end_to_end/envelopes.rs`.
+
+**Cost.** One more dependency.

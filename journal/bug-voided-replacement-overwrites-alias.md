@@ -7,3 +7,5 @@
 **Fix.** A voided replacement passes on no alias.
 
 **Test.** `aborted_batch_that_reuses_an_id_and_a_late_voided_replacement_break_no_chain` in `crates/exchange/tests/voiding.rs`.
+
+**Cost.** None.
