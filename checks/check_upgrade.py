@@ -305,9 +305,7 @@ def check_upgrade(chain: Chain, new_binary: Path) -> None:
     for node in (chain.follower, chain.validators[1]):
         node.stop_process()
         result = chain.run_command(f"node --home {node.home.name}", allows_failure=True)
-        # A follower has no vote log, so only the rules version of its blocks may be new.
-        causes = "has format version", "has execution rules version"
-        actual = result.returncode, any(cause in result.stderr for cause in causes)
+        actual = result.returncode, "has format version" in result.stderr
         require_equal(f"the old binary refuses the data of {node.home.name}", actual, (1, True))
         start_nodes([node], new_binary, "ok")
 
