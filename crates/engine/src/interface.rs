@@ -12,7 +12,7 @@ use jonquil_types::{
     TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
 
-use crate::{Message, PeerTable, SnapshotManifest, SyncRequest, VerifiedMessage};
+use crate::{Message, PeerTable, ReadQuorum, SnapshotManifest, SyncRequest, VerifiedMessage};
 
 /// What a node recovered from its disk. The application state is at the last of `recent_blocks`.
 pub struct BootState {
@@ -99,6 +99,9 @@ pub enum Event {
     RestoreSynced(Height),
     /// Answers `Action::Backfill`.
     BackfillJobFinished(BackfillReport),
+    /// Asks the validators for their claims on this nonce. The driver keeps to `compute_probe_interval`, and sends
+    /// another nonce if no `Action::ReportReadQuorum` follows.
+    ReadProbe(Hash),
 }
 
 /// A height is missing if this node should keep it, and lacks a durable, intact copy of its block or receipts.
@@ -182,6 +185,11 @@ pub enum Action {
     },
     /// Applies to all later actions and events. The driver also passes its history to the `Verifier`.
     SetPeers(Arc<PeerTable>),
+    /// Answers `Event::ReadProbe`. The quorum is of the latest epoch, and this node has committed its claimed height.
+    ReportReadQuorum {
+        nonce: Hash,
+        quorum: Arc<ReadQuorum>,
+    },
     RecordTimeline(BlockTimeline),
     StoreEvidence(Evidence),
     /// The node must stop. The engine ignores all later events.

@@ -35,6 +35,7 @@ pub use backfill::{
     PAGE_PART_BYTES,
 };
 pub use config::*;
+pub use consensus::read_probes::{ReadClaim, ReadQuorum, compute_probe_interval};
 pub use engine::{Engine, compute_max_active_lag, compute_stall_timeout};
 pub use follower::{Follower, FollowerEvent};
 pub use ingress::GossipFilter;

@@ -10,6 +10,8 @@ use jonquil_types::{
     Height, Round, SignedChange, SignedProposal, SignedVote,
 };
 
+use crate::ReadClaim;
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// The sender's own votes, a relay's batch, or the newest vote of each validator for a peer in an
@@ -40,6 +42,16 @@ pub enum Message {
     /// The sender's recent time from a complete block to its result.
     ProcessingTime {
         micros: u32,
+    },
+    /// Asks a validator of `epoch` for a `ReadClaim`.
+    ReadProbe {
+        epoch: Epoch,
+        nonce: Hash,
+    },
+    ReadClaim {
+        epoch: Epoch,
+        nonce: Hash,
+        claim: ReadClaim,
     },
 }
 

@@ -141,7 +141,8 @@ impl Verifier {
             let mut work = VerificationWork::default();
             let mut conflict_height = None;
             let is_valid =
-                self.verify_changes(message, &mut history, &mut work, &mut conflict_height).is_some();
+                self.verify_changes(message, &mut history, &mut work, &mut conflict_height).is_some()
+                    && verify_read_claim(message, &history, &mut work);
             // Taken now: a later message of the batch may advance `history` past the epoch of this one.
             let add_epoch = |height| Some((height, history.get_committee(height)?.epoch));
             let assumed_position = message.get_signed_height().and_then(add_epoch);
@@ -279,6 +280,14 @@ impl Verifier {
     }
 }
 
+/// Returns false only for a forged `Message::ReadClaim`. No claim arrives twice, so the cache is not used.
+fn verify_read_claim(message: &Message, history: &ValidatorHistory, work: &mut VerificationWork) -> bool {
+    let Message::ReadClaim { epoch, nonce, claim } = message else { return true };
+    work.new_signature_count += 1;
+    let check = history.find_committee(*epoch).and_then(|it| claim.build_signature_check(*nonce, it));
+    check.is_some_and(|check| check.is_valid())
+}
+
 /// Returns the signed statements of `message`, or `None` if its structure is invalid.
 fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<Vec<Statement>> {
     let mut statements = Vec::new();
@@ -323,6 +332,8 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
         | Message::CatchingUp
         | Message::RelayFailure
         | Message::ProcessingTime { .. }
+        | Message::ReadProbe { .. }
+        | Message::ReadClaim { .. }
         | Message::Challenge(_)
         | Message::SyncRequest(_)
         | Message::SyncResponse(_)

@@ -10,10 +10,12 @@
 mod config;
 mod feed;
 mod forwarding;
+mod read_barrier;
 mod upstream;
 pub mod wire;
 
 pub use config::{FeedConfig, FollowerConfig};
 pub use feed::{FeedServer, Publisher};
 pub use forwarding::{Forwarder, SubmissionQueue};
+pub use read_barrier::{ReadBarrier, ReadProbe, ReadProof};
 pub use upstream::{Upstreams, check_trusted_checkpoint};

@@ -17,7 +17,9 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-pub const FEED_VERSION: u16 = 2;
+use crate::{ReadProbe, ReadProof};
+
+pub const FEED_VERSION: u16 = 3;
 /// The limit is above the largest batch of a forwarder. A longer frame closes the connection.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Both ends send a frame at least this often.
@@ -43,6 +45,8 @@ pub enum Request {
     Sync(SyncRequest),
     /// Answered by `Reply::Admission`, in order.
     Submit(Vec<Transaction>),
+    /// Answered by `Reply::ReadProof` in any order, or not at all.
+    ReadProbe(ReadProbe),
 }
 
 /// A message from an upstream to a follower.
@@ -55,6 +59,7 @@ pub enum Reply {
     Commit(Certificate),
     Sync(SyncResponse),
     Admission(Admission),
+    ReadProof(ReadProof),
 }
 
 pub struct FrameReader<Stream = OwnedReadHalf>(FramedRead<Stream, LengthDelimitedCodec>);

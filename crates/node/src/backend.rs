@@ -1,27 +1,24 @@
 //! The node as the RPC server sees it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use jonquil_engine::{Event, Verifier, compute_stall_timeout};
+use jonquil_engine::{Event, Verifier};
 use jonquil_exchange::Exchange;
 use jonquil_exchange::{Query, StateLimitsQuery, count_state_entries};
+use jonquil_follower::ReadBarrier;
 use jonquil_rpc::{Admission, Backend, BackendError, CallArrival, StoredBlock, SubmissionSource};
 use jonquil_state::State;
 use jonquil_storage::{BlockReader, EvidenceStore};
 use jonquil_types::metrics::StateMetrics;
 use jonquil_types::{
     CertifiedBlock, CertifiedHeader, Counters, EngineStatus, Evidence, ExecutionOutput, Height, NodePhase,
-    PublicKey, SignedChange, Timestamp, Transaction, ValidatorHistory, ValidatorIndex,
+    PublicKey, SignedChange, Transaction, ValidatorHistory, ValidatorIndex,
 };
 use jonquil_workers::{SharedState, Workers};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
 use crate::inbox::{Inbox, Input, Lane};
-
-/// The difference between a block's time and their own clocks that validators accept.
-const BLOCK_TIME_TOLERANCE: Duration = Duration::from_secs(3);
 
 /// Where client transactions go: to the own mempool, or to an upstream node.
 pub(crate) trait SubmissionSink: Send + Sync {
@@ -45,7 +42,7 @@ pub(crate) struct NodeBackend {
     block_reader: BlockReader,
     evidence: EvidenceStore,
     verifier: Arc<Verifier>,
-    genesis_interval: Duration,
+    pub(crate) read_barrier: Arc<ReadBarrier>,
     /// The key and the engine's input queue; `None` on a follower.
     validator_port: Option<(PublicKey, Arc<Inbox>)>,
 }
@@ -55,7 +52,7 @@ impl NodeBackend {
     pub(crate) fn new(
         workers: &Workers<Exchange>,
         verifier: Arc<Verifier>,
-        genesis_interval: Duration,
+        read_barrier: Arc<ReadBarrier>,
         admission: Arc<dyn SubmissionSink>,
         add_counters: CounterSource,
         validator_port: Option<(PublicKey, Arc<Inbox>)>,
@@ -68,7 +65,7 @@ impl NodeBackend {
             block_reader: workers.block_reader.clone(),
             evidence: workers.evidence.clone(),
             verifier,
-            genesis_interval,
+            read_barrier,
             validator_port,
         })
     }
@@ -121,15 +118,8 @@ impl Backend for NodeBackend {
         self.status.read().phase
     }
 
-    fn has_outdated_state(&self) -> bool {
-        let block_interval =
-            self.verifier.get_history().get_latest().get_block_interval(self.genesis_interval);
-        let max_age = compute_stall_timeout(block_interval) + BLOCK_TIME_TOLERANCE;
-        let committed = self.committed_state.read_committed();
-        committed
-            .certified
-            .as_ref()
-            .is_none_or(|it| Timestamp::read_system_clock() - it.header.time > max_age)
+    fn start_read_barrier(&self) -> oneshot::Receiver<Height> {
+        self.read_barrier.request_height()
     }
 
     fn get_status(&self) -> EngineStatus {

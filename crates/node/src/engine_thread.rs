@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use jonquil_engine::{Action, Event, ExecutionJob, Message, Submitter, SyncRequest, TransactionSource};
+use jonquil_follower::{ReadBarrier, ReadProof};
 use jonquil_network::FrameSender;
 use jonquil_rpc::{Admission, Feed};
 use jonquil_types::metrics::ServingMetrics;
@@ -34,6 +35,7 @@ pub(crate) struct EnginePorts {
     pub(crate) frame_sender: FrameSender,
     pub(crate) workers: WorkerQueues,
     pub(crate) feed: Feed,
+    pub(crate) read_barrier: Arc<ReadBarrier>,
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) status: Arc<RwLock<EngineStatus>>,
 }
@@ -195,6 +197,10 @@ impl<P: Protocol> EngineThread<P> {
                     // The client may have disconnected.
                     _ = reply.send(Admission { height, results });
                 }
+            }
+            Action::ReportReadQuorum { nonce, quorum } => {
+                let proof = ReadProof { nonce, path: Vec::new(), quorum };
+                self.ports.read_barrier.complete_round(&proof, self.ports.mesh.table.get_committee());
             }
             Action::RecordTimeline(timeline) => {
                 self.ports.monitor.metrics.observe_timeline(&timeline);

@@ -43,6 +43,7 @@ impl FeedService {
     }
 
     pub(crate) fn start_listening(&self, backend: Arc<NodeBackend>) -> Result<()> {
-        self.runtime.block_on(self.server.start_listening(backend))
+        let read_barrier = backend.read_barrier.clone();
+        self.runtime.block_on(self.server.start_listening(backend, read_barrier))
     }
 }

@@ -58,9 +58,12 @@ impl Node {
             workers.backfill.limit_to_stored_range();
         }
         let (stop_sender, stop_signal) = watch::channel(false);
+        let probed_upstreams = upstreams.clone();
         let role = Role {
             region: config.region.clone(),
             admission: forwarder.get_queue(),
+            read_barrier: upstreams.get_read_barrier(),
+            send_read_probe: Box::new(move |probe| probed_upstreams.send_read_probe(probe)),
             add_counters: Box::new(move |counters| {
                 sessions.add_counters(counters);
                 queue.add_counters(counters);

@@ -89,6 +89,7 @@ impl FollowerPorts {
     fn publish_status(&self, status: EngineStatus) {
         let EngineStatus { phase, height, .. } = status;
         self.monitor.record_heartbeat(phase);
+        self.upstreams.set_committed_height(height);
         if std::mem::replace(&mut *self.status.write(), status).phase != phase {
             tracing::info!(%height, "the phase is now {phase:?}");
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use jonquil_engine::{BootState, Verifier};
 use jonquil_exchange::Exchange;
-use jonquil_follower::Publisher;
+use jonquil_follower::{Publisher, ReadBarrier, ReadProbe};
 use jonquil_network::Network;
 use jonquil_rpc::{Feed, RpcConfig, RpcServer};
 use jonquil_storage::{Disk, FileSystemDisk};
@@ -51,6 +51,8 @@ pub(crate) struct NodeBase {
 pub(crate) struct Role {
     pub(crate) region: String,
     pub(crate) admission: Arc<dyn SubmissionSink>,
+    pub(crate) read_barrier: Arc<ReadBarrier>,
+    pub(crate) send_read_probe: Box<dyn Fn(ReadProbe) + Send + Sync>,
     pub(crate) add_counters: CounterSource,
     /// Makes the threads in `Node::threads` end.
     pub(crate) close_queues: Box<dyn Fn() + Send + Sync>,
@@ -93,7 +95,7 @@ impl NodeBase {
         self,
         home: &Home<Key>,
         workers: &Workers<Exchange>,
-        Role { region, admission, add_counters, close_queues, validator }: Role,
+        Role { region, admission, read_barrier, send_read_probe, add_counters, close_queues, validator }: Role,
     ) -> Result<(Node, Observers)> {
         check_state_limit(&workers.committed_state.read_committed().state, validator.is_some());
         let feed_server = self.follower_feed.server.clone();
@@ -105,7 +107,7 @@ impl NodeBase {
         let backend = NodeBackend::new(
             workers,
             self.verifier.clone(),
-            home.genesis.block_interval,
+            read_barrier.clone(),
             admission,
             add_counters,
             validator_port,
@@ -114,6 +116,7 @@ impl NodeBase {
         self.follower_feed.start_listening(backend.clone())?;
         let validator_index = validator.as_ref().map(|role| role.index);
         let (runtime, rpc_server) = start_rpc_server(home, validator_index, region, backend)?;
+        runtime.spawn(read_barrier.run_rounds(self.verifier.clone(), validator.is_some(), send_read_probe));
         let (feed, monitor) = (rpc_server.get_feed(), self.monitoring.monitor.clone());
         monitor.attach_feed(feed.clone());
         let observers = Observers { feed, monitor, publisher: self.follower_feed.publisher.clone(), status };

@@ -35,6 +35,7 @@ impl Node {
         let [frame_sender, sync_sender, page_sender] = [(); 3].map(|()| network.create_sender());
         let (section, membership) = (home.config.network.clone(), network.get_membership());
         let role = build_role(&table, network, &inbox);
+        let read_barrier = role.read_barrier.clone();
         let mesh = Mesh { table, section, membership, verifier: verifier.clone() };
 
         // From here an error drops `node`, which stops the threads that have started.
@@ -73,7 +74,7 @@ impl Node {
             Ok(())
         })?;
         let workers = spawn_workers(&mut node.threads, workers, context)?;
-        let ports = EnginePorts { mesh, inbox, frame_sender, workers, feed, monitor, status };
+        let ports = EnginePorts { mesh, inbox, frame_sender, workers, feed, read_barrier, monitor, status };
         let engine_thread = EngineThread::new(protocol, clock, ports);
         node.threads.spawn_thread("engine", ThreadPriority::Normal, || engine_thread.run_until_closed())?;
         tracing::info!(%chain_id, rpc_address = %node.get_rpc_address(), "started");
@@ -82,11 +83,13 @@ impl Node {
 }
 
 fn build_role(table: &PeerTable, network: Network, inbox: &Arc<Inbox>) -> Role {
-    let (traffic, closed_inbox) = (network.get_counters(), inbox.clone());
+    let (traffic, closed_inbox, probe_inbox) = (network.get_counters(), inbox.clone(), inbox.clone());
     let (index, own_peer) = (table.get_own_index(), table.get_own_peer());
     Role {
         region: own_peer.region.clone(),
         admission: inbox.clone(),
+        read_barrier: Arc::default(),
+        send_read_probe: Box::new(move |probe| probe_inbox.push_event(Event::ReadProbe(probe.nonce))),
         add_counters: Box::new(move |counters| traffic.add_counters(counters)),
         close_queues: Box::new(move || closed_inbox.close_inbox()),
         validator: Some(ValidatorRole {

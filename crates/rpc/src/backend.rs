@@ -44,11 +44,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Called for every request.
     fn get_phase(&self) -> NodePhase;
 
-    /// Whether the block of the committed state is too old for a running chain, whatever the phase says. The phase
-    /// of a process that resumes after a pause is outdated itself.
-    fn has_outdated_state(&self) -> bool {
-        false
-    }
+    /// Starts a read barrier. The receiver gets a height that no certificate from before this call exceeds, and fails
+    /// if the validators have not shown one in time.
+    fn start_read_barrier(&self) -> oneshot::Receiver<Height>;
 
     fn get_status(&self) -> EngineStatus;
 

@@ -46,12 +46,7 @@ impl Service {
         let memory = MemoryPool::new(config.limits.max_buffered_bytes.get());
         Self {
             state: StateReader::new(backend.clone(), tip.clone(), config.block_interval),
-            submissions: Submissions::new(
-                backend.clone(),
-                tip.clone(),
-                blocks.clone(),
-                config.block_interval,
-            ),
+            submissions: Submissions::new(backend.clone(), tip.clone(), blocks.clone()),
             notifications: Arc::new(NotificationSource::new(blocks.clone(), memory.clone())),
             idle_streams: IdleStreams::default(),
             telemetry: Telemetry::new(backend.clone(), blocks.clone(), config),

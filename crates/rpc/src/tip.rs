@@ -124,17 +124,29 @@ impl ChainTip {
         }
     }
 
-    /// Fails unless this node follows the chain, so that the absence of a transaction from its blocks is meaningful.
-    pub fn check_following(&self) -> Result<(), RpcError> {
+    /// Returns a height at or above every block that was confirmed before this call. A node that is not active fails
+    /// without a wait.
+    pub async fn pass_read_barrier(&self) -> Result<Height, RpcError> {
+        self.check_following()?;
+        self.backend.start_read_barrier().await.map_err(|_| {
+            self.check_following().err().unwrap_or_else(|| self.build_lag_error(ErrorKind::NodeBehind))
+        })
+    }
+
+    fn check_following(&self) -> Result<(), RpcError> {
         let kind = match self.backend.get_phase() {
-            NodePhase::Active if !self.backend.has_outdated_state() => return Ok(()),
+            NodePhase::Active => return Ok(()),
             NodePhase::Stalled | NodePhase::Halted => ErrorKind::ChainStalled,
-            NodePhase::Active | NodePhase::Syncing | NodePhase::Recovering => ErrorKind::NodeBehind,
+            NodePhase::Syncing | NodePhase::Recovering => ErrorKind::NodeBehind,
         };
-        Err(kind.with_message(format!(
+        Err(self.build_lag_error(kind))
+    }
+
+    fn build_lag_error(&self, kind: ErrorKind) -> RpcError {
+        kind.with_message(format!(
             "this node may lack blocks above height {}, which may include the transaction",
             self.read_state_tip().height
-        )))
+        ))
     }
 
     /// Fails if this node has proof of later blocks, and its own newest one is old. A stalled node has no such proof.

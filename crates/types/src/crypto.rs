@@ -48,6 +48,7 @@ pub enum SignatureDomain {
     ValidatorRecord,
     ValidatorChange,
     GossipBatch,
+    ReadClaim,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,6 +75,7 @@ pub fn build_signed_bytes(domain: SignatureDomain, chain_id: ChainId, message: &
         SignatureDomain::ValidatorRecord => b"jonquil/validator-record",
         SignatureDomain::ValidatorChange => b"jonquil/validator-change",
         SignatureDomain::GossipBatch => b"jonquil/gossip-batch",
+        SignatureDomain::ReadClaim => b"jonquil/read-claim",
     };
     [&[(tag.len() + chain_id.0.len()) as u8], tag, &chain_id.0, message].concat()
 }

@@ -7,6 +7,7 @@ mod epochs;
 mod fees;
 mod parameters;
 mod proxy;
+mod read_barrier;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -4,6 +4,7 @@ mod liveness;
 mod misbehavior;
 mod proposals;
 mod proposing;
+pub(crate) mod read_probes;
 mod rollback;
 mod streaming;
 mod timeouts;

@@ -102,6 +102,7 @@ impl Engine {
         self.ingress.enter_epoch(&self.context);
         self.pipeline.enter_epoch(&self.context);
         self.consensus.enter_epoch(&self.context);
+        self.read_probes.enter_epoch();
         // The proof goes first, so that a peer can verify all that follows on this connection.
         self.send_change_proofs(
             self.context.peers.list_all_connected(),

@@ -20,6 +20,7 @@ use jonquil_types::{
 
 pub use self::status::{compute_max_active_lag, compute_stall_timeout};
 use crate::clock_filter::ClockFilter;
+use crate::consensus::read_probes::ReadProbes;
 use crate::consensus::{Consensus, Parts};
 use crate::context::Context;
 use crate::ingress::{Conditions, GossipFilter, Ingress};
@@ -36,6 +37,7 @@ pub struct Engine {
     pipeline: BlockPipeline,
     consensus: Consensus,
     sync: Sync,
+    read_probes: ReadProbes,
     clock_filter: ClockFilter,
     next_tick_at: MonotonicTime,
     is_upcoming_proposer: bool,
@@ -86,6 +88,7 @@ impl Engine {
         let pipeline = BlockPipeline::new(recent_blocks, &context);
         let mut engine = Self {
             ingress: Ingress::new(mempool, key.clone(), &context),
+            read_probes: ReadProbes::new(key.clone()),
             consensus: Consensus::new(key, signing_state, &pipeline, &context),
             sync: Sync::new(&context),
             pipeline,
@@ -125,6 +128,7 @@ impl Engine {
         self.route_event(event);
         if !is_ingress_event {
             while !self.context.is_halted() && self.advance_parts() {}
+            self.read_probes.set_committed_height(self.pipeline.get_executed_height(), &mut self.context);
             self.is_upcoming_proposer = self.consensus.is_upcoming_proposer(&self.pipeline, &self.context);
             if self.is_upcoming_proposer {
                 self.call_consensus(Consensus::prepare_fee_check);
@@ -190,6 +194,10 @@ impl Engine {
                 sync.handle_restored_chunk(height, index, is_valid, context);
                 sync.send_requests(pipeline, context);
             }
+            Event::ReadProbe(nonce) => {
+                let own_bound = consensus.get_precommit_bound(sync.get_mode(pipeline, context));
+                self.read_probes.send_probe(nonce, own_bound, context);
+            }
             Event::RestoreSynced(height) => sync.handle_restore_sync(height),
             Event::BackfillJobFinished(report) => {
                 sync.get_backfill_mut().finish_job(report);
@@ -248,6 +256,13 @@ impl Engine {
                 sync.record_challenge_answer(from, answer.challenge);
                 self.call_consensus(|it, parts| it.handle_challenge_answer(*answer, parts));
                 self.advance_sync();
+            }
+            Message::ReadProbe { epoch, nonce } => {
+                let own_bound = consensus.get_precommit_bound(sync.get_mode(pipeline, context));
+                self.read_probes.answer_probe(from, epoch, nonce, own_bound, context);
+            }
+            Message::ReadClaim { epoch, nonce, claim } => {
+                self.read_probes.insert_claim(epoch, nonce, claim, context)
             }
             Message::SyncRequest(request) => sync::serve_request(from, request, context),
             Message::SyncResponse(SyncResponse::ChangeProofs(proofs)) => self.handle_change_proofs(proofs),

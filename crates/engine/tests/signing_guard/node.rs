@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_engine::{
-    Action, BootState, ChallengeAnswer, Engine, EngineConfig, Event, ExecutionJob, Message, SyncResponse,
-    Verifier,
+    Action, BootState, ChallengeAnswer, Engine, EngineConfig, Event, ExecutionJob, Message, ReadClaim,
+    ReadQuorum, SyncResponse, Verifier,
 };
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_types::ValidatorHistory;
@@ -41,6 +41,8 @@ pub struct Node {
     pub sent_proposals: Vec<Proposal>,
     pub challenge: Hash,
     pub sent_answers: Vec<ChallengeAnswer>,
+    pub sent_claims: Vec<ReadClaim>,
+    pub read_quorums: Vec<Arc<ReadQuorum>>,
     unsynced_writes: Vec<Action>,
     pub genesis: Genesis,
     now: Now,
@@ -80,6 +82,8 @@ impl Node {
             sent_proposals: Vec::new(),
             challenge: Hash::default(),
             sent_answers: Vec::new(),
+            sent_claims: Vec::new(),
+            read_quorums: Vec::new(),
             unsynced_writes: Vec::new(),
             genesis,
             now: Now::default(),
@@ -96,7 +100,7 @@ impl Node {
         PEERS.into_iter().for_each(|peer| self.handle_event(Event::PeerConnected(peer)));
     }
 
-    fn handle_event(&mut self, event: Event) {
+    pub fn handle_event(&mut self, event: Event) {
         self.engine.handle_event(event, self.now);
         let answers: Vec<_> =
             self.engine.drain_actions().into_iter().filter_map(|it| self.perform_action(it)).collect();
@@ -117,6 +121,7 @@ impl Node {
             Action::VerifyCertificate { block_id, .. } => {
                 return Some(Event::CertificateVerified { block_id, is_valid: true });
             }
+            Action::ReportReadQuorum { quorum, .. } => self.read_quorums.push(quorum),
             Action::Halt(reason) => panic!("the engine halted: {reason}"),
             _ => {}
         }
@@ -151,6 +156,7 @@ impl Node {
         match message {
             Message::Challenge(challenge) => self.challenge = challenge,
             Message::ChallengeAnswer(answer) => self.sent_answers.push(*answer),
+            Message::ReadClaim { claim, .. } => self.sent_claims.push(claim),
             Message::Votes(votes) => {
                 for SignedVote { vote, .. } in votes.into_iter().filter(|it| it.signer == OWN_INDEX) {
                     let is_logged = vote.height <= state.committed_height

@@ -17,10 +17,10 @@ use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, interval, sleep};
 
 use super::{Publisher, Subject};
-use crate::FeedConfig;
 use crate::wire::{
     FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request, open_connection,
 };
+use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof};
 
 /// Unanswered requests of each kind on one connection. The socket is then not read.
 const MAX_QUEUED_REQUESTS: usize = 256;
@@ -34,6 +34,8 @@ const SYNC_BURST: Duration = Duration::from_millis(50);
 const MAX_REQUESTS_PER_SECOND: u32 = 10_000;
 /// Transaction bytes that are read from one connection per second, after the same burst.
 const MAX_SUBMITTED_BYTES_PER_SECOND: u64 = 64_000_000;
+/// A read probe counts as this much of a second of requests, since its proof has a signature of most validators.
+const READ_PROBE_COST: Duration = Duration::from_millis(2);
 const REQUEST_BURST: Duration = Duration::from_secs(1);
 /// `accept` fails while the process is out of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -73,11 +75,15 @@ impl FeedServer {
     }
 
     /// Listens on the configured address, if there is one, until the current Tokio runtime ends.
-    pub async fn start_listening(self: &Arc<Self>, backend: Arc<dyn Backend>) -> Result<()> {
+    pub async fn start_listening(
+        self: &Arc<Self>,
+        backend: Arc<dyn Backend>,
+        barrier: Arc<ReadBarrier>,
+    ) -> Result<()> {
         let Some(address) = self.config.listen_address else { return Ok(()) };
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen for followers on {address}"))?;
-        tokio::spawn(self.clone().accept_connections(listener, backend));
+        tokio::spawn(self.clone().accept_connections(listener, backend, barrier));
         Ok(())
     }
 
@@ -97,7 +103,12 @@ impl FeedServer {
         allowed.is_empty() || allowed.iter().any(|ip| ip.to_canonical() == peer.ip().to_canonical())
     }
 
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener, backend: Arc<dyn Backend>) {
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: TcpListener,
+        backend: Arc<dyn Backend>,
+        barrier: Arc<ReadBarrier>,
+    ) {
         loop {
             let Ok((stream, peer)) = listener.accept().await else {
                 sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -108,9 +119,9 @@ impl FeedServer {
                 self.refused_connection_count.fetch_add(1, Relaxed);
                 continue;
             };
-            let (server, backend) = (self.clone(), backend.clone());
+            let (server, backend, barrier) = (self.clone(), backend.clone(), barrier.clone());
             tokio::spawn(async move {
-                if let Err(error) = server.serve_connection(stream, &*backend).await {
+                if let Err(error) = server.serve_connection(stream, &*backend, &barrier).await {
                     tracing::debug!(%peer, "closed the connection of a follower: {error:#}");
                 }
                 drop(permit);
@@ -118,15 +129,23 @@ impl FeedServer {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, backend: &dyn Backend) -> Result<()> {
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        backend: &dyn Backend,
+        barrier: &ReadBarrier,
+    ) -> Result<()> {
         let chain_id = self.verifier.get_history().get_latest().chain_id;
         let (reader, writer) = open_connection(stream, chain_id, MAX_REQUEST_BYTES).await?;
         let (sync_sender, sync_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (admission_sender, admissions) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (proof_sender, proofs) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let request_proof = |probe| barrier.request_proof(probe, &proof_sender);
         let (frame_sender, frames) = mpsc::channel(1);
         let pushes_bodies = AtomicBool::new(false);
         tokio::select! {
-            result = read_requests(reader, backend, &pushes_bodies, sync_sender, admission_sender) => result,
+            result = read_requests(reader, backend, &pushes_bodies, sync_sender, admission_sender, request_proof) => result,
+            result = answer_read_probes(proofs, frame_sender.clone()) => result,
             result = self.answer_sync_requests(sync_requests, frame_sender.clone()) => result,
             result = answer_submissions(admissions, frame_sender) => result,
             result = self.write_replies(writer, backend, &pushes_bodies, frames) => result,
@@ -231,12 +250,17 @@ async fn read_requests(
     pushes_bodies: &AtomicBool,
     sync_requests: mpsc::Sender<SyncRequest>,
     admissions: mpsc::Sender<PendingAdmission>,
+    request_proof: impl Fn(ReadProbe),
 ) -> Result<()> {
     let mut budget = TokenBucket::new(Instant::now());
     loop {
         match reader.read_message().await? {
             Request::Heartbeat => {}
             Request::PushBodies(is_enabled) => pushes_bodies.store(is_enabled, Relaxed),
+            Request::ReadProbe(probe) => {
+                budget.add_cost(READ_PROBE_COST, Instant::now());
+                request_proof(probe);
+            }
             Request::Sync(request) => sync_requests.send(request).await?,
             Request::Submit(transactions) => {
                 let byte_count = transactions.iter().map(Transaction::get_size).sum();
@@ -267,6 +291,16 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result
         Some(refusal) => drop(reply.send(Admission::refuse_all(count, refusal))),
     }
     Ok(receiver)
+}
+
+async fn answer_read_probes(
+    mut proofs: mpsc::Receiver<ReadProof>,
+    frames: mpsc::Sender<Bytes>,
+) -> Result<()> {
+    while let Some(proof) = proofs.recv().await {
+        frames.send(encode_value(&Reply::ReadProof(proof)).into()).await?;
+    }
+    Ok(())
 }
 
 async fn answer_submissions(

@@ -1,6 +1,7 @@
 //! The connections of a follower to its upstreams, and the choice between them.
 
 mod pushes;
+mod read_proofs;
 mod requests;
 mod session;
 mod verification;
@@ -16,10 +17,11 @@ use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::metrics::UpstreamMetrics;
 use jonquil_types::{Committee, Counters, Epoch, Height, NodePhase, Transaction};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 pub use self::verification::check_trusted_checkpoint;
+use crate::{ReadBarrier, ReadProbe};
 
 /// Capacity of the queue of events, and of the pushes of one session.
 const MAX_QUEUED_PUSHES: usize = 3 * MAX_HEIGHT_WINDOW as usize;
@@ -34,6 +36,8 @@ pub struct Upstreams {
     verifier: Arc<Verifier>,
     genesis_interval: Duration,
     events: mpsc::Sender<FollowerEvent>,
+    read_barrier: Arc<ReadBarrier>,
+    committed_height: watch::Sender<Height>,
     invalid_message_count: AtomicU64,
     suspension_count: AtomicU64,
 }
@@ -59,6 +63,7 @@ struct UpstreamState {
 
 enum Command {
     PushBodies(bool),
+    ReadProbe(ReadProbe),
     Sync(SyncRequest, oneshot::Sender<SyncResponse>),
     Submit(Vec<Transaction>, oneshot::Sender<Admission>),
     /// Ends the session, because the upstream sent something that no honest node sends.
@@ -93,6 +98,8 @@ impl Upstreams {
             verifier,
             genesis_interval,
             events,
+            read_barrier: Arc::default(),
+            committed_height: watch::Sender::default(),
             invalid_message_count: 0.into(),
             suspension_count: 0.into(),
         });

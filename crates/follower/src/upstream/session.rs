@@ -16,7 +16,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::pushes::{Push, PushQueue};
+use super::read_proofs::{MAX_QUEUED_PROOFS, queue_read_proof};
 use super::{Command, UpstreamState, Upstreams};
+use crate::ReadProof;
 use crate::wire::{FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, open_connection};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -88,13 +90,15 @@ impl Upstreams {
         let (reader, writer) = dialer.dial_host(CONNECT_TIMEOUT, handshake).await?;
         let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
         let pushes = PushQueue::default();
+        let (proof_sender, proofs) = mpsc::channel(MAX_QUEUED_PROOFS);
         member.state.lock().commands = Some(command_sender);
         tracing::info!(upstream = member.address, "connected to an upstream");
         self.send_event(Event::PeerConnected(ValidatorIndex(index as u16))).await;
         let open_requests = Mutex::default();
         tokio::select! {
             result = write_requests(writer, commands, &open_requests) => result,
-            result = self.read_replies(index, reader, &open_requests, &pushes) => result,
+            result = self.read_replies(index, reader, &open_requests, &pushes, &proof_sender) => result,
+            result = self.verify_read_proofs(proofs) => result.context(Rejection),
             result = self.verify_pushes(index, &pushes) => result.context(Rejection),
         }
     }
@@ -106,6 +110,7 @@ impl Upstreams {
         mut reader: FrameReader,
         open_requests: &Mutex<OpenRequests>,
         pushes: &PushQueue,
+        proofs: &mpsc::Sender<ReadProof>,
     ) -> Result<()> {
         let build_error = |reason: &'static str| anyhow!(reason).context(Rejection);
         loop {
@@ -116,6 +121,7 @@ impl Upstreams {
                 }
                 Reply::Body(block) => pushes.insert_push(Push::Body(block)),
                 Reply::Commit(certificate) => pushes.insert_push(Push::Commit(certificate)),
+                Reply::ReadProof(proof) => queue_read_proof(proof, proofs),
                 Reply::Sync(response) => {
                     let waiter = open_requests.lock().sync.pop_front();
                     let _ = waiter.ok_or_else(|| build_error("a response to no request"))?.1.send(response);
@@ -199,6 +205,7 @@ impl OpenRequests {
         ensure!(open_count < MAX_OPEN_REQUESTS, "{open_count} requests are unanswered");
         Ok(match command {
             Command::PushBodies(is_enabled) => Request::PushBodies(is_enabled),
+            Command::ReadProbe(probe) => Request::ReadProbe(probe),
             Command::Sync(request, waiter) => self.register_sync_request(request, waiter),
             Command::Submit(transactions, waiter) => {
                 self.submissions.push_back((transactions.len(), waiter));

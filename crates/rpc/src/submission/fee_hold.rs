@@ -1,46 +1,57 @@
 //! Holds a transaction that was refused for its fee, because this node may not have committed a payment that
-//! another node has already confirmed to the client. The transaction is submitted again after each block.
+//! another node has already confirmed to the client. The transaction is submitted again after each block, and a
+//! refusal is final only after a read barrier.
 //!
 //! The hold is here and not in the engine, so that it delays no other client of a follower's feed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_api::{ErrorKind, RpcError};
-use jonquil_engine::compute_max_active_lag;
+use jonquil_exchange::Exchange;
 use jonquil_mempool::AdmissionError;
-use jonquil_types::{Height, NodePhase, Timestamp};
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout, timeout_at};
+use jonquil_state::{Application, ScanCounts};
+use jonquil_types::{Height, Transaction, verify_transactions};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Submissions;
 use super::signer_order::OrderedCall;
 use crate::SubmissionSource;
-use crate::tip::StateTip;
+use crate::outbox::Priority;
 
 /// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
 const MAX_HELD_BYTES: usize = 8 << 20;
 /// A transaction counts as at least this size, which also bounds the repeated submissions per block.
 const MIN_CHARGED_BYTES: usize = 2048;
-/// A node whose clock is behind takes old blocks for new ones, so a hold also lasts as long as an active node may lag.
-const MIN_HOLD_DURATION: Duration = Duration::from_millis(500);
-/// A node that gets only blocks from before the call for this long is behind, or its clock is ahead. The value is
-/// below the request timeout of the client library.
-const MAX_HOLD_DURATION: Duration = Duration::from_millis(1250);
-const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a follower retries a transaction that its upstreams refuse although its own state can pay for it. The value
+/// is below the request timeout of the client library.
+const UPSTREAM_LAG_TIMEOUT: Duration = Duration::from_millis(1250);
 
-/// The capacity that the holds of all calls share.
-pub struct HoldCapacity(Semaphore);
+/// What the holds of all calls share.
+pub struct HoldCapacity {
+    held_bytes: Semaphore,
+    /// The work of a follower's fee checks at one height, which has the limits of a validator's.
+    scan_counts: Arc<Mutex<(Height, ScanCounts)>>,
+}
+
+enum Barrier {
+    NotStarted,
+    Started(oneshot::Receiver<Height>),
+    /// The state has reached this height.
+    Passed(Height),
+}
 
 /// The hold of one call.
 pub struct FeeHold<'a> {
     submissions: &'a Submissions,
     started_at: Instant,
     deadline: Option<Instant>,
-    start_time: Timestamp,
-    start_height: Height,
-    /// When the latest submission began, and the tip that this node had before it.
-    submitted_at: Instant,
-    submission_tip: StateTip,
+    /// It changes only between submissions.
+    barrier: Barrier,
+    /// The dispatched height before the latest submission.
+    submission_height: Height,
     permit: Option<SemaphorePermit<'a>>,
 }
 
@@ -54,64 +65,79 @@ fn build_lag_error() -> RpcError {
 
 impl Default for HoldCapacity {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_HELD_BYTES))
+        Self { held_bytes: Semaphore::new(MAX_HELD_BYTES), scan_counts: Arc::default() }
     }
 }
 
 impl<'a> FeeHold<'a> {
     /// Call it before the first submission.
     pub fn new(submissions: &'a Submissions, deadline: Option<Instant>) -> Self {
-        let (started_at, start_height) = (Instant::now(), submissions.tip.get_dispatched_height());
         Self {
             submissions,
-            started_at,
+            started_at: Instant::now(),
             deadline,
-            start_time: Timestamp::read_system_clock(),
-            start_height,
-            submitted_at: started_at,
-            submission_tip: StateTip { height: start_height, time: Timestamp(0) },
+            barrier: Barrier::NotStarted,
+            submission_height: submissions.tip.get_dispatched_height(),
             permit: None,
         }
     }
 
-    /// Whether the latest submission met every block that was confirmed before the call.
-    pub fn is_complete(&self) -> bool {
-        self.has_later_block() && self.submitted_at - self.started_at >= MIN_HOLD_DURATION
+    /// Returns a height of this node that covers every block that was confirmed before the call, once one is known.
+    pub fn get_barrier_height(&self) -> Option<Height> {
+        if let Barrier::Passed(height) = self.barrier { Some(height) } else { None }
     }
 
     /// Returns the source of the next submission. It is `Client` if the hold may end with that.
     pub fn get_source(&self) -> SubmissionSource {
-        let is_short = self.deadline.is_some_and(|deadline| deadline < self.started_at + MAX_HOLD_DURATION);
-        if is_short || self.submitted_at - self.started_at >= MIN_HOLD_DURATION {
+        let is_short = self.deadline.is_some_and(|it| it < self.started_at + UPSTREAM_LAG_TIMEOUT);
+        if is_short || self.get_barrier_height().is_some() {
             SubmissionSource::Client
         } else {
             SubmissionSource::HoldingClient
         }
     }
 
-    /// Whether the latest submission met a block that was built after the start of the call, by the local clock.
-    fn has_later_block(&self) -> bool {
-        self.submission_tip.height > self.start_height && self.submission_tip.time >= self.start_time
-    }
-
-    fn has_timed_out(&self) -> bool {
-        let history = self.submissions.backend.get_validator_history();
-        let block_interval = history.get_latest().get_block_interval(self.submissions.genesis_interval);
-        self.submitted_at - self.started_at >= MAX_HOLD_DURATION
-            && self.submission_tip.height > self.start_height + compute_max_active_lag(block_interval)
+    /// Returns whether the refusal is final for each of `transactions`, which the latest submission could not pay for.
+    /// An upstream may lag or lie, so a follower requires that its own state cannot pay either.
+    pub async fn check_refusals(&self, transactions: Vec<Transaction>) -> Vec<bool> {
+        let Submissions { backend, blocks, hold_capacity, .. } = self.submissions;
+        let (has_passed, count) = (self.get_barrier_height().is_some(), transactions.len());
+        if !has_passed || !backend.is_forwarding() || count == 0 {
+            return vec![has_passed; count];
+        }
+        let (backend, scan_counts) = (backend.clone(), hold_capacity.scan_counts.clone());
+        let check = blocks.read_with_priority(Priority::High, move |_| {
+            let chain_id = backend.get_validator_history().get_latest().chain_id;
+            let verified = Vec::from_iter(verify_transactions(chain_id, transactions).into_iter().flatten());
+            let ((height, scan_counts), mut verdicts) = (&mut *scan_counts.lock(), Vec::new());
+            backend.visit_state(&mut |state, _| {
+                if std::mem::replace(height, state.get_height()) != state.get_height() {
+                    *scan_counts = ScanCounts::default();
+                }
+                let fee = u128::from(Exchange::get_fee(state));
+                let items = Exchange::read_funding(state, &verified, scan_counts).into_iter();
+                verdicts = items.map(|funding| funding.balance < fee && funding.removal.is_none()).collect();
+            });
+            Ok(verdicts)
+        });
+        check.await.ok().filter(|verdicts| verdicts.len() == count).unwrap_or_else(|| vec![false; count])
     }
 
     /// Waits until the held transactions of `call` may be submitted. `sizes` has the bytes of those that the latest
     /// submission could not pay for. An error answers all of them, and allows a retry.
     pub async fn wait_for_retry(&mut self, sizes: &[usize], call: &OrderedCall<'_>) -> Result<(), RpcError> {
+        // A call that waits behind another also starts it, so that their barriers do not add up.
+        if matches!(self.barrier, Barrier::NotStarted) {
+            self.barrier = Barrier::Started(self.submissions.backend.start_read_barrier());
+        }
         let deadline = self.deadline;
         let wait = async {
             if !sizes.is_empty() {
-                self.wait_for_block(sizes).await?;
+                self.charge_bytes(sizes)?;
+                self.wait_for_progress().await?;
             }
             call.wait_for_turn().await;
-            (self.submitted_at, self.submission_tip) =
-                (Instant::now(), self.submissions.tip.read_state_tip());
+            self.submission_height = self.submissions.tip.get_dispatched_height();
             Ok(())
         };
         match deadline {
@@ -120,31 +146,39 @@ impl<'a> FeeHold<'a> {
         }
     }
 
-    /// Returns at the next block, or once only time was missing for `is_complete`.
-    async fn wait_for_block(&mut self, sizes: &[usize]) -> Result<(), RpcError> {
+    fn charge_bytes(&mut self, sizes: &[usize]) -> Result<(), RpcError> {
         if self.permit.is_none() {
             let byte_count: usize = sizes.iter().map(|size| MIN_CHARGED_BYTES.max(*size)).sum();
-            let permit =
-                self.submissions.hold_capacity.0.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
+            let held_bytes = &self.submissions.hold_capacity.held_bytes;
+            let permit = held_bytes.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
             self.permit = Some(permit.map_err(|_| {
                 build_hold_error(ErrorKind::RateLimited, "too many transactions wait for a payment")
             })?);
         }
-        if self.has_timed_out() {
-            return Err(build_lag_error());
-        }
-        let (mut heights, previous_height) =
-            (self.submissions.tip.watch_dispatched_height(), self.submission_tip.height);
-        while timeout(PHASE_POLL_INTERVAL, heights.wait_for(|height| *height > previous_height))
-            .await
-            .is_err()
-        {
-            if self.submissions.backend.get_phase() != NodePhase::Active {
-                return Err(build_lag_error());
-            } else if self.has_later_block() && self.started_at.elapsed() >= MIN_HOLD_DURATION {
-                break;
-            }
-        }
+        Ok(())
+    }
+
+    /// Returns at the next block, or when the barrier is passed.
+    async fn wait_for_progress(&mut self) -> Result<(), RpcError> {
+        let (tip, previous_height) = (&self.submissions.tip, self.submission_height);
+        let mut heights = tip.watch_dispatched_height();
+        let wait_for_block = async { drop(heights.wait_for(|height| *height > previous_height).await) };
+        let Barrier::Started(receiver) = &mut self.barrier else {
+            let reason = "the upstreams of this node may lack the latest blocks";
+            return tokio::select! {
+                biased;
+                () = sleep_until(self.started_at + UPSTREAM_LAG_TIMEOUT) => {
+                    Err(build_hold_error(ErrorKind::NodeBehind, reason))
+                }
+                () = wait_for_block => Ok(()),
+            };
+        };
+        let height = tokio::select! {
+            biased;
+            result = receiver => result.map_err(|_| build_lag_error())?,
+            () = wait_for_block => return Ok(()),
+        };
+        self.barrier = Barrier::Passed(tip.wait_for_height(height).await.map_err(|_| build_lag_error())?);
         Ok(())
     }
 }

@@ -54,7 +54,6 @@ pub struct Submissions {
     pub commit_signals: CommitSignals,
     pub certificates: CertificateSender,
     hold_capacity: HoldCapacity,
-    genesis_interval: Duration,
 }
 
 /// A well-formed transaction of a call.
@@ -155,13 +154,25 @@ fn build_confirmed_result(
     }
 }
 
+/// Removes each candidate whose refusal for the fee is not final, and its result in `admission`.
+async fn extract_held<'a>(
+    hold: &FeeHold<'_>,
+    candidates: &mut Vec<Candidate<'a>>,
+    admission: &mut Admission,
+) -> Vec<Candidate<'a>> {
+    let unpaid_result = Err(AdmissionError::InsufficientFee.into());
+    let unpaid = candidates.iter().zip(&admission.results).filter(|(_, result)| **result == unpaid_result);
+    let transactions = unpaid.map(|(item, _)| item.transaction.clone()).collect();
+    let mut final_flags = hold.check_refusals(transactions).await.into_iter();
+    let is_held = |result| result == unpaid_result && final_flags.next() == Some(false);
+    let held_flags = Vec::from_iter(admission.results.iter().copied().map(is_held));
+    let (mut result_flags, mut candidate_flags) = (held_flags.iter(), held_flags.iter());
+    admission.results.retain(|_| result_flags.next() == Some(&false));
+    candidates.extract_if(.., |_| candidate_flags.next() == Some(&true)).collect()
+}
+
 impl Submissions {
-    pub fn new(
-        backend: Arc<dyn Backend>,
-        tip: Arc<ChainTip>,
-        blocks: Arc<BlockStore>,
-        genesis_interval: Duration,
-    ) -> Self {
+    pub fn new(backend: Arc<dyn Backend>, tip: Arc<ChainTip>, blocks: Arc<BlockStore>) -> Self {
         Self {
             backend,
             certificates: CertificateSender::new(tip.clone()),
@@ -169,7 +180,6 @@ impl Submissions {
             blocks,
             tracker: Tracker::default(),
             commit_signals: CommitSignals::default(),
-            genesis_interval,
             hold_capacity: HoldCapacity::default(),
         }
     }
@@ -244,8 +254,14 @@ impl Submissions {
         }
         self.decide_candidates(candidates, sequence, received_at, deadline, connection, &mut results).await;
         if !resends.is_empty() {
-            self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
-                .await;
+            self.resolve_resends(
+                Height(0),
+                None,
+                resends,
+                &mut results,
+                connection.get_options().has_outcomes,
+            )
+            .await;
         }
         results
             .into_iter()
@@ -334,14 +350,12 @@ impl Submissions {
                 let unpaid = pairs.filter(|it| *it.1 == Err(AdmissionError::InsufficientFee.into()));
                 call.end_exclusive_submission(unpaid.map(|(item, _)| item.transaction.get_signer()));
             }
-            let held_decision = (!hold.is_complete()).then_some(Err(AdmissionError::InsufficientFee.into()));
-            let mut verdicts = admission.results.iter().map(|decision| Some(*decision) == held_decision);
-            let unpaid: Vec<_> = candidates.extract_if(.., |_| verdicts.next() == Some(true)).collect();
-            admission.results.retain(|decision| Some(*decision) != held_decision);
+            let unpaid = extract_held(&hold, &mut candidates, &mut admission).await;
             unpaid.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
             let accepted = candidates.iter().zip(&admission.results).filter(|it| *it.1 == Ok(Inserted::New));
             call.end_submission(accepted.map(|(item, _)| (item.transaction.get_signer(), item.index)));
-            self.record_admission(admission, candidates, results, connection.get_options().has_outcomes)
+            let has_outcomes = connection.get_options().has_outcomes;
+            self.record_admission(admission, hold.get_barrier_height(), candidates, results, has_outcomes)
                 .await;
             let sizes: Vec<_> = unpaid.iter().map(|item| item.transaction.get_size()).collect();
             held.extend(unpaid);
@@ -401,6 +415,7 @@ impl Submissions {
     async fn record_admission(
         &self,
         Admission { height, results: decisions }: Admission,
+        barrier_height: Option<Height>,
         candidates: Vec<Candidate<'_>>,
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
@@ -419,14 +434,22 @@ impl Submissions {
             };
             results[index] = Some(decision.map(|_| pending).map_err(Refusal::to_error));
             if let Err(refusal) = decision
-                && refusal.may_hide_commit()
+                && (refusal.may_hide_commit() || self.needs_search(refusal))
             {
                 possible_resends.push(PossibleResend { index, transaction, refusal, is_indexed: false });
             }
         }
         if !possible_resends.is_empty() {
-            self.resolve_resends(height, possible_resends, results, has_outcomes).await;
+            self.resolve_resends(height, barrier_height, possible_resends, results, has_outcomes).await;
         }
+    }
+
+    /// Whether `refusal` is final, and a node that lags can give it to a committed transaction. A validator refuses
+    /// finally for the fee only after a read barrier, so it has then seen the nonce.
+    fn needs_search(&self, refusal: Refusal) -> bool {
+        refusal.matches_resend()
+            || refusal == AdmissionError::NonceConflict.into()
+            || refusal == AdmissionError::InsufficientFee.into() && self.backend.is_forwarding()
     }
 
     /// Replaces the refusal of each transaction that is already committed with its confirmation, and each final refusal
@@ -434,21 +457,12 @@ impl Submissions {
     async fn resolve_resends(
         &self,
         height: Height,
+        barrier_height: Option<Height>,
         resends: Vec<PossibleResend>,
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
     ) {
-        let needs_verdict = |resend: &PossibleResend| resend.is_indexed || resend.refusal.matches_resend();
-        let tip = if resends.iter().any(needs_verdict) {
-            self.wait_for_search_tip(height).await
-        } else {
-            // No refusal is final, so the client should try another node without a delay.
-            let tip = self.tip.read_state_tip();
-            if tip.height == Height(0) || self.backend.get_phase() == NodePhase::Recovering {
-                return;
-            }
-            Ok(tip)
-        };
+        let needs_verdict = |resend: &PossibleResend| resend.is_indexed || self.needs_search(resend.refusal);
         let build_subject = |PossibleResend { transaction, refusal, .. }: &PossibleResend| {
             if refusal.matches_resend() {
                 Subject::Unverified(transaction.clone())
@@ -457,9 +471,20 @@ impl Submissions {
             }
         };
         let subjects: Vec<_> = resends.iter().map(build_subject).collect();
-        let (height, verdicts) = match tip {
-            Ok(tip) => (tip.height, self.decide_verdicts(&subjects, tip, Priority::High).await),
-            Err(error) => (height, subjects.iter().map(|_| Err(error.clone())).collect()),
+        let (height, verdicts) = if resends.iter().any(needs_verdict) {
+            match self.wait_for_search_tip(height.max(barrier_height.unwrap_or_default())).await {
+                Ok(tip) => {
+                    self.decide_final_verdicts(&subjects, tip, barrier_height.is_some(), Priority::High).await
+                }
+                Err(error) => (height, subjects.iter().map(|_| Err(error.clone())).collect()),
+            }
+        } else {
+            // No refusal is final, so the client should try another node without a delay.
+            let tip = self.tip.read_state_tip();
+            if tip.height == Height(0) || self.backend.get_phase() == NodePhase::Recovering {
+                return;
+            }
+            (tip.height, self.decide_verdicts(&subjects, tip, Priority::High).await)
         };
         let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
         for (resend, verdict) in resends.iter().zip(verdicts) {

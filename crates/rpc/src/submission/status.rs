@@ -41,10 +41,12 @@ impl Submissions {
         let is_uncommitted = is_dispatched
             && !self.backend.is_forwarding()
             && window.is_some_and(|it| tip.time < it.expires_at);
-        let status = match self.decide_verdicts(&[subject], tip, Priority::Normal).await.remove(0) {
+        let (height, mut verdicts) =
+            self.decide_final_verdicts(&[subject], tip, false, Priority::Normal).await;
+        let status = match verdicts.remove(0) {
             Ok(Verdict::Confirmed(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
-                return Ok(build_confirmed_result(&inclusion, tip.height, needs_header, has_outcomes));
+                return Ok(build_confirmed_result(&inclusion, height, needs_header, has_outcomes));
             }
             Ok(Verdict::Expired) => TransactionStatus::Expired,
             Ok(Verdict::Absent) if window.is_some() => TransactionStatus::Pending,
@@ -52,6 +54,6 @@ impl Submissions {
             Err(_) if is_uncommitted => self.tip.check_recency().map(|()| TransactionStatus::Pending)?,
             Err(error) => return Err(error),
         };
-        Ok(TransactionResult { id, status, height: tip.height, confirmation: None, was_pending: false })
+        Ok(TransactionResult { id, status, height, confirmation: None, was_pending: false })
     }
 }

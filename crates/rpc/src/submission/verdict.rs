@@ -11,6 +11,7 @@ use crate::outbox::Priority;
 use crate::tip::StateTip;
 
 /// What is known of a transaction before the search.
+#[derive(Clone)]
 pub enum Subject {
     /// No block before `valid_from` can include it.
     Id { id: TransactionId, valid_from: Timestamp },
@@ -24,7 +25,8 @@ pub enum Verdict {
     Confirmed(Inclusion),
     /// It is authentic, its window has ended, and no block of that window includes it.
     Expired,
-    /// No block up to the tip includes it. Unless it is `Subject::Accepted`, this node follows the chain.
+    /// No block up to the tip includes it. After `Submissions::decide_final_verdicts`, neither does any block that was
+    /// confirmed before the call, unless it is `Subject::Accepted`.
     Absent,
 }
 
@@ -56,6 +58,35 @@ impl Submissions {
         Ok(tip)
     }
 
+    /// As [`Self::decide_verdicts`], but searches again for the absent transactions after a read barrier, unless
+    /// `is_tip_current` says that `tip` follows one. Also returns the last searched height.
+    pub(super) async fn decide_final_verdicts(
+        &self,
+        subjects: &[Subject],
+        tip: StateTip,
+        is_tip_current: bool,
+        priority: Priority,
+    ) -> (Height, Vec<Result<Verdict, RpcError>>) {
+        let mut verdicts = self.decide_verdicts(subjects, tip, priority).await;
+        let is_denial = |(subject, verdict): &(&Subject, &mut Result<_, _>)| {
+            matches!(verdict, Ok(Verdict::Absent)) && !matches!(subject, Subject::Accepted { .. })
+        };
+        let denials = subjects.iter().zip(&mut verdicts).filter(is_denial);
+        let (subjects, denials): (Vec<_>, Vec<_>) =
+            denials.map(|(subject, it)| (subject.clone(), it)).unzip();
+        if is_tip_current || subjects.is_empty() {
+            return (tip.height, verdicts);
+        }
+        let wait_for_tip = async { self.wait_for_search_tip(self.tip.pass_read_barrier().await?).await };
+        let (height, results) = match wait_for_tip.await {
+            Ok(current) if current.height == tip.height => return (tip.height, verdicts),
+            Ok(current) => (current.height, self.decide_verdicts(&subjects, current, priority).await),
+            Err(error) => (tip.height, subjects.iter().map(|_| Err(error.clone())).collect()),
+        };
+        denials.into_iter().zip(results).for_each(|(verdict, result)| *verdict = result);
+        (height, verdicts)
+    }
+
     /// Returns one result for each of `subjects`.
     pub(super) async fn decide_verdicts(
         &self,
@@ -82,7 +113,7 @@ impl Submissions {
             match subject {
                 _ if expires_at.is_some_and(|time| time <= tip.time) => Ok(Verdict::Expired),
                 Subject::Accepted { .. } => self.tip.check_recency().map(|()| Verdict::Absent),
-                _ => self.tip.check_following().map(|()| Verdict::Absent),
+                _ => Ok(Verdict::Absent),
             }
         };
         let mut verdicts: Vec<_> = subjects.iter().zip(inclusions).map(decide_verdict).collect();

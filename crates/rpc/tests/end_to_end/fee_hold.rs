@@ -1,41 +1,44 @@
 //! The hold of a submission that the backend refuses for its fee.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use jonquil_api::Base64;
 use jonquil_mempool::AdmissionError;
-use jonquil_types::{NodePhase, Timestamp};
+use jonquil_rpc::Backend;
+use jonquil_types::Timestamp;
 use serde_json::json;
 
 use crate::mock_chain::*;
+use crate::outdated_nodes::fetch_verdict;
 use crate::protocol::encode_transaction;
 use crate::proxy::RawConnection;
 
 #[tokio::test]
-async fn a_refusal_for_the_fee_is_final_only_after_a_block_that_is_newer_than_the_call() {
+async fn a_refusal_for_the_fee_is_final_only_after_a_read_barrier() {
     for expected in ["pending", "InvalidTransaction", "NodeBehind"] {
         let chain = Chain::new(4);
-        chain.set_block_time(Some(Timestamp(1)));
-        chain.commit_block(Vec::new());
-        // A block that is dispatched during the call would cause one more submission.
-        let node = chain.start_node().await;
-        node.backend.behavior.lock().drops_submissions = true;
-        node.backend.behavior.lock().refusal = Some(AdmissionError::InsufficientFee.into());
+        // By the local clock, every block is newer than the call.
+        let block_time = Timestamp::read_system_clock() + Duration::from_secs(3600);
+        chain.set_block_time(Some(block_time));
+        let node = start_refusing_node(&chain).await;
         let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
-        let parameters = json!({"transaction": Base64::from_bytes(chain.sign_transfer(1).as_bytes())});
+        let transaction = chain.sign_expiring_transfer(1, block_time + Duration::from_secs(1));
+        let parameters = json!({"transaction": encode_transaction(&transaction)});
         let call = tokio::spawn(async move { client.call_method("sendTransaction", parameters).await });
-        wait_until(async || !node.backend.submitted_ids.lock().is_empty()).await;
-
-        // This block is older than the call, so a later one may still have the payment.
-        chain.commit_block(Vec::new());
-        wait_until(async || node.backend.submitted_ids.lock().len() >= 2).await;
-        assert!(!call.is_finished());
-        node.backend.behavior.lock().refusal.take_if(|_| expected == "pending");
-        if expected == "NodeBehind" {
-            node.backend.behavior.lock().phase = NodePhase::Syncing;
-        } else {
-            chain.set_block_time(None);
+        let count_submissions = || node.backend.submitted_ids.lock().len();
+        for submission_count in 1..=8 {
+            wait_until(async || count_submissions() >= submission_count || call.is_finished()).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
             chain.commit_block(Vec::new());
+        }
+        wait_until(async || count_submissions() >= 9 || call.is_finished()).await;
+        assert!(!call.is_finished());
+
+        node.backend.behavior.lock().refusal.take_if(|_| expected == "pending");
+        let barrier = node.backend.behavior.lock().open_barriers.take().unwrap().remove(0);
+        if expected == "NodeBehind" {
+            drop(barrier);
+        } else {
+            barrier.send(node.backend.get_status().height).unwrap();
         }
         let response = call.await.unwrap();
         if expected == "pending" {
@@ -51,35 +54,34 @@ async fn a_refusal_for_the_fee_is_final_only_after_a_block_that_is_newer_than_th
 }
 
 #[tokio::test]
-async fn neither_a_slow_clock_nor_a_count_of_old_blocks_makes_a_refusal_for_the_fee_final() {
-    let hour = Duration::from_secs(3600);
-    let now = Timestamp::read_system_clock();
-    for (block_time, expected, min_duration_ms) in
-        [(now + hour, "InvalidTransaction", 500), (now - hour, "NodeBehind", 1250)]
-    {
+async fn a_refusal_for_the_fee_is_not_final_below_the_barrier_or_against_the_state_of_a_follower() {
+    for is_follower in [false, true] {
         let chain = Chain::new(4);
-        chain.set_block_time(Some(block_time));
+        let node = start_refusing_node(&chain).await;
+        let transaction = chain.sign_transfer(1);
+        node.backend.behavior.lock().open_barriers = None;
+        assert_eq!(
+            fetch_verdict(&node, "getTransaction", json!({"id": transaction.get_id()})).await,
+            "unknown"
+        );
+        node.backend.behavior.lock().has_stale_upstream = is_follower;
+        node.backend.behavior.lock().is_partitioned = !is_follower;
         chain.commit_block(Vec::new());
-        let node = chain.start_node().await;
-        node.backend.behavior.lock().drops_submissions = true;
-        node.backend.behavior.lock().refusal = Some(AdmissionError::InsufficientFee.into());
         chain.start_producing(Duration::from_millis(20));
+        let parameters = json!({"transaction": encode_transaction(&transaction)});
         let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
-        let transaction = chain.sign_expiring_transfer(1, block_time + Duration::from_secs(1));
-        let (parameters, started_at) =
-            (json!({"transaction": Base64::from_bytes(transaction.as_bytes())}), Instant::now());
         let response = client.call_method("sendTransaction", parameters).await;
-        assert_eq!(response["error"]["data"]["name"], expected, "{response}");
-        assert!(started_at.elapsed() >= Duration::from_millis(min_duration_ms));
+        assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
     }
 }
 
-/// Returns a node that refuses every transaction for its fee.
+/// Returns a node that refuses every transaction for its fee, and leaves its read barriers open.
 async fn start_refusing_node(chain: &std::sync::Arc<Chain>) -> Node {
     chain.commit_block(Vec::new());
     let node = chain.start_node().await;
     node.backend.behavior.lock().drops_submissions = true;
     node.backend.behavior.lock().refusal = Some(AdmissionError::InsufficientFee.into());
+    node.backend.behavior.lock().open_barriers = Some(Vec::new());
     node
 }
 

@@ -82,10 +82,14 @@ pub struct Behavior {
     /// Reports even a withheld transaction as new.
     pub is_origin: bool,
     pub skips_signatures: bool,
+    /// Gives `refusal` even to a committed transaction, at the height of its own state.
+    pub is_unaware_of_nonces: bool,
     pub is_nonmember: bool,
     /// Acts as a follower whose upstream accepts even a committed transaction.
     pub has_stale_upstream: bool,
     pub evidence: Vec<Evidence>,
+    /// While it is `Some`, it collects the read barriers, which the test answers or drops.
+    pub open_barriers: Option<Vec<oneshot::Sender<Height>>>,
 }
 
 pub struct Node {
@@ -388,6 +392,11 @@ impl Backend for MockBackend {
         self.submitted_ids.lock().extend(transactions.iter().map(Transaction::get_id));
         let ledger = &mut *self.chain.ledger.lock();
         let behavior = self.behavior.lock();
+        if let Some(refusal) = behavior.refusal.filter(|_| behavior.is_unaware_of_nonces) {
+            let height = self.state.read().0.get_height();
+            _ = reply.send(Admission { height, results: vec![Err(refusal); transactions.len()] });
+            return;
+        }
         let block_time = ledger.blocks.last().map_or(Timestamp(0), |last| last.block.get_header().time);
         let is_forged = |item: &Transaction| {
             verify_transactions(self.chain.genesis.compute_chain_id(), vec![item.clone()])[0].is_err()
@@ -428,6 +437,15 @@ impl Backend for MockBackend {
 
     fn get_phase(&self) -> NodePhase {
         self.behavior.lock().phase
+    }
+
+    fn start_read_barrier(&self) -> oneshot::Receiver<Height> {
+        let ((sender, receiver), height) = (oneshot::channel(), self.chain.ledger.lock().blocks.len());
+        match &mut self.behavior.lock().open_barriers {
+            Some(barriers) => barriers.push(sender),
+            None => _ = sender.send(Height(height as u64)),
+        }
+        receiver
     }
 
     fn get_status(&self) -> EngineStatus {

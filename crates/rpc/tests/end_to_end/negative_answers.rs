@@ -66,6 +66,45 @@ async fn only_a_node_that_follows_the_chain_answers_unknown() {
 }
 
 #[tokio::test]
+async fn an_active_node_denies_no_transaction_that_was_confirmed_before_the_call() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().is_partitioned = true;
+    let payment = chain.sign_transfer(1);
+    let block = chain.get_block(chain.commit_block(vec![payment.clone()]));
+    let lookup = json!({"id": payment.get_id()});
+    let response = call_method(&node, "getTransaction", lookup.clone()).await;
+    assert_eq!(response["error"]["data"]["name"], "NodeBehind", "{response}");
+
+    // The node holds another transaction with that nonce, and gets the block during its barriers.
+    *node.backend.behavior.lock() = Behavior {
+        phase: NodePhase::Active,
+        refusal: Some(AdmissionError::NonceConflict.into()),
+        is_unaware_of_nonces: true,
+        open_barriers: Some(Vec::new()),
+        ..Behavior::default()
+    };
+    let lookup_call = call_method(&node, "getTransaction", lookup);
+    let submission_call = call_method(&node, "sendTransaction", build_submission(&payment));
+    let publish_block = async {
+        wait_until(async || node.backend.behavior.lock().open_barriers.as_ref().unwrap().len() == 2).await;
+        let height = block.block.get_height();
+        node.backend.store_block(&block);
+        node.server.get_feed().publish_block(block);
+        assert_eq!(
+            fetch_verdict(&node, "getTransaction", json!({"id": payment.get_id(), "minHeight": height}))
+                .await,
+            "confirmed"
+        );
+        let barriers = node.backend.behavior.lock().open_barriers.take().unwrap();
+        barriers.into_iter().for_each(|barrier| barrier.send(height).unwrap());
+    };
+    let (lookup, submission, ()) = tokio::join!(lookup_call, submission_call, publish_block);
+    assert_eq!(lookup["result"]["status"], "confirmed", "{lookup}");
+    assert_eq!(submission["result"]["status"], "confirmed", "{submission}");
+}
+
+#[tokio::test]
 async fn an_accepted_transaction_is_expired_only_while_the_blocks_of_its_window_are_stored() {
     let chain = Chain::new(1);
     let node = start_indexed_node(&chain).await;
