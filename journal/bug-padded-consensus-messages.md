@@ -7,8 +7,8 @@
 **Cause:** The quota counted only messages and signatures, only on the consensus channel, and no undecodable frame. Lists were checked after their decoding.
 
 **Fix:** Bytes and undecodable frames count, and the lists of shards and fragments are checked before any item is decoded. The bulk channel has a quota
-of its own for frames and signatures, from which responses to the node's own requests are exempt. An incomplete frame still takes up to 17 MiB per peer
-and channel: that is the peer's share, and under a common limit liars could keep the large frames of honest peers out.
+of its own for frames and signatures, from which responses to the node's own requests are exempt. Incomplete frames have
+[their own limit](bug-incomplete-frames-unbounded.md).
 
 **Test:** `large_messages_are_limited_by_their_bytes` in `crates/node/src/cpu_quota.rs`,
 `bundle_with_more_shards_than_a_group_has_members_does_not_decode` in `crates/propagation/src/message.rs`, and

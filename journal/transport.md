@@ -63,7 +63,6 @@ Four processes with emulated latency, times from the log of the validator that d
 - Emulated delay applies to frames and resets only. Handshakes and TCP itself see loopback, and the frames that a
   killed process was still delaying are lost, although on a real link they would arrive.
 - Recovery from a partition is tested through a proxy that discards data, not with real packet loss.
-- A peer can keep one incomplete frame of up to 17 MiB per channel in memory, if it really sends those bytes.
 - An invalid message pauses its sender for up to 100 ms. Valid but useless messages are limited only by the quota and
   by the 16 KiB that a pass reads from each consensus connection; there is no CPU budget per peer.
 - rustls deprecates its `ring` provider because it has no post-quantum key exchange. Peer traffic is public data, so

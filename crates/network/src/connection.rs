@@ -14,7 +14,7 @@ const WRITE_QUANTUM_BYTES: usize = 128 << 10;
 pub(crate) struct Connection {
     pub(crate) socket: mio::net::TcpStream,
     tls: rustls::Connection,
-    decoder: FrameDecoder,
+    pub(crate) decoder: FrameDecoder,
     pub(crate) send_queue: SendQueue,
     /// Readiness is edge-triggered, so it is remembered until the socket would block.
     pub(crate) is_readable: bool,

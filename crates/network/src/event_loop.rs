@@ -12,6 +12,8 @@ use jonquil_types::{Channel, ValidatorIndex};
 use mio::{Events, Interest, Poll, Token, Waker};
 
 use crate::connection::Connection;
+use crate::frame_budget::{FrameBudget, IncompleteFrame};
+use crate::framing::is_small_frame;
 use crate::mailbox::{Command, Mailbox};
 use crate::quota::InboundQuota;
 use crate::{FrameHandler, NetworkConfig, NetworkCounters};
@@ -39,6 +41,7 @@ struct PeerSlot {
 }
 
 pub(crate) struct EventLoop<Handler> {
+    channel: Channel,
     poll: Poll,
     mailbox: Arc<Mailbox>,
     handler: Handler,
@@ -80,6 +83,7 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKER_TOKEN)?));
         Ok(Self {
+            channel,
             slots: Vec::new(),
             quota_bytes,
             poll,
@@ -189,7 +193,12 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         else {
             return self.counters.unroutable_frames.add_count(1);
         };
-        if connection.send_queue.get_queued_bytes() >= self.send_queue_bytes {
+        // A Byzantine proposer can make this node forward large shards, which must not displace its votes.
+        let queued_bytes = match self.channel == Channel::Consensus && is_small_frame(&frame) {
+            true => connection.send_queue.get_small_frame_bytes(),
+            false => connection.send_queue.get_queued_bytes(),
+        };
+        if queued_bytes >= self.send_queue_bytes {
             return self.counters.dropped_frames.add_count(1);
         }
         connection.send_queue.push_frame(queued_at + *emulated_delay, frame);
@@ -236,7 +245,8 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
 
     fn read_connections(&mut self, now: Instant, peer_indexes: &mut Vec<usize>) {
         std::mem::swap(&mut self.read_schedule, peer_indexes);
-        let mut frame_count = 0;
+        let (budget, mut frame_count, mut has_large_frame) =
+            (FrameBudget::for_channel(self.channel), 0, false);
         for &index in peer_indexes.iter() {
             let PeerSlot { connection, quota, is_read_scheduled, .. } = &mut self.slots[index];
             *is_read_scheduled = false;
@@ -251,9 +261,13 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
                     );
                 }
             });
+            has_large_frame |= connection.decoder.get_incomplete_bytes() > budget.peer_bytes;
             if let Err(error) = result {
                 self.close_connection(index, error);
             }
+        }
+        if has_large_frame {
+            self.enforce_frame_budget(budget);
         }
         if frame_count > 0 {
             self.counters.received_frames.add_count(frame_count);
@@ -261,6 +275,23 @@ impl<Handler: FrameHandler> EventLoop<Handler> {
         }
         // Reads are scheduled after `finish_batch`, which may throttle a sender.
         peer_indexes.drain(..).for_each(|index| self.schedule_read(index));
+    }
+
+    fn enforce_frame_budget(&mut self, budget: FrameBudget) {
+        let describe_frame = |(peer_index, slot): (usize, &PeerSlot)| {
+            let received_bytes = slot.connection.as_ref()?.decoder.get_incomplete_bytes();
+            (received_bytes > budget.peer_bytes).then(|| IncompleteFrame {
+                peer_index,
+                received_bytes,
+                requested_at: self.handler.get_request_time(ValidatorIndex(peer_index as u16)),
+            })
+        };
+        for index in
+            budget.select_evictions(self.slots.iter().enumerate().filter_map(describe_frame).collect())
+        {
+            let message = format!("the incomplete frames of all peers exceed {} bytes", budget.shared_bytes);
+            self.close_connection(index, io::Error::other(message));
+        }
     }
 
     fn maintain_connection(&mut self, index: usize, now: Instant) {

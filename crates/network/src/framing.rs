@@ -12,6 +12,8 @@ const HEADER_BYTES: usize = 4;
 const QUEUE_ENTRY_BYTES: usize = size_of::<(Instant, Bytes)>();
 /// Entries that an empty queue keeps allocated.
 const IDLE_QUEUE_CAPACITY: usize = 8;
+/// Votes and certificates are at most this large.
+const MAX_SMALL_FRAME_BYTES: usize = 64 << 10;
 
 /// Splits a byte stream into frames. It holds no memory between frames, and its buffer grows with
 /// the bytes received, never with the announced length.
@@ -28,6 +30,8 @@ pub(crate) struct SendQueue {
     /// Bytes of the first frame's encoding that have been taken.
     taken_bytes: usize,
     queued_bytes: usize,
+    /// The part of `queued_bytes` that small frames take.
+    small_frame_bytes: usize,
 }
 
 /// Returns the encoded size of the frame that starts `bytes`, or of a header if that is incomplete.
@@ -39,7 +43,15 @@ fn get_encoded_size(bytes: &[u8]) -> io::Result<usize> {
     Ok(HEADER_BYTES + length)
 }
 
+pub(crate) fn is_small_frame(frame: &[u8]) -> bool {
+    frame.len() <= MAX_SMALL_FRAME_BYTES
+}
+
 impl FrameDecoder {
+    pub(crate) fn get_incomplete_bytes(&self) -> usize {
+        self.partial_frame.len()
+    }
+
     /// Calls `handle_frame` for each frame that `input` completes; without a copy if it lies inside `input`.
     pub fn decode_frames(&mut self, mut input: &[u8], mut handle_frame: impl FnMut(&[u8])) -> io::Result<()> {
         while !input.is_empty() {
@@ -65,11 +77,18 @@ impl FrameDecoder {
 impl SendQueue {
     pub(crate) fn push_frame(&mut self, due_at: Instant, frame: Bytes) {
         self.queued_bytes += frame.len() + QUEUE_ENTRY_BYTES;
+        if is_small_frame(&frame) {
+            self.small_frame_bytes += frame.len() + QUEUE_ENTRY_BYTES;
+        }
         self.frames.push_back((due_at, frame));
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    pub(crate) fn get_small_frame_bytes(&self) -> usize {
+        self.small_frame_bytes
     }
 
     pub(crate) fn get_next_due_time(&self) -> Option<Instant> {
@@ -94,6 +113,9 @@ impl SendQueue {
             self.taken_bytes += byte_count;
             if byte_count == rest.len() {
                 self.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
+                if is_small_frame(frame) {
+                    self.small_frame_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
+                }
                 self.taken_bytes = 0;
                 self.frames.pop_front();
                 frame_count += 1;

@@ -11,6 +11,7 @@ mod connection;
 mod connector;
 mod counters;
 mod event_loop;
+mod frame_budget;
 mod framing;
 mod handshake;
 mod mailbox;
@@ -22,7 +23,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use jonquil_types::{ChainId, Channel, PublicKey, SigningKey, ValidatorIndex};
 use serde::{Deserialize, Serialize};
@@ -47,7 +48,8 @@ pub struct TransportConfig {
     /// A session ends when its consensus connection has been silent for this long.
     #[serde(with = "humantime_serde")]
     pub peer_timeout: Duration,
-    /// The limit applies per peer. A frame that finds this many bytes queued is dropped and counted.
+    /// The limit applies per peer. A frame that finds this many bytes queued is dropped and counted. A consensus
+    /// frame of up to 64 KiB counts only the others of that size.
     pub consensus_send_queue_bytes: usize,
     pub bulk_send_queue_bytes: usize,
     /// The limit applies per peer. The socket is not read while [`InboundPermit`]s for this many bytes are alive.
@@ -122,6 +124,12 @@ pub trait FrameHandler: Send + 'static {
     /// Called after one read from every readable peer, so that frames which arrived together can
     /// be verified and passed on together.
     fn finish_batch(&mut self);
+
+    /// Returns when this node sent `peer` the newest request that it has not answered on this channel. If incomplete
+    /// frames exceed their limit, the peers without one are disconnected first, and then those with the oldest.
+    fn get_request_time(&self, _peer: ValidatorIndex) -> Option<Instant> {
+        None
+    }
 }
 
 /// The running mesh. Dropping it closes all connections and joins its threads.

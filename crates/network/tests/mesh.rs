@@ -3,7 +3,7 @@
 #[path = "../../cli/tests/support/ports.rs"]
 mod ports;
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -37,6 +37,11 @@ impl FrameHandler for FrameRecorder {
     }
 
     fn finish_batch(&mut self) {}
+
+    /// Only `SECOND` has a request to answer.
+    fn get_request_time(&self, peer: ValidatorIndex) -> Option<Instant> {
+        (peer == SECOND).then(Instant::now)
+    }
 }
 
 struct TestNode {
@@ -356,4 +361,89 @@ fn simultaneous_dials_give_one_session_that_is_never_replaced() {
     assert!(
         nodes.iter().all(|node| node.events.is_empty() && node.get_counter("network_disconnections") == 0)
     );
+}
+
+/// Forwards connections to `target`, and stops reading a client once it has sent `byte_limit` bytes on one.
+fn start_limiting_proxy(target: SocketAddr, byte_limit: Arc<AtomicU64>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward_bytes = |mut source: TcpStream, mut destination: TcpStream, byte_limit: Arc<AtomicU64>| {
+        thread::spawn(move || {
+            let (mut buffer, mut total_bytes) = ([0; 16 << 10], 0);
+            while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+                total_bytes += byte_count as u64;
+                while total_bytes > byte_limit.load(Ordering::SeqCst) {
+                    thread::sleep(Duration::from_millis(20));
+                }
+                let _ = destination.write_all(&buffer[..byte_count]);
+            }
+        });
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { continue };
+            forward_bytes(client.try_clone().unwrap(), server.try_clone().unwrap(), byte_limit.clone());
+            forward_bytes(server, client, Arc::new(u64::MAX.into()));
+        }
+    });
+    address
+}
+
+/// Returns `FIRST`, and `sender_count` nodes that reach only it, through a proxy with `byte_limit`.
+fn start_limited_senders(sender_count: u16, byte_limit: &Arc<AtomicU64>) -> (TestNode, Vec<TestNode>) {
+    let addresses = ports::reserve_addresses(usize::from(sender_count) + 1);
+    let proxy_address = start_limiting_proxy(addresses[0], byte_limit.clone());
+    let start_node = |index: u16| {
+        let mut config = build_config(&addresses, ValidatorIndex(index));
+        config.transport.peer_timeout = Duration::from_secs(3600);
+        config.peers.iter_mut().for_each(|peer| peer.addresses.clear());
+        config.peers[0].addresses.push(proxy_address.to_string());
+        TestNode::start_validator(config)
+    };
+    let (receiver, senders) = (start_node(0), Vec::from_iter((1..=sender_count).map(start_node)));
+    for sender in &senders {
+        assert!(matches!([sender.receive_event(), receiver.receive_event()], [Connected(_), Connected(_)]));
+    }
+    (receiver, senders)
+}
+
+#[test]
+fn incomplete_frames_are_limited_in_total_and_displace_no_requested_or_small_frame() {
+    let frame = Bytes::from(vec![7; MAX_MESSAGE_BYTES]);
+    // Each large frame stops at 16 MiB.
+    for (channel, max_frame_count) in [(Channel::Consensus, 2), (Channel::Bulk, 19)] {
+        let byte_limit = Arc::new(AtomicU64::new(16 << 20));
+        let (receiver, senders) = start_limited_senders(max_frame_count + 4, &byte_limit);
+        // `SECOND` has the oldest and largest frame.
+        senders[0].send_frame(&[FIRST], channel, frame.clone());
+        wait_until("its frame stops", || receiver.get_counter("network_received_bytes") > 15 << 20);
+        senders[2..].iter().for_each(|sender| sender.send_frame(&[FIRST], channel, frame.clone()));
+        for _ in 0..3 {
+            let mut events = std::iter::repeat_with(|| receiver.receive_event());
+            let event = events.find(|event| matches!(event, Disconnected(_))).unwrap();
+            assert!(![Disconnected(SECOND), Disconnected(THIRD)].contains(&event), "{event:?}");
+        }
+        senders[1].send_frame(&[FIRST], channel, frame.slice(..9 << 18));
+        assert_eq!(receiver.receive_frame(channel).0, THIRD);
+
+        byte_limit.store(u64::MAX, Ordering::SeqCst);
+        while receiver.receive_frame(channel).0 != SECOND {}
+    }
+}
+
+#[test]
+fn large_frames_on_a_slow_link_displace_no_vote() {
+    let byte_limit = Arc::new(AtomicU64::new(64 << 10));
+    let (receiver, senders) = start_limited_senders(1, &byte_limit);
+    let shards = Bytes::from(vec![7; 9 << 18]);
+    // One flush, so that no write empties the queue before the vote reaches it.
+    let mut sender = senders[0].network.create_sender();
+    for frame in std::iter::repeat_n(shards, 4).chain([Bytes::from("vote")]) {
+        sender.queue_frame(vec![FIRST], Channel::Consensus, frame);
+    }
+    sender.flush_frames();
+    wait_until("the send queue overflows", || senders[0].get_counter("network_dropped_frames") >= 2);
+    byte_limit.store(u64::MAX, Ordering::SeqCst);
+    let sizes = [(); 3].map(|()| receiver.receive_frame(Channel::Consensus).1.len());
+    assert_eq!(sizes, [9 << 18, 9 << 18, "vote".len()]);
 }

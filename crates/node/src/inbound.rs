@@ -119,6 +119,10 @@ impl FrameHandler for MessageDecoder {
             (Lane::for_peer_event(&event), Input::Event(event, Some(permit)))
         }));
     }
+
+    fn get_request_time(&self, peer: ValidatorIndex) -> Option<Instant> {
+        self.inbox.get_request_time(peer).filter(|_| self.channel == Channel::Bulk)
+    }
 }
 
 #[cfg(test)]
@@ -148,5 +152,12 @@ mod tests {
         (0..16).for_each(|_| inbox.add_response_credit(peer));
         // The burst covers three of these messages.
         assert_eq!((0..100).position(|_| is_throttled()), Some(16 + 3));
+
+        assert_eq!(decoder.get_request_time(peer), None);
+        inbox.add_response_credit(peer);
+        let saved_time = decoder.get_request_time(peer).unwrap();
+        inbox.add_response_credit(peer);
+        assert!(decoder.describe_frame(peer, 1, Some(&message)).is_requested);
+        assert_eq!(decoder.get_request_time(peer), Some(saved_time));
     }
 }

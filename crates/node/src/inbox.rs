@@ -51,8 +51,8 @@ pub enum Input {
 pub(crate) struct Inbox {
     lanes: Mutex<Lanes>,
     input_added: Condvar,
-    /// The unanswered sync requests, by mesh index.
-    response_credits: Mutex<BTreeMap<ValidatorIndex, usize>>,
+    /// The times of the unanswered sync requests, oldest first, by mesh index.
+    response_credits: Mutex<BTreeMap<ValidatorIndex, Vec<Instant>>>,
 }
 
 /// The queues of the inbox, without its lock.
@@ -158,18 +158,21 @@ impl Inbox {
     /// Call it before a sync request is sent to `peer`.
     pub(crate) fn add_response_credit(&self, peer: ValidatorIndex) {
         let mut credits = self.response_credits.lock();
-        let count = credits.entry(peer).or_default();
-        *count = MAX_RESPONSE_CREDITS.min(*count + 1);
+        let request_times = credits.entry(peer).or_default();
+        if request_times.len() == MAX_RESPONSE_CREDITS {
+            request_times.remove(0);
+        }
+        request_times.push(Instant::now());
     }
 
-    /// Returns whether a sync request to `peer` was unanswered.
+    /// Returns whether a sync request to `peer` was unanswered. It takes the newest credit, so a saved one stays old.
     pub(crate) fn take_response_credit(&self, peer: ValidatorIndex) -> bool {
-        self.response_credits
-            .lock()
-            .get_mut(&peer)
-            .filter(|count| **count > 0)
-            .map(|count| *count -= 1)
-            .is_some()
+        self.response_credits.lock().get_mut(&peer).and_then(Vec::pop).is_some()
+    }
+
+    /// Returns the time of the newest credit of `peer`.
+    pub(crate) fn get_request_time(&self, peer: ValidatorIndex) -> Option<Instant> {
+        self.response_credits.lock().get(&peer)?.last().copied()
     }
 
     pub(crate) fn push_event(&self, event: Event) {
