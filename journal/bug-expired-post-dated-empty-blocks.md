@@ -12,4 +12,4 @@ over an entry does not read it. The reversed account order after a mass expiry i
 **Test:** `expired_post_dated_transactions_displace_no_valid_one` and `expired_queue_entries_displace_no_valid_one` in
 `crates/mempool/tests/pool/selection.rs`.
 
-**Cost:** 8 bytes per post-dated entry. Until the commits have removed them, each selection passes over all expired entries.
+**Cost:** 8 bytes per post-dated entry. Passing over the expired entries then [stalled the chain](bug-expired-post-dated-stall.md).

@@ -28,7 +28,7 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::{Action, Message, Misbehavior, Refusal};
 
-/// Committed transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
+/// Committed or expired transactions that leave the mempool per `Event::Timeout`, between which votes are handled.
 const REMOVAL_STEP_COUNT: usize = 1024;
 /// Transactions that an upcoming proposer moves into or out of their account queues per event.
 const PREPARATION_STEP_COUNT: usize = 512;
@@ -174,7 +174,9 @@ impl Ingress {
     }
 
     pub(crate) fn get_next_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
-        let removal_deadline = (self.refunded_height != self.mempool.get_committed_height()).then_some(now);
+        let removal_deadline = (self.refunded_height != self.mempool.get_committed_height()
+            || self.mempool.may_have_expired())
+        .then_some(now);
         [removal_deadline, self.gossip.get_next_deadline(), self.unverified.get_deadline()]
             .into_iter()
             .flatten()
@@ -182,7 +184,11 @@ impl Ingress {
     }
 
     pub(crate) fn handle_timeout(&mut self, is_tick: bool, conditions: &Conditions, context: &mut Context) {
-        self.mempool.remove_committed(REMOVAL_STEP_COUNT);
+        if self.mempool.has_unfinished_commit() {
+            self.mempool.remove_committed(REMOVAL_STEP_COUNT);
+        } else if self.mempool.may_have_expired() {
+            self.mempool.remove_expired(REMOVAL_STEP_COUNT);
+        }
         // A selection or a fee check may have finished the removal before this call.
         let height = self.mempool.get_committed_height();
         let has_committed = !self.mempool.has_unfinished_commit()

@@ -61,6 +61,12 @@ impl ExpiryIndex {
         }
     }
 
+    /// Whether `sort_slots` or `find_expired` has work at `time`.
+    pub fn may_have_expired(&self, time: Timestamp) -> bool {
+        self.buckets.keys().next().is_some_and(|key| *key <= time.0 >> BUCKET_BITS)
+            || self.find_expired(time).is_some()
+    }
+
     /// Returns a slot that has expired at `time`. It may miss those that `sort_slots` has not reached.
     pub fn find_expired(&self, time: Timestamp) -> Option<Slot> {
         let unsorted = self.buckets.values().next().and_then(|bucket| bucket.last());

@@ -1,5 +1,5 @@
 //! The pool of pending transactions. No method does work in proportion to the size of the pool, except that a
-//! selection passes over the expired entries that no commit has removed yet, and the accounts of a flooding origin.
+//! selection passes over the expired entries that are not removed yet, and the accounts of a flooding origin.
 //!
 //! Invariant: the pool holds at most one transaction per nonce key, and none whose nonce is in use at the
 //! committed time once `remove_committed` has finished. Selection relies on it and never reads the replay set.
@@ -421,7 +421,13 @@ impl Mempool {
         self.insert_entry(transaction, Requirements::default(), origin, now)
     }
 
-    fn remove_expired(&mut self, max_count: usize) {
+    /// Whether [`Self::remove_expired`] has work left. A commit removes only a few thousand expired transactions.
+    pub fn may_have_expired(&self) -> bool {
+        self.expiry_index.may_have_expired(self.replay_set.get_committed_time())
+    }
+
+    /// Removes at most `max_count` transactions that have expired at the committed time.
+    pub fn remove_expired(&mut self, max_count: usize) {
         let time = self.replay_set.get_committed_time();
         if self.deferred.may_have_expired(time) {
             self.enqueue_deferred(usize::MAX);

@@ -23,8 +23,8 @@ struct Item {
 }
 
 pub struct PostDatedSet {
-    /// No map is empty.
-    origins: BTreeMap<ValidatorIndex, BTreeMap<SortKey, SignerKey>>,
+    /// The signer and the `expires_at` of each entry. No map is empty.
+    origins: BTreeMap<ValidatorIndex, BTreeMap<SortKey, (SignerKey, Timestamp)>>,
     items: BTreeMap<(SignerKey, SortKey), Item>,
     signer_weights: SumTable,
 }
@@ -45,7 +45,7 @@ impl PostDatedSet {
             work: entry.get_work() as u32,
             expires_at: entry.transaction.get_window().expires_at,
         };
-        self.origins.entry(entry.origin).or_default().insert(entry.get_sort_key(), key);
+        self.origins.entry(entry.origin).or_default().insert(entry.get_sort_key(), (key, item.expires_at));
         self.items.insert((key, entry.get_sort_key()), item);
         self.signer_weights.add_amount(key, weight as u64);
     }
@@ -63,32 +63,35 @@ impl PostDatedSet {
 
     /// Returns the slots whose validity window contains `time`. The origin that has had the least work goes next, with
     /// the signer of its earliest transaction. Each signer's slots ascend by `valid_from`, whatever their origins.
+    /// An expired entry costs no lookup, because the whole set can expire between two commits.
     pub fn iter_matured(&self, time: Timestamp) -> impl Iterator<Item = Slot> {
-        let mut origins: Vec<_> =
-            self.origins.values().map(|it| it.range(..=(time, u64::MAX)).peekable()).collect();
+        let iter_valid = |entries| {
+            BTreeMap::range(entries, ..=(time, u64::MAX))
+                .filter(move |(_, (_, expires_at)): &(&SortKey, &(SignerKey, Timestamp))| time < *expires_at)
+                .map(|(sort_key, (signer, _))| (*sort_key, *signer))
+                .peekable()
+        };
+        let mut origins: Vec<_> = self.origins.values().map(iter_valid).collect();
         let mut turns: BinaryHeap<_> = (0..origins.len()).map(|index| Reverse((0, index))).collect();
         let mut last_keys = BTreeMap::<SignerKey, SortKey>::new();
         iter::from_fn(move || {
             loop {
                 let Reverse((work, index)) = turns.pop()?;
                 let is_visited =
-                    |(sort_key, signer): &(&SortKey, &SignerKey)| last_keys.get(signer) >= Some(sort_key);
+                    |(sort_key, signer): &(SortKey, SignerKey)| last_keys.get(signer) >= Some(sort_key);
                 while origins[index].next_if(is_visited).is_some() {}
-                let Some(&(&sort_key, &signer)) = origins[index].peek() else { continue };
+                let Some(&(sort_key, signer)) = origins[index].peek() else { continue };
                 let start = last_keys
                     .get(&signer)
                     .map_or(Included((signer, SortKey::default())), |key| Excluded((signer, *key)));
                 let ((_, next_key), item) = self
                     .items
                     .range((start, Included((signer, sort_key))))
-                    .next()
+                    .find(|(_, item)| time < item.expires_at)
                     .expect("sort_key is in items");
                 last_keys.insert(signer, *next_key);
-                let is_valid = time < item.expires_at;
-                turns.push(Reverse((work + if is_valid { u64::from(item.work) } else { 0 }, index)));
-                if is_valid {
-                    return Some(item.slot);
-                }
+                turns.push(Reverse((work + u64::from(item.work), index)));
+                return Some(item.slot);
             }
         })
     }

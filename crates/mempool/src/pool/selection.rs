@@ -21,7 +21,7 @@ const HIGH_ACCOUNTS_PER_NORMAL: usize = 3;
 /// A transaction uses one turn of its account per this many bytes.
 const TURN_BYTES: usize = 512;
 /// Limit on the young and not yet valid transactions that one selection passes over. Expired ones do not count: they
-/// pay no fee, and commits remove them only gradually, so they could keep every block empty.
+/// pay no fee, and are removed only after a later commit, so they could keep every block empty.
 const MAX_SKIPPED_COUNT: usize = 65_536;
 /// The block counts as full after this many transactions did not fit in `max_bytes`, `max_work` or `MAX_BLOCK_COST`.
 const MAX_OVERSIZED_COUNT: usize = 64;

@@ -133,3 +133,17 @@ fn flooding_origin_gets_one_window_of_the_pool_and_resumes_in_order() {
     fixture.commit_block(&[&flood[..30], &honest].concat());
     assert_eq!(fixture.list_pending(&flood), flood[30..130]);
 }
+
+#[test]
+fn one_commit_leads_to_the_removal_of_all_expired_transactions() {
+    let (mut fixture, key) = (Fixture::new(100_000), testing::derive_account_key(0, 0));
+    let valid_from = fixture.context.now.wall + Duration::from_secs(1);
+    let window = ValidityWindow { valid_from, expires_at: valid_from + Duration::from_micros(1) };
+    let sign_nonce = |nonce| Transaction::sign_payload(&key, ChainId::default(), nonce, window, b"").unwrap();
+    let transactions = Vec::from_iter((0..10_000).map(sign_nonce));
+    fixture.submit_transactions(&transactions);
+    assert_eq!(fixture.ingress.mempool.get_transaction_count(), 10_000);
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.commit_block(&[]);
+    assert_eq!(fixture.ingress.mempool.get_transaction_count(), 0);
+}
