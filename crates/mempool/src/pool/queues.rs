@@ -132,6 +132,13 @@ impl AccountQueues {
         self.find_account(address).map_or(0, |slot| self.accounts[slot].weight)
     }
 
+    /// Whether the queue of the signer of `entry` has a later entry.
+    pub fn has_successor(&self, entry: &Entry) -> bool {
+        let account = self.find_account(entry.transaction.get_signer());
+        account
+            .is_some_and(|slot| self.entries[self.accounts[slot].last].get_sort_key() > entry.get_sort_key())
+    }
+
     pub fn prefetch_account_index(&self, address: Address) {
         self.account_index.prefetch_key(address);
     }

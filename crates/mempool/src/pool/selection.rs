@@ -86,6 +86,7 @@ impl Mempool {
         self.remove_committed(usize::MAX);
         self.forget_undecided(|block| request.ancestors.iter().all(|ancestor| ancestor.id != block.get_id()));
         self.enqueue_deferred(usize::MAX);
+        self.resume_predecessors();
         let mut selection = Selection {
             mempool: self,
             request,

@@ -190,3 +190,14 @@ fn a_transaction_that_an_own_block_leaves_out_is_not_selected_again() {
     fixture.pool.mempool.remove_unpaid(&[transactions[0].get_id()], build_now(0).monotonic);
     assert_eq!(get_nonces(&fixture.pool.commit_next_block(1)), [1]);
 }
+
+#[test]
+fn no_transaction_overtakes_those_that_an_audit_has_suspended_before_their_funds_arrived() {
+    let mut fixture = FeeFixture::new(&[]);
+    (0..500).for_each(|nonce| fixture.pool.insert_new(&sign_payload(1, nonce, NORMAL)));
+    fixture.run_audits_until(10);
+    fixture.balances.insert(derive_address(1), 501 * FEE);
+    fixture.pool.insert_new(&sign_payload(1, 500, NORMAL));
+    fixture.run_audits_until(20);
+    assert_eq!(get_nonces(&fixture.pool.select_at(20, 999)), Vec::from_iter(0..=500));
+}

@@ -99,6 +99,10 @@ impl AuditSchedule {
         self.retries.push_back((now + RETRY_DELAY, id));
     }
 
+    pub fn iter_retries(&self) -> impl Iterator<Item = &EntryId> {
+        self.retries.iter().map(|item| &item.1)
+    }
+
     /// Returns the entries to audit now, in order of arrival. If there are any, the next audit waits for
     /// [`Self::end_audit`].
     pub fn begin_audit(&mut self, entries: &Arena<Entry>, now: MonotonicTime) -> Vec<EntryId> {

@@ -159,6 +159,21 @@ impl Mempool {
         }
     }
 
+    /// Makes each suspended entry selectable that a later one of its signer would otherwise overtake. The audit may
+    /// have read an older state than the origin, whereas the check of a draft is exact.
+    pub(super) fn resume_predecessors(&mut self) {
+        let (Some(fees), queues) = (&self.fees, &self.queues) else { return };
+        let ids = fees.schedule.iter_retries().chain(&fees.audited_ids);
+        let mut slots = Vec::from_iter(ids.filter_map(|id| {
+            let entry = id.find_entry(&queues.entries)?;
+            (entry.location == Location::Suspended && queues.has_successor(entry))
+                .then_some((entry.get_sort_key(), id.slot))
+        }));
+        // In this order no entry has to search its account's queue.
+        slots.sort_unstable();
+        slots.into_iter().for_each(|(_, slot)| self.set_suspended(slot, false));
+    }
+
     /// Removes the transactions that would have paid no fee in an own block, so that no later one selects them.
     pub fn remove_unpaid(&mut self, ids: &[TransactionId], now: MonotonicTime) {
         for id in ids {
