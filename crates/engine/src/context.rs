@@ -134,6 +134,12 @@ impl Context {
         }
     }
 
+    /// Whether the distinct `peers` include more current validators, or upstreams, than may be faulty.
+    pub(crate) fn has_honest_member(&self, peers: impl IntoIterator<Item = ValidatorIndex>) -> bool {
+        let members = peers.into_iter().filter(|peer| peer.to_usize() < self.peers.get_member_count());
+        members.count() > self.get_fault_tolerance()
+    }
+
     /// Whether the signer indexes at `height` refer to the current set.
     pub(crate) fn is_in_epoch(&self, height: Height) -> bool {
         height >= self.get_committee().first_height

@@ -7,7 +7,7 @@ use jonquil_gossip::GossipMessage;
 use jonquil_propagation::PropagationMessage;
 use jonquil_types::{
     BlockMetadata, Certificate, CertifiedBlock, CertifiedHeader, ChangeProof, Channel, Epoch, Hash, Header,
-    Height, Round, SignedChange, SignedProposal, SignedVote,
+    HeaderChain, Height, Round, SignedChange, SignedProposal, SignedVote,
 };
 
 use crate::ReadClaim;
@@ -98,6 +98,8 @@ pub enum SyncRequest {
         height: Height,
         offset: u32,
     },
+    /// The header of this height, also if retention has deleted its block.
+    Headers(Height),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -124,6 +126,11 @@ pub enum SyncResponse {
     PageUnavailable {
         height: Height,
         next_height: Height,
+    },
+    /// `chain` starts at `height`, and is `None` if the sender lacks that header.
+    Headers {
+        height: Height,
+        chain: Option<HeaderChain>,
     },
 }
 

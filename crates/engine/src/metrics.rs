@@ -14,6 +14,7 @@ jonquil_types::define_counters! {
         sync_disk_wait_ms,
         sync_download_wait_ms,
         synced_blocks,
+        unlinked_snapshots,
         validator_changes,
         verification_batches,
         verification_dropped_txs,

@@ -324,6 +324,11 @@ fn collect_statements(message: &Message, history: &ValidatorHistory) -> Option<V
             check_commit(&proof.header, &proof.certificate, history)?;
             certificates.push(&proof.certificate);
         }
+        Message::SyncResponse(SyncResponse::Headers { height, chain: Some(chain) }) => {
+            (chain.headers.first()?.height == *height).then_some(())?;
+            check_commit(chain.get_linked_tip()?, &chain.certificate, history)?;
+            certificates.push(&chain.certificate);
+        }
         Message::Propagation(message) => {
             statements.extend(message.get_proposal().copied().map(Signed::Proposal));
         }

@@ -12,6 +12,7 @@ mod disk;
 mod error;
 mod evidence;
 mod frame;
+mod header_archive;
 mod recovery;
 #[cfg(feature = "simulation")]
 mod simulated_disk;
@@ -28,6 +29,7 @@ pub use checkpoint::{Checkpoint, CheckpointMetadata, CheckpointStore, Checkpoint
 pub use disk::{Disk, DiskFile, FileIdentity, FileSystemDisk};
 pub use error::{StorageError, StorageResult, discard_damage, skip_file_fault};
 pub use evidence::{EvidenceStore, MAX_EVIDENCE_PER_VALIDATOR};
+pub use header_archive::HeaderArchive;
 pub use recovery::rewrite_small_files;
 #[cfg(feature = "simulation")]
 pub use simulated_disk::{ReadFault, SimulatedDisk};

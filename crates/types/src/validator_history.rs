@@ -1,5 +1,6 @@
 //! Maps each height to its validator set, and advances by change proofs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::limits::{MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE};
@@ -46,6 +47,24 @@ impl ValidatorHistory {
     /// Returns the last height of the previous epoch, which is therefore decided.
     pub fn get_decided_height(&self) -> Height {
         self.get_latest().first_height - 1
+    }
+
+    /// Returns the proof that ends the newest retired epoch: one whose quorum the removed keys can form together with
+    /// `f` current validators. Up to its height, a certificate alone proves nothing.
+    pub fn find_retired_proof(&self) -> Option<&Arc<ChangeProof>> {
+        let latest = &self.get_latest().validators;
+        let current_keys = BTreeSet::from_iter(latest.as_slice().iter().map(|it| it.public_key));
+        let is_retired = |Committee { validators, .. }: &Committee| {
+            let removed = validators.as_slice().iter().filter(|it| !current_keys.contains(&it.public_key));
+            removed.count() + latest.get_fault_tolerance() >= validators.get_quorum()
+        };
+        let mut epochs = self.committees.iter().zip(&self.proofs);
+        epochs.rfind(|(committee, _)| is_retired(committee)).map(|(_, proof)| proof)
+    }
+
+    /// Returns the height of [`Self::find_retired_proof`], or 0.
+    pub fn find_retired_height(&self) -> Height {
+        self.find_retired_proof().map_or(Height(0), |proof| proof.header.height)
     }
 
     /// Returns `None` if `height` precedes the trusted committee.

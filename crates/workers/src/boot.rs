@@ -15,8 +15,8 @@ use jonquil_engine::BootState;
 use jonquil_mempool::{Mempool, MempoolConfig};
 use jonquil_state::{Application, State};
 use jonquil_storage::{
-    BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, StorageResult,
-    VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files, skip_file_fault,
+    BlockLog, BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, Disk, EvidenceStore, HeaderArchive,
+    StorageResult, VoteLog, VoteLogContent, bind_chain, discard_damage, rewrite_small_files, skip_file_fault,
 };
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::{
@@ -222,18 +222,25 @@ pub fn boot_workers<A: Application>(
     let ChainCursor { history_start, recent_blocks, mut mempool, .. } = cursor;
     let committed_state = execution.get_shared_state().clone();
     mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
+    let headers = HeaderArchive::new(disk.clone());
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
         backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),
-        serving: ServingWorker::new(block_reader.clone(), checkpoints.clone(), change_proofs),
+        serving: ServingWorker::new(
+            block_reader.clone(),
+            headers.clone(),
+            checkpoints.clone(),
+            change_proofs,
+        ),
         checkpoint: CheckpointWorker::new(
             config.clone(),
             committed_state.clone(),
             checkpoints,
             block_reader.clone(),
+            headers,
             history_start,
         ),
         evidence,

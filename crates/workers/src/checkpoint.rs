@@ -7,12 +7,13 @@ use std::time::Duration;
 use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
-    BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult,
-    skip_file_fault,
+    BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, HeaderArchive,
+    StorageResult, skip_file_fault,
 };
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
 
+use crate::retention::Retention;
 use crate::{SharedState, StorageConfig, WorkerError};
 
 /// Interval between checks for whether the block log has reached the checkpoint.
@@ -54,6 +55,7 @@ pub struct CheckpointWorker {
     committed: SharedState,
     checkpoints: CheckpointStore,
     blocks: BlockReader,
+    retention: Retention,
     /// First height of the history of the newest checkpoint. It never decreases, because block times increase.
     history_start: Height,
     active: Option<ActiveCheckpoint>,
@@ -66,9 +68,11 @@ impl CheckpointWorker {
         committed: SharedState,
         checkpoints: CheckpointStore,
         blocks: BlockReader,
+        headers: HeaderArchive,
         history_start: Height,
     ) -> Self {
-        Self { config, committed, checkpoints, blocks, history_start, active: None, event: None }
+        let retention = Retention::new(blocks.clone(), headers);
+        Self { config, committed, checkpoints, blocks, retention, history_start, active: None, event: None }
     }
 
     /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
@@ -85,9 +89,16 @@ impl CheckpointWorker {
         Ok(())
     }
 
-    /// Writes one chunk or completes the file. Returns the pause before the next step, or `None` when
-    /// there is no work until the next `start_checkpoint`.
+    /// Writes one chunk, completes the file or continues the retention. Returns the pause before the next step, or `None`
+    /// when there is no work until the next `start_checkpoint`.
     pub fn run_step(&mut self) -> Result<Option<Duration>, WorkerError> {
+        match self.continue_checkpoint()? {
+            None => Ok(self.retention.run_step()?.then_some(Duration::ZERO)),
+            pause => Ok(pause),
+        }
+    }
+
+    fn continue_checkpoint(&mut self) -> Result<Option<Duration>, WorkerError> {
         let Some(mut active) = self.active.take() else { return Ok(None) };
         let pause = if active.next_index < active.job.snapshot.get_chunk_count() {
             let chunk =
@@ -147,13 +158,13 @@ impl CheckpointWorker {
         Ok(old_enough)
     }
 
-    fn remove_old_blocks(&self, first_kept_height: Height) -> StorageResult<()> {
+    fn remove_old_blocks(&mut self, first_kept_height: Height) -> StorageResult<()> {
         // An unreadable checkpoint may need any block.
         let Some(history_start) = skip_file_fault(self.checkpoints.find_history_start())? else {
             return Ok(());
         };
         let history_start = history_start.unwrap_or(self.history_start);
         let first_kept_height = first_kept_height.min(history_start).min(self.history_start);
-        self.blocks.remove_blocks_below(first_kept_height)
+        self.retention.set_first_kept_height(first_kept_height)
     }
 }

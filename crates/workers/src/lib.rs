@@ -13,6 +13,7 @@ mod fees;
 mod import;
 mod logs;
 mod page;
+mod retention;
 mod scrubber;
 mod serving;
 mod state_file;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
 use jonquil_storage::{
-    BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, StorageError, StorageResult,
+    BlockReader, ChangeProofStore, Checkpoint, CheckpointStore, HeaderArchive, StorageError, StorageResult,
 };
-use jonquil_types::Height;
+use jonquil_types::{HeaderChain, Height};
 
 use crate::page::{PageKind, PageServer};
 
@@ -17,6 +17,7 @@ const MAX_OPEN_CHECKPOINTS: usize = 3;
 
 pub struct ServingWorker {
     blocks: BlockReader,
+    headers: HeaderArchive,
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
     pages: PageServer,
@@ -33,12 +34,14 @@ fn log_error<T>(result: StorageResult<T>) -> Option<T> {
 impl ServingWorker {
     pub(crate) fn new(
         blocks: BlockReader,
+        headers: HeaderArchive,
         checkpoints: CheckpointStore,
         change_proofs: ChangeProofStore,
     ) -> Self {
         Self {
             pages: PageServer::new(blocks.clone()),
             blocks,
+            headers,
             checkpoints,
             change_proofs,
             open_checkpoints: BTreeMap::new(),
@@ -49,7 +52,12 @@ impl ServingWorker {
 
     /// Returns an independent worker on the same files.
     pub fn create_copy(&self) -> Self {
-        Self::new(self.blocks.clone(), self.checkpoints.clone(), self.change_proofs.clone())
+        Self::new(
+            self.blocks.clone(),
+            self.headers.clone(),
+            self.checkpoints.clone(),
+            self.change_proofs.clone(),
+        )
     }
 
     /// Returns the cost of the last response for a rate limit, given its encoded size. The first part of a page
@@ -82,9 +90,21 @@ impl ServingWorker {
             SyncRequest::BlockPage { height, offset } => {
                 self.pages.serve_part(PageKind::Blocks, height, offset)
             }
+            SyncRequest::Headers(height) => {
+                SyncResponse::Headers { height, chain: self.read_headers(height) }
+            }
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }
             }
+        }
+    }
+
+    fn read_headers(&self, height: Height) -> Option<HeaderChain> {
+        match log_error(self.blocks.read_commit(height)).flatten() {
+            Some(commit) => {
+                Some(HeaderChain { headers: vec![commit.header], certificate: commit.certificate })
+            }
+            None => log_error(self.headers.read_headers(height))?,
         }
     }
 

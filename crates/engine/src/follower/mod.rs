@@ -42,7 +42,7 @@ pub enum FollowerEvent {
 }
 
 jonquil_types::define_counters! {
-    struct FollowerMetrics { discarded_overlays, pushed_blocks, restored_snapshots, synced_blocks }
+    struct FollowerMetrics { discarded_overlays, pushed_blocks, restored_snapshots, synced_blocks, unlinked_snapshots }
 }
 
 pub struct Follower {
@@ -296,6 +296,7 @@ impl Follower {
             pushed_blocks: self.pushed_block_count,
             restored_snapshots: metrics.restored_snapshots,
             synced_blocks: metrics.synced_blocks,
+            unlinked_snapshots: metrics.unlinked_snapshots,
         }
         .add_counters(&mut counters);
         self.sync.get_backfill().add_counters(&mut counters, height);

@@ -18,8 +18,6 @@ pub(crate) struct SnapshotHistory {
     next_height: Height,
     /// `None` at the start of a history that does not adjoin the chain.
     parent_id: Option<BlockId>,
-    /// Set while no peer has been asked for the child of the tip, which alone reveals a conflicting chain below a gap.
-    needs_tip_child: bool,
     /// The last `MAX_HEIGHT_WINDOW` blocks, ascending.
     recent_blocks: VecDeque<CertifiedBlock>,
     /// The nonces that are in use at the time of the checkpoint, each with its `expires_at`.
@@ -35,7 +33,6 @@ impl SnapshotHistory {
             checkpoint_header: manifest.checkpoint.header.clone(),
             next_height,
             parent_id: adjoins_chain.then(|| chain.get_tip_id()),
-            needs_tip_child: !adjoins_chain && chain.get_tip().is_some(),
             recent_blocks: VecDeque::new(),
             nonces: Vec::new(),
         }
@@ -44,15 +41,6 @@ impl SnapshotHistory {
     /// The range is empty once the history is complete.
     pub(super) fn get_missing_heights(&self) -> RangeInclusive<Height> {
         self.next_height..=self.checkpoint_header.height
-    }
-
-    pub(super) fn needs_tip_child(&self) -> bool {
-        self.needs_tip_child
-    }
-
-    /// Call it once the child of the tip has been checked, or if no peer supplies it.
-    pub(super) fn end_tip_check(&mut self) {
-        self.needs_tip_child = false;
     }
 
     /// Whether `block`, which has the first missing height, is a child of the previous block.

@@ -8,6 +8,7 @@ mod download;
 mod handshake;
 mod history;
 mod snapshot;
+mod tip_check;
 
 use std::ops::RangeInclusive;
 
@@ -43,6 +44,8 @@ pub(crate) struct Sync {
     catch_up: CatchUp,
     downloader: Downloader,
     ancestors: TrustedAncestors,
+    /// The first height of the validator set of a follower's trusted checkpoint, or 0.
+    checkpoint_height: Height,
     blocks: BlockSync,
     snapshot: SnapshotSync,
     backfill: Backfill,
@@ -86,6 +89,7 @@ impl Sync {
             ancestors: last_proof
                 .map(|proof| TrustedAncestors::from_last_header(&proof.header))
                 .unwrap_or_default(),
+            checkpoint_height: Height(0),
             blocks: BlockSync::default(),
             snapshot: SnapshotSync::default(),
             backfill: Backfill::new(&context.config.sync),
@@ -94,7 +98,7 @@ impl Sync {
 
     /// Below `height`, a certificate then proves neither a block nor a snapshot.
     pub(crate) fn set_trusted_height(&mut self, height: Height) {
-        self.ancestors = TrustedAncestors::new(height);
+        (self.ancestors, self.checkpoint_height) = (TrustedAncestors::new(height), height);
     }
 
     pub(crate) fn is_trusted_height(&self, height: Height) -> bool {
@@ -104,7 +108,7 @@ impl Sync {
     pub(crate) fn enter_epoch(&mut self, old_table: &PeerTable, is_rolled_back: bool, context: &mut Context) {
         self.downloader = build_downloader(context);
         let convert_index = |index| context.get_peer_table().convert_index(old_table, index);
-        self.snapshot.convert_peers(convert_index, context.get_own_index());
+        self.snapshot.convert_peers(convert_index, context);
         self.blocks.forget_peers();
         self.backfill.enter_epoch(context.get_committee().epoch);
         let old_epoch = old_table.get_committee().epoch;
@@ -234,6 +238,11 @@ impl Sync {
                     self.snapshot.handle_chunk(from, height, index, bytes, context);
                 }
             }
+            SyncResponse::Headers { height, chain } => {
+                let trusted_height =
+                    self.checkpoint_height.max(context.get_history().find_retired_height() + 1);
+                self.snapshot.handle_headers(from, height, chain.as_ref(), trusted_height, context)
+            }
             SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::ChangeProofs(_) => {}
         }
         None
@@ -250,7 +259,6 @@ impl Sync {
         self.downloader.record_answer(SyncRequest::Block(block.get_height()), from, now);
         let forger = self.ancestors.insert_block(from, block, context);
         if self.ancestors.check_block(block.get_height(), block.get_id()) == Some(true) {
-            self.check_tip_child(&certified, pipeline, context);
             self.blocks.insert_block(certified, self.get_window_start(pipeline), context);
         }
         forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
@@ -268,24 +276,6 @@ impl Sync {
             (lowest_height, self.ancestors.list_requests(first_height, context))
         } else {
             (first_height, self.blocks.list_requests(heights, pipeline, context))
-        }
-    }
-
-    /// A restore skips the execution, which would reveal that the child of the tip is on another chain.
-    fn check_tip_child(
-        &mut self,
-        certified: &CertifiedBlock,
-        pipeline: &BlockPipeline,
-        context: &mut Context,
-    ) {
-        let (header, chain) = (certified.block.get_header(), pipeline.get_chain());
-        if let Some(history) =
-            self.snapshot.get_history_mut().filter(|_| header.height == chain.get_next_height())
-        {
-            history.end_tip_check();
-            if header.parent_id != chain.get_tip_id() {
-                context.halt_node(HaltReason::ConflictingChain { height: header.height });
-            }
         }
     }
 
@@ -324,27 +314,21 @@ impl Sync {
     }
 
     fn send_restore_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
-        let child_request = SyncRequest::Block(pipeline.get_next_height());
-        let is_child_unobtainable = !self.is_trusted_height(pipeline.get_next_height())
-            || self.is_next_block_pruned(pipeline, context)
-            || self.downloader.has_failed_everywhere(child_request, context);
+        self.snapshot.advance_tip_check(self.downloader.get_extra_delay(context), context);
         let (chunk_requests, first_chunk_request) =
             (self.snapshot.list_chunk_requests(), self.snapshot.get_first_chunk_request());
-        let Some(history) = self.snapshot.get_history_mut() else { return };
-        if is_child_unobtainable {
-            history.end_tip_check();
-        }
-        let (child_request, heights) =
-            (history.needs_tip_child().then_some(child_request), history.get_missing_heights());
+        let Some(heights) = self.snapshot.get_history().map(SnapshotHistory::get_missing_heights) else {
+            return;
+        };
         let (awaited_height, block_requests) = self.list_block_requests(heights.clone(), pipeline, context);
-        let awaited_request = child_request
+        let awaited_request = first_chunk_request
             // The first chunk reveals a false manifest, and makes its sender keep the checkpoint open.
-            .or(first_chunk_request.filter(|request| matches!(request, SyncRequest::Chunk { index: 0, .. })))
+            .filter(|request| matches!(request, SyncRequest::Chunk { index: 0, .. }))
             .or((!heights.is_empty()).then_some(SyncRequest::Block(awaited_height)))
             .or(first_chunk_request);
         let Some(awaited_request) = awaited_request else { return };
         self.downloader.set_awaited_request(awaited_request);
-        for request in child_request.into_iter().chain(block_requests).chain(chunk_requests) {
+        for request in block_requests.into_iter().chain(chunk_requests) {
             self.downloader.send_request(request, context);
         }
         if self.downloader.has_failed_everywhere(awaited_request, context) {
@@ -380,9 +364,10 @@ impl Sync {
         pipeline: &BlockPipeline,
         context: &mut Context,
     ) -> Option<CertifiedBlock> {
+        let is_checking_tip = self.snapshot.is_checking_tip();
         let history = self.snapshot.get_history_mut()?;
         let heights = history.get_missing_heights();
-        if heights.is_empty() || history.needs_tip_child() || pipeline.get_block_log().is_congested() {
+        if heights.is_empty() || is_checking_tip || pipeline.get_block_log().is_congested() {
             return None;
         }
         let certified = self.blocks.take_block(*heights.start())?;

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{Height, MonotonicTime, ValidatorIndex};
+use jonquil_types::{HeaderChain, Height, MonotonicTime, ValidatorIndex};
 
 use super::blocks::get_lag;
 use super::history::SnapshotHistory;
+use super::tip_check::{TipCheck, TipVerdict};
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
 use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
@@ -59,6 +60,9 @@ struct Restore {
     open_chunks: BTreeMap<u32, Option<ValidatorIndex>>,
     next_chunk_index: u32,
     history: SnapshotHistory,
+    /// Set until the peers have answered, if a gap lies between the tip and the history.
+    tip_check: Option<TipCheck>,
+    is_unlinked: bool,
     /// The proven height when the restore began.
     initial_proven_height: Height,
 }
@@ -85,19 +89,20 @@ impl SnapshotSync {
         }
     }
 
-    /// Renumbers the peers for a new epoch. A chunk whose sender is gone is attributed to `own_index`.
+    /// Renumbers the peers for a new epoch. A chunk whose sender is gone is attributed to this node.
     pub(super) fn convert_peers(
         &mut self,
         convert_index: impl Fn(ValidatorIndex) -> Option<ValidatorIndex>,
-        own_index: ValidatorIndex,
+        context: &Context,
     ) {
         self.distrusted_peers = self.distrusted_peers.iter().copied().filter_map(&convert_index).collect();
         self.manifests.clear();
         if let Stage::Restoring(restore) = &mut self.stage {
             restore.sources = restore.sources.iter().copied().filter_map(&convert_index).collect();
             for sender in restore.open_chunks.values_mut().flatten() {
-                *sender = convert_index(*sender).unwrap_or(own_index);
+                *sender = convert_index(*sender).unwrap_or(context.get_own_index());
             }
+            restore.tip_check.iter_mut().for_each(|check| check.forget_peers(context.now.monotonic));
         }
     }
 
@@ -250,8 +255,12 @@ impl SnapshotSync {
         }
         self.inconclusive_count = 0;
         context.push_action(Action::Execute(ExecutionJob::BeginRestore(manifest.clone())));
+        let chain = pipeline.get_chain();
+        let has_gap = chain.get_tip().is_some() && manifest.history_header.height > chain.get_next_height();
         let restore = Restore {
-            history: SnapshotHistory::new(&manifest, pipeline.get_chain()),
+            history: SnapshotHistory::new(&manifest, chain),
+            tip_check: has_gap.then(|| TipCheck::new(chain, context.now.monotonic)),
+            is_unlinked: false,
             manifest,
             sources,
             open_chunks: BTreeMap::new(),
@@ -259,6 +268,38 @@ impl SnapshotSync {
             initial_proven_height: context.get_proven_height(),
         };
         self.set_stage(Stage::Restoring(Box::new(restore)), RESTORE_TIMEOUT, context);
+    }
+
+    /// Whether the history must wait, because it may be that of a conflicting chain.
+    pub(super) fn is_checking_tip(&self) -> bool {
+        matches!(&self.stage, Stage::Restoring(restore) if restore.tip_check.is_some())
+    }
+
+    pub(super) fn handle_headers(
+        &mut self,
+        from: ValidatorIndex,
+        height: Height,
+        chain: Option<&HeaderChain>,
+        trusted_height: Height,
+        context: &mut Context,
+    ) {
+        if let Stage::Restoring(restore) = &mut self.stage
+            && let Some(check) = &mut restore.tip_check
+        {
+            check.record_answer(from, height, chain, trusted_height, context);
+        }
+    }
+
+    pub(super) fn advance_tip_check(&mut self, extra_delay: Duration, context: &mut Context) {
+        let Stage::Restoring(restore) = &mut self.stage else { return };
+        let Some(check) = restore.tip_check.as_mut().filter(|_| !context.is_halted()) else { return };
+        match check.advance_check(&restore.sources, extra_delay, context) {
+            None => {}
+            Some(TipVerdict::Rejected) => self.reject_manifest(context),
+            Some(verdict) => {
+                (restore.tip_check, restore.is_unlinked) = (None, verdict == TipVerdict::Unlinked)
+            }
+        }
     }
 
     /// Returns the request of the lowest chunk that is not valid yet. That chunk may be in verification.
@@ -338,6 +379,14 @@ impl SnapshotSync {
                     && pipeline.get_block_log().is_synced() =>
             {
                 context.metrics.restored_snapshots += 1;
+                if restore.is_unlinked {
+                    context.metrics.unlinked_snapshots += 1;
+                    tracing::warn!(
+                        tip_height = %pipeline.get_executed_height(),
+                        snapshot_height = %restore.get_height(),
+                        "no peer has the header after this node's tip, so a fork below the snapshot cannot be excluded"
+                    );
+                }
                 self.unsynced_height = Some(restore.get_height());
                 self.set_stage(Stage::Idle, RETRY_DELAY, context);
                 Some((restore.history, (context.get_proven_height() - restore.initial_proven_height.0).0))

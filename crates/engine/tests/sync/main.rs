@@ -1,6 +1,7 @@
 //! Block sync and restores against slow links, pruned peers, silent peers and conflicting chains.
 
 mod network;
+mod tip_check;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ fn deny_request(request: SyncRequest, earliest_height: u64) -> SyncResponse {
             SyncResponse::BlockUnavailable { height, earliest_height: Height(earliest_height) }
         }
         SyncRequest::Chunk { height, index } => SyncResponse::Chunk { height, index, bytes: None },
+        SyncRequest::Headers(height) => SyncResponse::Headers { height, chain: None },
         _ => SyncResponse::Manifest(None),
     }
 }

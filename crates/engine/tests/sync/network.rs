@@ -69,9 +69,30 @@ impl Chain {
         Self { blocks: (1..=block_count).map(Height).map(build_block).collect(), genesis }
     }
 
+    /// Returns a chain of `block_count` blocks that has the first `shared_count` of this one.
+    pub fn build_branch(&self, shared_count: usize, block_count: u64) -> Self {
+        let mut branch = Self { genesis: self.genesis.clone(), blocks: self.blocks[..shared_count].to_vec() };
+        while (branch.blocks.len() as u64) < block_count {
+            branch.append_block(Duration::from_millis(1001), BlockMetadata::default());
+        }
+        branch
+    }
+
+    fn append_block(&mut self, time_step: Duration, metadata: BlockMetadata) {
+        let tip = self.blocks.last().unwrap().block.get_header();
+        let position = BlockPosition {
+            height: tip.height + 1,
+            parent_id: tip.compute_id(),
+            time: tip.time + time_step,
+            ..Default::default()
+        };
+        let block = Block::new(position, metadata, Vec::new());
+        self.blocks.push(certify_block(&self.genesis.to_committee(), block));
+    }
+
     /// Appends a block that ends epoch 0.
     pub fn append_change(&mut self) {
-        let (committee, tip) = (self.genesis.to_committee(), self.blocks.last().unwrap().block.get_header());
+        let committee = self.genesis.to_committee();
         let change = ValidatorChange::new(
             &committee,
             Vec::new(),
@@ -81,14 +102,7 @@ impl Chain {
             validator_change: Some(Arc::new(approve_change(0, &committee, change))),
             ..Default::default()
         };
-        let position = BlockPosition {
-            height: tip.height + 1,
-            parent_id: tip.compute_id(),
-            time: tip.time + Duration::from_secs(1),
-            ..Default::default()
-        };
-        let certified = certify_block(&committee, Block::new(position, metadata, Vec::new()));
-        self.blocks.push(certified);
+        self.append_block(Duration::from_secs(1), metadata);
     }
 
     pub fn get_block(&self, height: u64) -> CertifiedBlock {
@@ -123,6 +137,15 @@ impl Chain {
             SyncRequest::Manifest => self.build_manifest(checkpoint_height, history_start, chunk_count),
             SyncRequest::Chunk { height, index } => {
                 SyncResponse::Chunk { height, index, bytes: Some(Vec::new()) }
+            }
+            SyncRequest::Headers(height) => {
+                let headers =
+                    (height.0..height.0 + 3).map(|it| self.get_block(it).block.get_header().clone());
+                let certificate = self.get_block(height.0 + 2).certificate;
+                SyncResponse::Headers {
+                    height,
+                    chain: Some(HeaderChain { headers: headers.collect(), certificate }),
+                }
             }
             _ => unreachable!("{request:?} needs a backfill or a change"),
         }

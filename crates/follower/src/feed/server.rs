@@ -180,6 +180,7 @@ impl FeedServer {
                 Some(SyncResponse::ChangeProofs(self.verifier.get_history().list_proofs(epoch)))
             }
             SyncRequest::Manifest
+            | SyncRequest::Headers(_)
             | SyncRequest::Chunk { .. }
             | SyncRequest::Page { .. }
             | SyncRequest::BlockPage { .. } => None,

@@ -9,3 +9,4 @@ mod harness;
 mod operation;
 mod read_errors;
 mod restore;
+mod retention;

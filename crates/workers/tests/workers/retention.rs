@@ -1,0 +1,57 @@
+use std::num::NonZeroU64;
+
+use jonquil_engine::{Event, Message, SyncRequest, SyncResponse, Verifier};
+use jonquil_storage::{HeaderArchive, SimulatedDisk};
+use jonquil_types::{Height, MAX_CHAINED_HEADERS, ValidatorIndex};
+
+use crate::harness::{Chain, Node};
+
+/// Returns the heights up to `last_height` for which `node` serves no verifiable header.
+fn list_missing_headers(chain: &Chain, node: &mut Node, last_height: u64) -> Vec<u64> {
+    let verifier = Verifier::new(chain.genesis.to_committee());
+    let is_missing = |height: &u64| {
+        let response = node.workers.serving.handle_request(SyncRequest::Headers(Height(*height)));
+        let SyncResponse::Headers { chain: Some(headers), .. } = &response else { return true };
+        assert_eq!(headers.headers[0], *chain.get_block(*height).block.get_header());
+        let events = verifier.verify_messages(vec![(ValidatorIndex(0), Message::SyncResponse(response))]);
+        !matches!(events[0], Event::Message { .. })
+    };
+    (1..=last_height).filter(is_missing).collect()
+}
+
+#[test]
+fn headers_of_pruned_blocks_survive_a_power_loss_at_every_write() {
+    let mut chain = Chain::new(40, 3);
+    chain.config.retained_blocks = Some(1);
+    let initial_disk = chain.build_disk(24);
+    for operation_count in 0.. {
+        let disk = initial_disk.take_snapshot();
+        let mut node = chain.boot_node(&disk);
+        disk.fail_after_operations(Some(operation_count));
+        let is_complete = node.advance_to(30).is_ok();
+        disk.lose_power(operation_count);
+        let mut node = chain.boot_node(&disk);
+        node.advance_to(40).unwrap();
+        assert!(node.request_block(20).is_err());
+        assert_eq!(list_missing_headers(&chain, &mut node, 40), [0; 0], "{operation_count} operations");
+        if is_complete {
+            return;
+        }
+    }
+}
+
+#[test]
+fn first_retention_of_a_long_chain_archives_every_header_in_files_that_expire() {
+    let file_height_count = MAX_CHAINED_HEADERS as u64;
+    let mut chain = Chain::new(1200, 3);
+    (chain.config.checkpoint_interval, chain.config.segment_bytes) = (NonZeroU64::new(50), 20_000);
+    let disk: SimulatedDisk = chain.build_disk(1150);
+    chain.config.retained_blocks = Some(1);
+    let mut node = chain.boot_node(&disk);
+    node.advance_to(1200).unwrap();
+    assert!(node.request_block(2 * file_height_count).is_err());
+    assert_eq!(list_missing_headers(&chain, &mut node, 1200), [0; 0]);
+
+    HeaderArchive::new(disk.to_shared()).remove_headers_below(Height(file_height_count + 1)).unwrap();
+    assert_eq!(list_missing_headers(&chain, &mut node, 1200), Vec::from_iter(1..file_height_count));
+}
