@@ -54,6 +54,11 @@ groups:
         annotations:
           summary: A validator has signed conflicting votes. getEvidence names it.
           runbook: docs/operations.md#conflicting-votes
+      - alert: UnlinkedSnapshot
+        expr: jonquil_unlinked_snapshots_total > 0
+        annotations:
+          summary: The node restored a snapshot that no peer could link to its earlier tip.
+          runbook: docs/operations.md#conflicting-chain
       - alert: RollbackDetected
         expr: jonquil_vote_log_rolled_back > 0 or jonquil_rollbacks_detected_total > 0
         annotations:

@@ -9,5 +9,15 @@ reproduces it.
 **Cause:** [Only that child](bug-follower-crosses-fork.md) links the node's tip to the peers' chain. Without it, the snapshot rests on its certificate
 alone.
 
-**Possible fix, not tried:** Keep the certified headers of pruned blocks, or commit to all earlier block hashes in the state, so that a restore can
-prove the old tip.
+**Fix:** Retention first stores the headers of the blocks that it deletes, with one certificate per 512 heights. Below a gap, a node asks all peers for the header
+of its tip's child before it stores any history. A matching answer counts toward the end of the check only from a source of the manifest, since another peer may be on the node's own branch.
+A record of block IDs alone would be a quarter of the size, but is no evidence: a follower trusts no number of upstreams, so one liar could have stopped it. A header that
+[retired keys](bug-retired-keys-forge-sync.md) may have certified stops a node only once `f + 1` validators, or all upstreams, present a conflict. Until then it takes no snapshot from them.
+
+If no peer has the header, nothing can link the chains. Refusing would strand every honest node whose peers pruned under an earlier release, so the node restores, warns and counts
+`unlinked_snapshots`, which has an alert.
+
+**Test:** `crates/engine/tests/sync/tip_check.rs` and `crates/workers/tests/workers/retention.rs`.
+
+**Cost:** About 135 bytes per pruned block, up to 2^24 blocks (2.3 GB), and one read of each commit before its deletion. A silent source delays a restore by 1.5 s, or by 5 s
+if no other has the header. The validator messages and the feed have a new request.

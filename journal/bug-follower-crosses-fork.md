@@ -7,9 +7,8 @@
 **Cause:** Only executed blocks had their parent checked.
 
 **Fix:** Each block of the history must name its predecessor, the first one the tip if it adjoins it, and the last one must be the checkpoint's block.
-Below a gap, the node first fetches the child of its tip and checks that. Only a verified certificate can halt it. If every peer has deleted that child,
-nothing links the two chains, and the snapshot rests on its certificate.
+Below a gap, the node first [checks the header of its tip's child](bug-follower-crosses-fork-after-pruning.md). Only a verified certificate can halt it.
 
 **Test:** `snapshot_of_a_conflicting_chain_halts_the_node` in `crates/engine/tests/sync`.
 
-**Cost:** One more block per restore.
+**Cost:** One more request per restore.
