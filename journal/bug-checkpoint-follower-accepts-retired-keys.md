@@ -9,8 +9,7 @@ true chain and confirmed a payment that this lacks.
 
 **Fix:** The follower first walks down the parent IDs from the first block of the trusted set, and below it takes only blocks with those IDs, no pushed
 block and no manifest. A validator does the same from the header of the last proof that it has at its start, and rejects a manifest whose headers differ
-from those blocks. A block ID does not cover the result, so retired keys can still certify a false result for a true block: that stops a node that
-executes the block, and misleads one that backfills its receipts.
+from those blocks. The results have [their own checks](bug-retired-keys-forge-sync.md).
 
 **Test:** `only_ancestors_of_the_trusted_height_are_accepted_below_it` in `crates/workers/tests/workers/follower.rs`, and
 `retired_keys_forge_no_block_or_checkpoint_below_a_stored_proof` in `crates/engine/tests/sync`.

@@ -143,7 +143,8 @@ async fn import_changes(session: &Session, directory: &Path, checkpoint: Option<
     ensure!(home.genesis.compute_chain_id() == chain_id, "{} belongs to another chain", directory.display());
     if let Some(path) = checkpoint {
         let trusted: Committee = read_json_file(&path)?;
-        let is_reached = history.find_committee(trusted.epoch).is_some_and(|found| **found == trusted);
+        let is_reached =
+            history.find_committee(trusted.epoch).is_some_and(|found| found.matches_checkpoint(&trusted));
         ensure!(is_reached, "the change proofs of the endpoint do not lead to the set in {}", path.display());
     }
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);

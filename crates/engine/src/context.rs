@@ -36,6 +36,11 @@ pub(crate) struct Context {
     pub(crate) peers: Peers,
     pub(crate) metrics: EngineMetrics,
     pub(crate) actions: Vec<Action>,
+    /// The first height of the validator set of a follower's trusted checkpoint, or 0.
+    pub(crate) checkpoint_height: Height,
+    /// Whether the peers have been sent `Message::CatchingUp`.
+    pub(crate) is_shedding: bool,
+    retired_height: Height,
     seed: u64,
     genesis_interval: Duration,
     peer_table: Arc<PeerTable>,
@@ -74,6 +79,9 @@ impl Context {
             height_window,
             peers: build_peers(&peer_table, height_window),
             metrics: EngineMetrics::default(),
+            checkpoint_height: Height(0),
+            is_shedding: false,
+            retired_height: peer_table.get_history().find_retired_height(),
             seed,
             topology: Arc::new(Topology::new(&peer_table.get_committee().validators)),
             peer_table: Arc::new(peer_table),
@@ -132,6 +140,11 @@ impl Context {
             Role::Validator => self.get_committee().validators.get_fault_tolerance(),
             Role::Follower | Role::Archive => self.peers.get_member_count() - 1,
         }
+    }
+
+    /// Whether keys that are no longer trusted can forge a certificate of `height`.
+    pub(crate) fn is_retired_height(&self, height: Height) -> bool {
+        height <= self.retired_height || height < self.checkpoint_height
     }
 
     /// Whether the distinct `peers` include more current validators, or upstreams, than may be faulty.
@@ -211,6 +224,7 @@ impl Context {
 
     /// Renumbers the peers for the latest epoch of `history`, and returns the previous table.
     pub(crate) fn enter_epoch(&mut self, history: ValidatorHistory) -> Arc<PeerTable> {
+        self.retired_height = history.find_retired_height();
         let own_key = self.peer_table.get_own_peer().public_key;
         let mut table = PeerTable::new(Arc::new(history), own_key, self.get_certified_height());
         table.quarantined_peers = self.peer_table.quarantined_peers.clone();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use jonquil_mempool::{AdmissionError, FeeJob, FeeReport, Inserted, Mempool};
 use jonquil_types::{
-    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Epoch, Evidence,
+    Block, BlockId, BlockRecord, BlockTimeline, Certificate, CertifiedBlock, Decision, Epoch, Evidence,
     ExecutionOutput, Hash, Height, NodePhase, PublicKey, SignedChange, SigningState, Transaction,
     TransactionId, ValidatorHistory, ValidatorIndex, VerifiedTransaction,
 };
@@ -112,7 +112,7 @@ pub struct BackfillReport {
     /// The highest missing height, or 0.
     pub missing_height: Height,
     pub missing_count: u64,
-    /// Set for `BackfillJob::StorePage`.
+    /// Set for `BackfillJob::StorePage` and `BackfillJob::ResumePage`.
     pub verdict: Option<PageVerdict>,
 }
 
@@ -123,6 +123,17 @@ pub enum PageVerdict {
     Short,
     /// The commits before the invalid one are stored.
     Invalid,
+    /// The worker holds the rest of the page until `BackfillJob::ResumePage`.
+    Unproven(UnprovenDecision),
+}
+
+/// A decision that only keys of a retired set have certified, and that no later block names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnprovenDecision {
+    pub height: Height,
+    pub decision: Decision,
+    /// Whether only the result is in doubt.
+    pub is_block_proven: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -138,6 +149,8 @@ pub enum BackfillJob {
     SeekBlocks,
     /// Verifies and stores the parts of the page that starts at the target height.
     StorePage(Vec<Vec<u8>>),
+    /// Continues after `PageVerdict::Unproven`, with the verdict of the peers on that decision.
+    ResumePage { is_confirmed: bool },
 }
 
 #[derive(Clone, Debug)]

@@ -133,6 +133,7 @@ impl Harness {
                 let is_full = parts.iter().map(Vec::len).sum::<usize>() == self.page_bytes;
                 (self.target_height, Some(if is_full { PageVerdict::Full } else { PageVerdict::Short }))
             }
+            BackfillJob::ResumePage { .. } => unreachable!("this worker reports no unproven page"),
         };
         self.target_height = match self.is_seeking_blocks {
             true => self.missing_blocks.range(..=limit).next_back().copied().unwrap_or_default(),

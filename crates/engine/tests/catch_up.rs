@@ -23,6 +23,20 @@ fn sign_commit(fixture: &Fixture, height: u64, block_id: BlockId) -> Certificate
     })
 }
 
+/// Delivers, executes and stores a block at `height`, and returns its ID.
+fn commit_block(fixture: &mut Fixture, height: u64, parent_id: BlockId, milliseconds: u64) -> BlockId {
+    let position = BlockPosition { height: Height(height), parent_id, ..BlockPosition::default() };
+    let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
+    let block_id = block.get_id();
+    let certified = CertifiedBlock { block, certificate: sign_commit(fixture, height, block_id) };
+    fixture.deliver_message(1, Message::SyncResponse(SyncResponse::Block(certified)));
+    let output = Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
+    let now = Now { monotonic: MonotonicTime(milliseconds * 1000), ..Now::default() };
+    fixture.engine.handle_event(Event::Executed { block_id, output }, now);
+    fixture.engine.handle_event(Event::BlockLogSynced(height), now);
+    block_id
+}
+
 /// Returns the heartbeats and the announcements of a catch-up, and the changes to the checkpoints.
 fn run_tick(fixture: &mut Fixture, milliseconds: u64) -> Vec<&'static str> {
     let now = Now { monotonic: MonotonicTime(milliseconds * 1000), ..Now::default() };
@@ -77,15 +91,7 @@ fn shedding_lasts_until_the_node_is_no_longer_syncing() {
     fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 30, BlockId([1; 32]))));
     let mut parent_id = fixture.committee.chain_id.to_genesis_block_id();
     let resumes_after_commit = |height: &u64| {
-        let position = BlockPosition { height: Height(*height), parent_id, ..BlockPosition::default() };
-        let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
-        parent_id = block.get_id();
-        let certified = CertifiedBlock { block, certificate: sign_commit(&fixture, *height, parent_id) };
-        fixture.deliver_message(1, Message::SyncResponse(SyncResponse::Block(certified)));
-        let output = Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
-        let now = Now { monotonic: MonotonicTime(height * 50_000), ..Now::default() };
-        fixture.engine.handle_event(Event::Executed { block_id: parent_id, output }, now);
-        fixture.engine.handle_event(Event::BlockLogSynced(*height), now);
+        parent_id = commit_block(&mut fixture, *height, parent_id, height * 50);
         run_tick(&mut fixture, height * 50).contains(&"resume")
     };
     // Height 27 is proven, and an active node may lack 4 blocks.
@@ -99,18 +105,32 @@ fn small_lag_that_persists_sheds_work() {
     let sheds_after_commit = |height: &u64| {
         fixture
             .deliver_message(1, Message::Certificate(sign_commit(&fixture, height + 10, BlockId([1; 32]))));
-        let position = BlockPosition { height: Height(*height), parent_id, ..BlockPosition::default() };
-        let block = Arc::new(Block::new(position, Default::default(), Vec::new()));
-        parent_id = block.get_id();
-        let certified = CertifiedBlock { block, certificate: sign_commit(&fixture, *height, parent_id) };
-        fixture.deliver_message(1, Message::SyncResponse(SyncResponse::Block(certified)));
-        let output = Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });
-        let now = Now { monotonic: MonotonicTime(height * 200_000), ..Now::default() };
-        fixture.engine.handle_event(Event::Executed { block_id: parent_id, output }, now);
-        fixture.engine.handle_event(Event::BlockLogSynced(*height), now);
+        parent_id = commit_block(&mut fixture, *height, parent_id, height * 200);
         run_tick(&mut fixture, height * 200).contains(&"catching up")
     };
     assert_eq!((1..30).find(sheds_after_commit), Some(16));
+}
+
+#[test]
+fn node_that_sheds_work_reconstructs_no_block_until_it_resumes() {
+    let mut fixture = Fixture::new(4);
+    fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 30, BlockId([1; 32]))));
+    let genesis_id = fixture.committee.chain_id.to_genesis_block_id();
+    commit_block(&mut fixture, 1, genesis_id, 0);
+    assert!(run_tick(&mut fixture, 50).contains(&"catching up"));
+    let mut sends =
+        fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 2, BlockId([2; 32]))));
+    sends.retain(|(_, message)| matches!(message, Message::Propagation(_)));
+    let sends_pull = |milliseconds: &u64| {
+        let now = Now { monotonic: MonotonicTime(milliseconds * 1000), ..Now::default() };
+        fixture.engine.handle_event(Event::PeerConnected(ValidatorIndex(1)), now);
+        fixture.engine.handle_event(Event::Timeout, now);
+        let mut actions = fixture.engine.drain_actions().into_iter();
+        actions.any(|action| matches!(action, Action::Send { message: Message::Propagation(_), .. }))
+    };
+    // The shedding ends after 1 s without a commit.
+    let first_pull_ms = (100..4000).step_by(50).find(sends_pull);
+    assert!(sends.is_empty() && first_pull_ms >= Some(1000), "{sends:?} {first_pull_ms:?}");
 }
 
 #[test]
@@ -127,6 +147,8 @@ fn node_recovers_at_its_halt_height_although_the_others_have_passed_it() {
     let answer =
         Box::new(ChallengeAnswer { challenge, certificate, votes: Vec::new(), proposals: Vec::new() });
     (1..4).for_each(|peer| drop(fixture.deliver_message(peer, Message::ChallengeAnswer(answer.clone()))));
+    assert_eq!(fixture.engine.get_phase(), NodePhase::Halted);
+    fixture.deliver_message(1, Message::Certificate(sign_commit(&fixture, 100, BlockId([1; 32]))));
     assert_eq!(fixture.engine.get_phase(), NodePhase::Halted);
 }
 

@@ -139,7 +139,7 @@ impl Node {
 }
 
 /// Returns the validators of `follower.trusted_checkpoint`, or else those of the genesis.
-fn load_trusted_checkpoint(
+pub fn load_trusted_checkpoint(
     home: &KeylessHome,
     config: &FollowerConfig,
     stored: &ValidatorHistory,

@@ -40,6 +40,7 @@ pub mod queues {
 }
 
 pub use config::*;
+pub use follower::load_trusted_checkpoint;
 pub use home::*;
 pub use jonquil_follower::{FeedConfig, FollowerConfig};
 pub use jonquil_types::key_file::*;

@@ -83,6 +83,12 @@ impl BlockMetadata {
         signed.map_or(remainder_hash, |signed| hash_change_metadata(&signed.change, remainder_hash))
     }
 
+    /// Returns the height and the result hash of the included certificate.
+    pub fn get_included_result(&self) -> Option<(Height, Hash)> {
+        let certificate = self.certificate.as_ref()?;
+        Some((certificate.vote.height, certificate.get_decision()?.result_hash))
+    }
+
     pub fn get_parameter_change(&self) -> Option<&ParameterChange> {
         self.validator_change.as_ref()?.change.parameters.as_ref()
     }

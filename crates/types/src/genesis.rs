@@ -56,6 +56,11 @@ pub struct Committee {
     #[borsh(skip)]
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub block_interval: Option<Duration>,
+    /// Covers the last block and result of each earlier epoch, which `epoch_id` does not. It is `None` in epoch 0, and
+    /// from a checkpoint that lacks it on.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proofs_hash: Option<Hash>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -109,11 +114,17 @@ impl Genesis {
             first_height: Height(1),
             validators,
             block_interval: None,
+            proofs_hash: None,
         }
     }
 }
 
 impl Committee {
+    /// Whether this committee, which follows from change proofs, is the `trusted` one.
+    pub fn matches_checkpoint(&self, trusted: &Self) -> bool {
+        Self { proofs_hash: trusted.proofs_hash.and(self.proofs_hash), ..self.clone() } == *trusted
+    }
+
     pub fn get_block_interval(&self, genesis_interval: Duration) -> Duration {
         self.block_interval.unwrap_or(genesis_interval)
     }

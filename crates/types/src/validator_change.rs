@@ -183,7 +183,8 @@ impl ValidatorChange {
         Ok(validators.try_into()?)
     }
 
-    /// Returns the committee that follows `committee` if the block at `height` commits this change.
+    /// Returns the committee that follows `committee` if the block at `height` commits this change. It has no
+    /// `proofs_hash`.
     pub fn build_next_committee(
         &self,
         committee: &Committee,
@@ -197,6 +198,7 @@ impl ValidatorChange {
             first_height: height + 1,
             validators: self.build_next_set(committee)?,
             block_interval: block_interval.or(committee.block_interval),
+            proofs_hash: None,
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::limits::{MAX_HEIGHT_WINDOW, MAX_PROOFS_PER_PAGE};
 use crate::{
     Certificate, CertificateError, CertifiedBlock, CertifiedHeader, ChangeError, ChangeProof, Committee,
-    Epoch, Genesis, Hash, Header, Height, PublicKey, SignedVote,
+    Decision, Epoch, Genesis, Hash, Header, Height, PublicKey, SignedVote, hash_value,
 };
 
 /// The committees from a trusted one on. The latest applies to all later heights until a proof ends it.
@@ -60,6 +60,12 @@ impl ValidatorHistory {
         };
         let mut epochs = self.committees.iter().zip(&self.proofs);
         epochs.rfind(|(committee, _)| is_retired(committee)).map(|(_, proof)| proof)
+    }
+
+    /// Returns the decision of the proof that ends an epoch at `height`, if any.
+    pub fn find_last_decision(&self, height: Height) -> Option<Decision> {
+        let index = self.proofs.binary_search_by_key(&height, |proof| proof.header.height).ok()?;
+        self.proofs[index].certificate.get_decision()
     }
 
     /// Returns the height of [`Self::find_retired_proof`], or 0.
@@ -170,7 +176,9 @@ impl ValidatorHistory {
         if proof.change.epoch < latest.epoch {
             return Ok(false);
         }
-        let next = proof.change.build_next_committee(latest, proof.header.height)?;
+        let mut next = proof.change.build_next_committee(latest, proof.header.height)?;
+        next.proofs_hash = (latest.epoch == Epoch(0) || latest.proofs_hash.is_some())
+            .then(|| hash_value("change proofs", &(latest.proofs_hash, proof.certificate.get_decision())));
         if next.first_height <= latest.first_height {
             return Err(CertificateError::WrongSubject.into());
         }

@@ -175,3 +175,27 @@ fn parameter_change_keeps_the_set_and_its_interval_outlasts_later_changes() {
     let mixed = ValidatorChange { parameters: Some(parameters), ..build_change(&committee, &[], &[4]) };
     assert!(matches!(mixed.build_next_set(&committee), Err(ChangeError::InvalidParameters(_))));
 }
+
+#[test]
+fn checkpoint_covers_the_last_block_and_result_of_each_earlier_epoch() {
+    let old = testing::build_genesis(0, 4, std::time::Duration::ZERO, Hash::default()).to_committee();
+    let last_block = testing::certify_empty_block(0, &old, Height(5), Some(build_change(&old, &[], &[4])));
+    let proof = ChangeProof::from_block(&last_block).unwrap();
+    // Returns the committee of epoch 2, after a first proof with that time and result.
+    let follow_proofs = |time, result_hash| {
+        let header = Header { time, ..proof.header.clone() };
+        let ballot = Ballot::Precommit(Some(Decision { block_id: header.compute_id(), result_hash }));
+        let certificate = testing::certify_vote(0, &old, Vote { ballot, ..proof.certificate.vote });
+        let mut history = ValidatorHistory::from_committee(old.clone());
+        history.add_proof(&ChangeProof { header, certificate, ..proof.clone() }).unwrap();
+        let next = history.get_latest().clone();
+        let change = build_change(&next, &[], &[5]);
+        history.add_block(&testing::certify_empty_block(0, &next, Height(9), Some(change))).unwrap();
+        Committee::clone(history.get_latest())
+    };
+    let trusted = follow_proofs(Timestamp(1), Hash::default());
+    assert!(follow_proofs(Timestamp(1), Hash::default()).matches_checkpoint(&trusted));
+    assert!(!follow_proofs(Timestamp(2), Hash::default()).matches_checkpoint(&trusted));
+    assert!(!follow_proofs(Timestamp(1), Hash([1; 32])).matches_checkpoint(&trusted));
+    assert!(trusted.matches_checkpoint(&Committee { proofs_hash: None, ..trusted.clone() }));
+}

@@ -2,16 +2,18 @@
 //!
 //! Each block must have the ID that the stored block above it names, so not even retired keys can forge one.
 //! Only below a height that no peer has does a block rest on its certificate alone, as it does for a client.
-//! The lowest block of a gap must in turn name the stored block below it.
+//! The lowest block of a gap must in turn name the stored block below it. For a retired set, the peers must confirm
+//! each block and each result that no stored block names.
 
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
-use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict};
+use jonquil_engine::{BackfillJob, BackfillReport, HaltReason, PageVerdict, UnprovenDecision};
 use jonquil_storage::{BackfillWriter, BlockLog, BlockReader, ChangeProofStore, StorageResult};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
 use jonquil_types::{BlockId, CertifiedBlock, ExecutionOutput, Header, Height};
 
+use crate::included_results::IncludedResults;
 use crate::page::{PageKind, is_full_page};
 use crate::scrubber::Scrubber;
 use crate::{StorageConfig, WorkerError};
@@ -28,6 +30,14 @@ struct Target {
     is_linked_to_tip: bool,
 }
 
+/// A page whose entries before `offset` are stored.
+#[derive(Default)]
+struct OpenPage {
+    bytes: Vec<u8>,
+    offset: usize,
+    block_count: u64,
+}
+
 pub struct BackfillWorker {
     writer: BackfillWriter,
     blocks: BlockReader,
@@ -38,6 +48,13 @@ pub struct BackfillWorker {
     extends_history: bool,
     /// Below it, a certificate alone proves nothing.
     trusted_height: Height,
+    /// The last height whose certificate retired keys can forge, as of the start of the current job.
+    retired_height: Height,
+    /// Whether the driver answers `PageVerdict::Unproven`. If not, such a block is skipped and such a result accepted.
+    has_peers: bool,
+    included_results: IncludedResults,
+    /// The page that awaits `BackfillJob::ResumePage`.
+    held_page: OpenPage,
     target: Option<Target>,
     /// What the heights of the current part of the pass lack.
     kind: PageKind,
@@ -75,11 +92,19 @@ impl BackfillWorker {
             retained_blocks: config.retained_blocks,
             extends_history: true,
             trusted_height: Height(0),
+            retired_height: Height(0),
+            has_peers: false,
+            included_results: IncludedResults::default(),
+            held_page: OpenPage::default(),
             target: None,
             kind: PageKind::Commits,
             logged_missing_count: 0,
             has_logged_skip: false,
         }
+    }
+
+    pub(crate) fn with_peers(self) -> Self {
+        Self { has_peers: true, ..self }
     }
 
     /// Fetches nothing below the lowest stored height.
@@ -94,6 +119,8 @@ impl BackfillWorker {
 
     pub fn handle_job(&mut self, job: BackfillJob) -> Result<BackfillReport, WorkerError> {
         let mut verdict = None;
+        self.retired_height =
+            self.change_proofs.get_history().find_retired_height().max(self.trusted_height - 1);
         match job {
             BackfillJob::Scan => {
                 self.seek_target(Height(0))?;
@@ -109,7 +136,14 @@ impl BackfillWorker {
                 self.kind = PageKind::Blocks;
                 self.seek_target(Height(u64::MAX))?;
             }
-            BackfillJob::StorePage(parts) => verdict = Some(self.store_page(&join_parts(parts))?),
+            BackfillJob::StorePage(parts) => {
+                let page = OpenPage { bytes: join_parts(parts), ..OpenPage::default() };
+                verdict = Some(self.store_page(page, false)?)
+            }
+            BackfillJob::ResumePage { is_confirmed } => {
+                let page = std::mem::take(&mut self.held_page);
+                verdict = Some(if is_confirmed { self.store_page(page, true)? } else { PageVerdict::Invalid })
+            }
         }
         let (first_height, last_height) = (self.get_first_height(), self.get_last_height());
         let missing_count = self.blocks.count_missing_heights(first_height, last_height);
@@ -159,6 +193,10 @@ impl BackfillWorker {
     fn seek_target(&mut self, limit: Height) -> StorageResult<()> {
         self.writer.seal_segment()?;
         self.target = self.find_target(limit.min(self.get_last_height()));
+        let retired_target = self.target.filter(|target| target.height <= self.retired_height);
+        self.included_results = retired_target
+            .map(|target| IncludedResults::from_blocks_above(target.height, &self.blocks))
+            .unwrap_or_default();
         Ok(())
     }
 
@@ -167,7 +205,11 @@ impl BackfillWorker {
             let height = self.find_missing_height(limit)?;
             let named_id = self.read_header(height + 1).map(|child| child.parent_id);
             let block_id = named_id.or_else(|| Some(self.read_header(height)?.compute_id()));
-            if block_id.is_some() || height >= self.trusted_height {
+            let is_confirmable = self.has_peers && height >= self.trusted_height;
+            let last_decision = self.change_proofs.get_history().find_last_decision(height);
+            let block_id =
+                block_id.or(last_decision.filter(|_| height >= self.trusted_height).map(|it| it.block_id));
+            if block_id.is_some() || height > self.retired_height || is_confirmable {
                 let gap_height = self.blocks.find_missing_block_height(self.get_last_height());
                 return Some(Target {
                     height,
@@ -175,7 +217,8 @@ impl BackfillWorker {
                     is_linked_to_tip: block_id.is_some() && gap_height <= height,
                 });
             }
-            limit = self.blocks.find_block_height(height - 1);
+            let epoch_start = self.change_proofs.get_history().get_committee(height)?.first_height;
+            limit = self.blocks.find_block_height(height - 1).max(epoch_start - 1);
         }
     }
 
@@ -215,10 +258,11 @@ impl BackfillWorker {
         }
     }
 
-    /// Stores the entries up to the first that is invalid or not missing.
-    fn store_page(&mut self, page: &[u8]) -> Result<PageVerdict, WorkerError> {
-        let (mut remainder, mut block_count, first_height) = (page, 0, self.get_first_height());
+    /// Stores the entries up to the first that is invalid, unproven or not missing. `is_confirmed` concerns the next entry.
+    fn store_page(&mut self, mut page: OpenPage, mut is_confirmed: bool) -> Result<PageVerdict, WorkerError> {
+        let first_height = self.get_first_height();
         while let Some(target) = self.target {
+            let mut remainder = &page.bytes[page.offset..];
             let entry = decode_entry(self.kind, &mut remainder).ok();
             let Some((certified, output)) = entry.filter(|entry| self.is_valid_entry(entry, target)) else {
                 return Ok(PageVerdict::Invalid);
@@ -231,18 +275,25 @@ impl BackfillWorker {
                     false => Ok(PageVerdict::Invalid),
                 };
             }
+            if !std::mem::take(&mut is_confirmed)
+                && let Some(unproven) = self.find_unproven_decision(&certified, target)
+            {
+                self.held_page = page;
+                return Ok(PageVerdict::Unproven(unproven));
+            }
+            self.included_results.record_block(target.height, certified.block.get_metadata());
             match &output {
                 Some(output) => self.writer.append_commit(&certified, output)?,
                 None => self.writer.append_block(&certified)?,
             }
-            block_count += 1;
+            (page.offset, page.block_count) = (page.bytes.len() - remainder.len(), page.block_count + 1);
             let height = target.height - 1;
             if height < first_height || !self.is_missing(height) {
                 self.seek_target(height)?;
                 break;
             }
             self.target = Some(Target { height, block_id: Some(header.parent_id), ..target });
-            match (is_full_page(block_count, page.len() - remainder.len()), remainder.is_empty()) {
+            match (is_full_page(page.block_count, page.offset), remainder.is_empty()) {
                 (true, true) => break,
                 // Padding would use up the bandwidth.
                 (true, false) => return Ok(PageVerdict::Invalid),
@@ -265,8 +316,21 @@ impl BackfillWorker {
             && certificate.commits_header(header)
             && history.verify_certificate(certificate).is_ok()
             && history.check_epoch_end(header, decision.result_hash).is_ok()
+            && (self.included_results.find_result_hash(header.height, &history))
+                .is_none_or(|result_hash| result_hash == decision.result_hash)
             && output.as_ref().is_none_or(|ExecutionOutput { result, receipts }| {
                 result.compute_hash() == decision.result_hash && receipts.matches_result(block, result)
+            })
+    }
+
+    fn find_unproven_decision(&self, certified: &CertifiedBlock, target: Target) -> Option<UnprovenDecision> {
+        let (height, is_block_proven) = (target.height, target.block_id.is_some());
+        let result_hash = self.included_results.find_result_hash(height, &self.change_proofs.get_history());
+        (self.has_peers && height <= self.retired_height && !(is_block_proven && result_hash.is_some()))
+            .then_some(UnprovenDecision {
+                height,
+                decision: certified.certificate.get_decision()?,
+                is_block_proven,
             })
     }
 

@@ -171,8 +171,9 @@ pub fn boot_workers<A: Application>(
     let checkpoints = CheckpointStore::open_store(disk.clone())?;
     bind_chain(&**disk, parameters.genesis.compute_chain_id())?;
     rewrite_small_files(&**disk)?;
-    let (vote_log, vote_log_content) = VoteLog::open_log(disk.clone())?;
+    let (mut vote_log, vote_log_content) = VoteLog::open_log(disk.clone())?;
     let change_proofs = ChangeProofStore::open_store(disk.clone(), parameters.genesis)?;
+    vote_log.identify_key(&vote_log_content, &change_proofs.get_history());
     let evidence = EvidenceStore::open_store(disk.clone(), change_proofs.clone())?;
     let mut block_log = BlockLog::open_log(disk.clone(), config.segment_bytes)?;
     let (block_reader, open_ms) = (block_log.get_reader().clone(), end_stage());
@@ -225,7 +226,8 @@ pub fn boot_workers<A: Application>(
     let headers = HeaderArchive::new(disk.clone());
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
-        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed),
+        backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed)
+            .with_peers(),
         block_log: BlockLogWorker { log: block_log, change_proofs: change_proofs.clone() },
         execution,
         fees: FeeWorker::new(committed_state.clone()),

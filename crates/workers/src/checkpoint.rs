@@ -78,8 +78,13 @@ impl CheckpointWorker {
     /// While a checkpoint is being written, a periodic `job` is skipped and a restored one replaces it.
     pub fn start_checkpoint(&mut self, job: CheckpointJob) -> Result<(), WorkerError> {
         if let Some(history_start) = job.restored_history_start {
-            // A padded history may begin below the blocks that retention has left.
-            self.history_start = self.history_start.max(history_start);
+            // A restore fetches no block below the old tip, so retired keys may have misstated the time of that one.
+            let first_commit = skip_file_fault(self.blocks.read_commit(history_start))?.flatten();
+            if first_commit.is_none_or(|it| it.header.time + MAX_VALIDITY_WINDOW <= job.certified.header.time)
+            {
+                // A padded history may begin below the blocks that retention has left.
+                self.history_start = self.history_start.max(history_start);
+            }
             self.active.take().map(|active| active.writer.abort_file()).transpose()?;
         }
         if self.active.is_none() {

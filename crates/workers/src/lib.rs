@@ -11,6 +11,7 @@ mod error;
 mod execution;
 mod fees;
 mod import;
+mod included_results;
 mod logs;
 mod page;
 mod retention;

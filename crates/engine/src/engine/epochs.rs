@@ -17,15 +17,15 @@ use crate::{HaltReason, Message, SyncResponse};
 const PROOF_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(200), burst: 2 };
 
 impl Engine {
-    /// With a node outside the set, only decided data is exchanged. One that has left the sync only supplies pages,
+    /// With a node outside the set, only decided data is exchanged. One that has left the sync only supplies pages and headers,
     /// and exchanges the change proofs with which it accepts the later validators.
     pub(super) fn accepts_message(&self, from: ValidatorIndex, message: &Message) -> bool {
         use Message::{CatchUpRequest, Certificate, Status, SyncRequest, SyncResponse};
         if from.to_usize() >= self.get_peer_table().get_sync_peer_count() {
-            use crate::SyncResponse::{ChangeProofs, Page, PageUnavailable};
+            use crate::SyncResponse::{ChangeProofs, Headers, Page, PageUnavailable};
             return matches!(
                 message,
-                Status(_) | SyncResponse(ChangeProofs(_) | Page(_) | PageUnavailable { .. })
+                Status(_) | SyncResponse(ChangeProofs(_) | Headers { .. } | Page(_) | PageUnavailable { .. })
             );
         }
         self.context.is_validator() && self.get_peer_table().is_validator(from)

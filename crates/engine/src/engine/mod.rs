@@ -200,7 +200,7 @@ impl Engine {
             }
             Event::RestoreSynced(height) => sync.handle_restore_sync(height),
             Event::BackfillJobFinished(report) => {
-                sync.get_backfill_mut().finish_job(report);
+                sync.finish_backfill_job(report, context);
                 self.advance_backfill();
             }
         }
@@ -296,6 +296,9 @@ impl Engine {
             self.route_message(from, message);
         } else if let Some(commit) = pipeline.commit_next_block(context) {
             self.finish_height(commit);
+        } else if let Some(reason) = pipeline.take_retired_mismatch() {
+            sync.handle_retired_mismatch(reason, pipeline, context);
+            sync.send_requests(pipeline, context);
         } else if let Some(certified) = sync.take_next_block(pipeline, context) {
             pipeline.insert_decided_block(&certified, context);
             self.call_consensus(|it, parts| it.handle_certificate(certified.certificate, parts));
@@ -363,7 +366,7 @@ impl Engine {
 
     fn send_status(&mut self, to: Vec<ValidatorIndex>) {
         let progress = self.consensus.get_progress(&self.context);
-        let message = if self.sync.is_shedding() { Message::CatchingUp } else { Message::Status(progress) };
+        let message = if self.context.is_shedding { Message::CatchingUp } else { Message::Status(progress) };
         self.context.send_message(to, message);
     }
 
@@ -394,7 +397,7 @@ impl Engine {
         }
         let Self { context, consensus, sync, .. } = self;
         context.peers.expire_silent_peers(context.now.monotonic - context.config.consensus.silence_timeout);
-        consensus.maintain_liveness(sync.is_shedding(), context);
+        consensus.maintain_liveness(context.is_shedding, context);
         consensus.maintain_quarantine(context);
         context.update_allowed_peers();
         sync.expire_requests(context);

@@ -41,10 +41,10 @@ impl Engine {
             pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
         if !sync.has_recovered(pipeline, context) {
             NodePhase::Recovering
-        } else if is_syncing(pipeline, context) {
-            NodePhase::Syncing
         } else if context.config.is_above_halt_height(height + 1) {
             NodePhase::Halted
+        } else if is_syncing(pipeline, context) {
+            NodePhase::Syncing
         } else if has_recent_commit
             && context.peers.get_reachable_count() >= context.get_committee().validators.get_quorum()
         {

@@ -98,6 +98,7 @@ impl Follower {
 
     /// `height` is the first of the validator set of a trusted checkpoint. Only its ancestors are accepted below it.
     pub fn with_trusted_height(mut self, height: Height) -> Self {
+        self.context.checkpoint_height = height;
         self.sync.set_trusted_height(height);
         self
     }
@@ -152,7 +153,7 @@ impl Follower {
                 self.faulty_upstreams.extend(sync.handle_restored_chunk(height, index, is_valid, context))
             }
             Event::RestoreSynced(height) => sync.handle_restore_sync(height),
-            Event::BackfillJobFinished(report) => sync.get_backfill_mut().finish_job(report),
+            Event::BackfillJobFinished(report) => sync.finish_backfill_job(report, context),
             _ => {}
         }
     }
@@ -226,6 +227,8 @@ impl Follower {
             pipeline.abort_restore();
         } else if let Some(commit) = pipeline.commit_next_block(context) {
             self.finish_height(commit);
+        } else if let Some(reason) = pipeline.take_retired_mismatch() {
+            self.faulty_upstreams.extend(sync.handle_retired_mismatch(reason, pipeline, context));
         } else if let Some(certified) = sync.take_next_block(pipeline, context) {
             pipeline.insert_decided_block(&certified, context);
         } else if let Some(certified) = sync.take_history_block(pipeline, context) {

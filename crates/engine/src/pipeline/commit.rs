@@ -59,7 +59,13 @@ impl BlockPipeline {
         }
         let certified = certificate.get_decision()?.result_hash;
         if local != certified {
-            context.halt_node(HaltReason::ResultMismatch { height, local, certified });
+            let reason = HaltReason::ResultMismatch { height, local, certified };
+            if context.is_retired_height(height) {
+                self.decisions.remove(&height);
+                self.retired_mismatch = Some(reason);
+            } else {
+                context.halt_node(reason);
+            }
             return None;
         }
         let candidate = self.candidates.remove(key)?;
@@ -80,6 +86,11 @@ impl BlockPipeline {
             reconstructed_at,
             processing_time,
         })
+    }
+
+    /// Returns the mismatch for which `commit_next_block` has dropped a certificate of retired keys.
+    pub(crate) fn take_retired_mismatch(&mut self) -> Option<HaltReason> {
+        self.retired_mismatch.take()
     }
 
     pub(crate) fn append_block(

@@ -79,6 +79,7 @@ pub(crate) struct BlockPipeline {
     last_commit_at: Option<MonotonicTime>,
     candidates: BTreeMap<BlockKey, Candidate>,
     decisions: BTreeMap<Height, DecidedBlock>,
+    retired_mismatch: Option<HaltReason>,
     /// The candidates whose status has changed since the last `pop_status`.
     changed_keys: VecDeque<BlockKey>,
     /// The signatures that reconstruction has asked for, until they are sent to the verifier.
@@ -120,6 +121,7 @@ impl BlockPipeline {
             last_commit_at: None,
             candidates: BTreeMap::new(),
             decisions: BTreeMap::new(),
+            retired_mismatch: None,
             changed_keys: VecDeque::new(),
             verification_queues: BTreeMap::new(),
             running_signature_count: 0,

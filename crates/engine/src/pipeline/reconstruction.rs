@@ -45,6 +45,12 @@ impl BlockPipeline {
     ) {
         let now = context.now;
         match action {
+            // Block sync fetches the same bytes. The propagator repeats a request that has no reply.
+            PropagationAction::Send {
+                message:
+                    PropagationMessage::AnnouncementRequest { .. } | PropagationMessage::RepairRequest { .. },
+                ..
+            } if context.is_shedding => {}
             PropagationAction::Send { to, message } => {
                 context.send_message(to, Message::Propagation(message))
             }

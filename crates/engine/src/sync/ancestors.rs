@@ -1,38 +1,58 @@
 //! The IDs of the blocks below a trusted validator set. Retired keys can certify any block there, so a block counts
 //! only if a chain of parent IDs leads to it from the first block of that set, or from the stored proof that names it.
+//! An ID does not cover the result, which is therefore taken from the certificate that a later block includes.
 
 use std::collections::BTreeMap;
 
-use jonquil_types::{Block, BlockId, Header, Height, ValidatorIndex};
+use jonquil_types::limits::MAX_HEIGHT_WINDOW;
+use jonquil_types::{Block, BlockId, CertifiedBlock, Hash, Header, Height, ValidatorIndex};
 
 use super::get_block_window;
 use crate::SyncRequest;
 use crate::context::Context;
 
+/// Bounds the memory. Further above the lowest known ID, only those of multiples of this height stay, and the blocks
+/// between are fetched once more.
+const MAX_CONSECUTIVE_IDS: u64 = if cfg!(test) { 32 } else { 1 << 18 };
+
 struct Link {
     sender: ValidatorIndex,
     block_id: BlockId,
     parent_id: BlockId,
+    included_result: Option<(Height, Hash)>,
 }
 
 #[derive(Default)]
 pub(super) struct TrustedAncestors {
     /// The first height of the trusted set, or 0.
     trusted_height: Height,
-    /// The IDs descend from the height below `trusted_height`.
-    block_ids: Vec<BlockId>,
+    block_ids: BTreeMap<Height, BlockId>,
+    result_hashes: BTreeMap<Height, Hash>,
     /// The unchecked blocks of the window that ends at `get_lowest_height`.
     links: BTreeMap<Height, Link>,
 }
 
+impl Link {
+    fn new(sender: ValidatorIndex, block: &Block) -> Self {
+        let (block_id, parent_id) = (block.get_id(), block.get_header().parent_id);
+        Self { sender, block_id, parent_id, included_result: block.get_metadata().get_included_result() }
+    }
+}
+
 impl TrustedAncestors {
-    pub(super) fn new(trusted_height: Height) -> Self {
-        Self { trusted_height, ..Self::default() }
+    /// `height` is the first of a trusted set. It takes precedence over a proof that ends just below it.
+    pub(super) fn set_trusted_height(&mut self, height: Height) {
+        if height >= self.trusted_height {
+            *self = Self { trusted_height: height, ..Self::default() };
+        }
     }
 
     /// `header` is the last of its epoch. The first block of the next one may not exist before this validator votes.
-    pub(super) fn from_last_header(header: &Header) -> Self {
-        Self { block_ids: vec![header.compute_id()], ..Self::new(header.height + 1) }
+    pub(super) fn insert_last_header(&mut self, header: &Header) {
+        if header.height >= self.trusted_height {
+            self.trusted_height = header.height + 1;
+            self.block_ids.insert(header.height, header.compute_id());
+        }
     }
 
     /// Whether a certificate suffices at `height`.
@@ -40,47 +60,134 @@ impl TrustedAncestors {
         height >= self.trusted_height
     }
 
-    /// Returns the lowest height at which a block can be checked.
-    pub(super) fn get_lowest_height(&self) -> Height {
-        self.trusted_height - self.block_ids.len() as u64
+    /// Returns the lowest height from `first_height` on at which a block can be checked.
+    pub(super) fn get_lowest_height(&self, first_height: Height) -> Height {
+        let known = self.block_ids.range(first_height..).next();
+        known.map_or(self.trusted_height.max(first_height), |(height, _)| *height)
     }
 
     /// Returns `None` while the ID of that height is unknown.
-    pub(super) fn check_block(&self, height: Height, block_id: BlockId) -> Option<bool> {
-        let Some(index) = self.trusted_height.0.checked_sub(height.0 + 1) else { return Some(true) };
-        Some(*self.block_ids.get(index as usize)? == block_id)
+    fn check_id(&self, height: Height, block_id: BlockId) -> Option<bool> {
+        Some(self.is_trusted_height(height) || *self.block_ids.get(&height)? == block_id)
     }
 
-    /// Returns the sender of a block that turns out to be forged.
+    /// Like `check_id`, and also checks the result if a later block names it.
+    pub(super) fn check_block(&self, CertifiedBlock { block, certificate }: &CertifiedBlock) -> Option<bool> {
+        let (height, decision) = (block.get_height(), certificate.get_decision()?);
+        let has_true_result = self.get_result_hash(height).is_none_or(|hash| hash == decision.result_hash);
+        Some(self.check_id(height, block.get_id())? && has_true_result)
+    }
+
+    /// No block names the results of the last window of an epoch.
+    pub(super) fn get_result_hash(&self, height: Height) -> Option<Hash> {
+        self.result_hashes.get(&height).copied()
+    }
+
+    /// Returns the sender of a block that turns out to be forged. `first_height` is the lowest one that is needed.
     pub(super) fn insert_block(
         &mut self,
         sender: ValidatorIndex,
-        block: &Block,
-        context: &Context,
+        certified: &CertifiedBlock,
+        first_height: Height,
+        window: u64,
     ) -> Option<ValidatorIndex> {
-        let (header, lowest_height) = (block.get_header(), self.get_lowest_height());
-        if self.check_block(header.height, block.get_id()) == Some(false) {
+        if self.check_block(certified) == Some(false) {
             return Some(sender);
         }
-        if (lowest_height + 1 - get_block_window(context)..=lowest_height).contains(&header.height) {
-            self.links.insert(
-                header.height,
-                Link { sender, block_id: block.get_id(), parent_id: header.parent_id },
-            );
-        }
-        while let Some(link) = self.links.remove(&self.get_lowest_height()) {
-            if self.check_block(self.get_lowest_height(), link.block_id) != Some(true) {
+        let lowest_height = self.get_lowest_height(first_height);
+        let heights = (lowest_height + 1 - window).max(first_height + 1)..=lowest_height;
+        self.links.insert(certified.block.get_height(), Link::new(sender, &certified.block));
+        self.links.retain(|height, _| heights.contains(height));
+        while let Some((height, link)) = self.links.remove_entry(&self.get_lowest_height(first_height)) {
+            if self.check_id(height, link.block_id) != Some(true) {
                 return Some(link.sender);
             }
-            self.block_ids.push(link.parent_id);
+            self.follow_link(height, link);
         }
         None
     }
 
+    /// Takes the undecided blocks of this node, of which it may have the only copies.
+    pub(super) fn insert_own_blocks<'a>(
+        &mut self,
+        blocks: impl Iterator<Item = &'a Block>,
+        own_index: ValidatorIndex,
+    ) {
+        let mut blocks = Vec::from_iter(blocks.filter(|block| !self.is_trusted_height(block.get_height())));
+        blocks.sort_by_key(|block| block.get_height());
+        for block in blocks.into_iter().rev() {
+            if self.check_id(block.get_height(), block.get_id()) == Some(true) {
+                self.follow_link(block.get_height(), Link::new(own_index, block));
+            }
+        }
+    }
+
+    fn follow_link(&mut self, height: Height, link: Link) {
+        self.block_ids.insert(height - 1, link.parent_id);
+        self.result_hashes.extend(link.included_result);
+        let far_height = height + MAX_CONSECUTIVE_IDS;
+        if !far_height.0.is_multiple_of(MAX_CONSECUTIVE_IDS) && far_height + 1 < self.trusted_height {
+            self.block_ids.remove(&far_height);
+        }
+        // The blocks above a kept ID are not fetched again before those below it.
+        if far_height.0.next_multiple_of(MAX_CONSECUTIVE_IDS) - far_height.0 >= MAX_HEIGHT_WINDOW {
+            self.result_hashes.remove(&far_height);
+        }
+    }
+
+    pub(super) fn discard_below(&mut self, height: Height) {
+        self.block_ids.extract_if(..height, |_, _| true).for_each(drop);
+        self.result_hashes.extract_if(..height, |_, _| true).for_each(drop);
+    }
+
     /// Returns the next requests, descending, until a block at `height` can be checked.
     pub(super) fn list_requests(&self, height: Height, context: &Context) -> Vec<SyncRequest> {
-        let heights = (height.0 + 1..=self.get_lowest_height().0).rev().map(Height);
+        let heights = (height.0 + 1..=self.get_lowest_height(height).0).rev().map(Height);
         let window = heights.take(get_block_window(context) as usize);
         window.filter(|height| !self.links.contains_key(height)).map(SyncRequest::Block).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use jonquil_types::{Ballot, BlockMetadata, BlockPosition, Certificate, Decision, Round, Vote};
+
+    use super::*;
+
+    #[test]
+    fn long_epoch_is_checked_in_bounded_memory() {
+        let (last_height, window) = (10 * MAX_CONSECUTIVE_IDS + 5, MAX_HEIGHT_WINDOW);
+        let mut blocks: Vec<CertifiedBlock> = Vec::new();
+        for height in (1..=last_height).map(Height) {
+            let parent_id = blocks.last().map_or(BlockId::default(), |parent| parent.block.get_id());
+            let certificate = blocks.iter().rev().nth(window as usize - 1).map(|it| it.certificate.clone());
+            let position = BlockPosition { height, parent_id, ..BlockPosition::default() };
+            let block = Block::new(position, BlockMetadata { certificate, ..Default::default() }, Vec::new());
+            let decision = Decision { block_id: block.get_id(), result_hash: Hash::default() };
+            let vote = Vote { height, round: Round(0), ballot: Ballot::Precommit(Some(decision)) };
+            let certificate = Certificate { vote, signatures: Vec::new() };
+            blocks.push(CertifiedBlock { block: Arc::new(block), certificate });
+        }
+        let (mut ancestors, mut download_count) = (TrustedAncestors::default(), 0);
+        ancestors.insert_last_header(blocks.last().unwrap().block.get_header());
+        for certified in &blocks {
+            let height = certified.block.get_height();
+            ancestors.discard_below(height);
+            while ancestors.check_block(certified).is_none() {
+                let block = &blocks[ancestors.get_lowest_height(height).0 as usize - 1];
+                assert_eq!(ancestors.insert_block(ValidatorIndex(1), block, height, 16), None);
+                assert!(ancestors.block_ids.len() < 2 * MAX_CONSECUTIVE_IDS as usize);
+                download_count += 1;
+            }
+            assert_eq!(ancestors.check_block(certified), Some(true));
+            assert_eq!(
+                ancestors.get_result_hash(height).is_some(),
+                height.0 + window <= last_height,
+                "{height}"
+            );
+        }
+        assert!(download_count < 2 * last_height);
     }
 }

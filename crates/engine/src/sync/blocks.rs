@@ -20,8 +20,12 @@ const RECONSTRUCTION_TIMEOUT: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct BlockSync {
-    /// Verified blocks inside the window.
-    blocks: BTreeMap<Height, CertifiedBlock>,
+    /// Verified blocks inside the window, each with its sender if that still has an index.
+    blocks: BTreeMap<Height, (CertifiedBlock, Option<ValidatorIndex>)>,
+    /// The height of the block that was taken last, and its sender until `record_mismatch`.
+    taken_block: (Height, Option<ValidatorIndex>),
+    /// The peers whose certificate of that height had another result than the local one.
+    mismatched_peers: BTreeSet<ValidatorIndex>,
     /// The height for which `pruned_peers` was collected.
     pruned_height: Height,
     pruned_peers: BTreeSet<ValidatorIndex>,
@@ -44,6 +48,7 @@ pub(super) fn can_reconstruct(pipeline: &BlockPipeline, context: &Context) -> bo
     let is_advancing = pipeline.has_decided_block(height)
         || pipeline.get_first_decision_time().map_or(context.get_certified_height() == height, is_recent);
     is_advancing
+        && !context.is_shedding
         && pipeline.is_participating(context)
         && context.get_certified_height() < height + MAX_DEFERRED_WINDOWS * context.height_window
 }
@@ -56,6 +61,9 @@ pub(super) fn get_lag(pipeline: &BlockPipeline, context: &Context) -> u64 {
 impl BlockSync {
     pub(super) fn forget_peers(&mut self) {
         self.pruned_peers.clear();
+        self.mismatched_peers.clear();
+        self.taken_block.1 = None;
+        self.blocks.values_mut().for_each(|(_, sender)| *sender = None);
     }
 
     pub(super) fn discard_above(&mut self, last_height: Height) {
@@ -64,19 +72,34 @@ impl BlockSync {
 
     pub(super) fn insert_block(
         &mut self,
+        sender: ValidatorIndex,
         certified: CertifiedBlock,
         window_start: Height,
         context: &Context,
     ) {
         let height = certified.block.get_height();
         if (window_start..window_start + get_block_window(context)).contains(&height) {
-            self.blocks.insert(height, certified);
+            self.blocks.insert(height, (certified, Some(sender)));
         }
     }
 
     pub(super) fn take_block(&mut self, height: Height) -> Option<CertifiedBlock> {
         self.blocks.retain(|other_height, _| *other_height >= height);
-        self.blocks.remove(&height)
+        let (certified, sender) = self.blocks.remove(&height)?;
+        if std::mem::replace(&mut self.taken_block, (height, sender)).0 != height {
+            self.mismatched_peers.clear();
+        }
+        Some(certified)
+    }
+
+    /// Returns the sender of the certificate of `height`, if it came with a block, and all that have sent such a one.
+    pub(super) fn record_mismatch(
+        &mut self,
+        height: Height,
+    ) -> Option<(ValidatorIndex, &BTreeSet<ValidatorIndex>)> {
+        let sender = self.taken_block.1.take().filter(|_| self.taken_block.0 == height)?;
+        self.mismatched_peers.insert(sender);
+        Some((sender, &self.mismatched_peers))
     }
 
     pub(super) fn record_pruned_block(&mut self, peer: ValidatorIndex, height: Height, now: MonotonicTime) {

@@ -24,7 +24,6 @@ const MAX_UNSHED_LAG_DURATION: Duration = Duration::from_secs(3);
 pub(super) struct CatchUp {
     advanced_at: Option<MonotonicTime>,
     sampled_at: Option<MonotonicTime>,
-    is_shedding: bool,
     /// When the present lag was first seen without shedding.
     lagging_since: Option<MonotonicTime>,
 }
@@ -48,11 +47,7 @@ impl CatchUp {
         self.advanced_at = Some(now);
     }
 
-    pub(super) fn is_shedding(&self) -> bool {
-        self.is_shedding
-    }
-
-    /// Returns whether `is_shedding` has changed.
+    /// Returns whether `Context::is_shedding` has changed.
     pub(super) fn update_shedding(
         &mut self,
         extra_delay: Duration,
@@ -64,15 +59,16 @@ impl CatchUp {
             self.advanced_at.is_some_and(|time| context.now.monotonic - time < ADVANCE_TIMEOUT + extra_delay);
         if get_lag(pipeline, context) == 0 {
             self.lagging_since = None;
-        } else if !self.is_shedding && is_advancing {
+        } else if !context.is_shedding && is_advancing {
             self.lagging_since.get_or_insert(context.now.monotonic);
         }
         let is_lag_persistent =
             self.lagging_since.is_some_and(|time| context.now.monotonic - time >= MAX_UNSHED_LAG_DURATION);
         // The blocks that were decided meanwhile cannot be rebuilt, so the gossip resumes only near the tip.
-        let is_behind = is_far_behind(pipeline, context) || self.is_shedding && is_syncing(pipeline, context);
+        let is_behind =
+            is_far_behind(pipeline, context) || context.is_shedding && is_syncing(pipeline, context);
         let is_shedding = is_advancing && (is_behind || is_lag_persistent);
-        let has_changed = std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding;
+        let has_changed = std::mem::replace(&mut context.is_shedding, is_shedding) != is_shedding;
         if has_changed {
             context.push_action(Action::Execute(ExecutionJob::DeferCheckpoints(is_shedding)));
         }

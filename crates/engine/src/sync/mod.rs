@@ -4,6 +4,7 @@
 mod ancestors;
 mod blocks;
 mod catch_up;
+mod decision_poll;
 mod download;
 mod handshake;
 mod history;
@@ -19,6 +20,7 @@ use self::blocks::BlockSync;
 pub(crate) use self::blocks::get_block_window;
 use self::catch_up::CatchUp;
 pub(crate) use self::catch_up::{is_far_behind, is_syncing};
+use self::decision_poll::DecisionPoll;
 pub use self::download::MAX_PENDING_SYNC_REQUESTS;
 use self::download::{Downloader, REDUNDANT_SERVING_LIMIT, SERVING_LIMIT, scale_limit};
 use self::handshake::Handshake;
@@ -27,7 +29,9 @@ use self::snapshot::SnapshotSync;
 use crate::backfill::Backfill;
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
-use crate::{Action, HaltReason, PeerTable, SyncRequest, SyncResponse};
+use crate::{
+    Action, BackfillJob, BackfillReport, HaltReason, PageVerdict, PeerTable, SyncRequest, SyncResponse,
+};
 
 /// How far a node is from voting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,11 +48,11 @@ pub(crate) struct Sync {
     catch_up: CatchUp,
     downloader: Downloader,
     ancestors: TrustedAncestors,
-    /// The first height of the validator set of a follower's trusted checkpoint, or 0.
-    checkpoint_height: Height,
     blocks: BlockSync,
     snapshot: SnapshotSync,
     backfill: Backfill,
+    /// Set while the backfill worker holds a page. To `backfill`, its job is still running.
+    page_poll: Option<DecisionPoll>,
 }
 
 fn build_downloader(context: &Context) -> Downloader {
@@ -80,25 +84,26 @@ pub(crate) fn serve_request(from: ValidatorIndex, request: SyncRequest, context:
 
 impl Sync {
     pub(crate) fn new(context: &Context) -> Self {
-        let last_proof =
-            context.get_history().get_proofs().last().filter(|_| context.role == Role::Validator);
+        let (history, mut ancestors) = (context.get_history(), TrustedAncestors::default());
+        let last_proof = history.get_proofs().last().filter(|_| context.role == Role::Validator);
+        last_proof
+            .or(history.find_retired_proof())
+            .inspect(|proof| ancestors.insert_last_header(&proof.header));
         Self {
             handshake: Handshake::new(context),
             catch_up: CatchUp::default(),
             downloader: build_downloader(context),
-            ancestors: last_proof
-                .map(|proof| TrustedAncestors::from_last_header(&proof.header))
-                .unwrap_or_default(),
-            checkpoint_height: Height(0),
+            ancestors,
             blocks: BlockSync::default(),
             snapshot: SnapshotSync::default(),
             backfill: Backfill::new(&context.config.sync),
+            page_poll: None,
         }
     }
 
     /// Below `height`, a certificate then proves neither a block nor a snapshot.
     pub(crate) fn set_trusted_height(&mut self, height: Height) {
-        (self.ancestors, self.checkpoint_height) = (TrustedAncestors::new(height), height);
+        self.ancestors.set_trusted_height(height);
     }
 
     pub(crate) fn is_trusted_height(&self, height: Height) -> bool {
@@ -110,6 +115,7 @@ impl Sync {
         let convert_index = |index| context.get_peer_table().convert_index(old_table, index);
         self.snapshot.convert_peers(convert_index, context);
         self.blocks.forget_peers();
+        self.page_poll.iter_mut().for_each(|poll| poll.forget_peers(context.now.monotonic));
         self.backfill.enter_epoch(context.get_committee().epoch);
         let old_epoch = old_table.get_committee().epoch;
         self.discard_after_epoch(old_epoch, context);
@@ -125,6 +131,10 @@ impl Sync {
         let last_height = context.get_history().get_proofs_from(epoch)[0].header.height;
         self.blocks.discard_above(last_height);
         self.snapshot.discard_above(last_height, context);
+        context
+            .get_history()
+            .find_retired_proof()
+            .inspect(|proof| self.ancestors.insert_last_header(&proof.header));
     }
 
     pub(crate) fn get_mode(&self, pipeline: &BlockPipeline, context: &Context) -> Mode {
@@ -162,15 +172,28 @@ impl Sync {
     ) {
         let is_caught_up =
             phase.is_caught_up() && !pipeline.is_state_stale() && !self.snapshot.is_restore_unsynced();
+        self.advance_page_poll(context);
         self.backfill.push_actions(is_caught_up, context);
     }
 
-    /// Whether the peers have been sent `Message::CatchingUp`.
-    pub(crate) fn is_shedding(&self) -> bool {
-        self.catch_up.is_shedding()
+    pub(crate) fn finish_backfill_job(&mut self, report: BackfillReport, context: &Context) {
+        match report.verdict {
+            Some(PageVerdict::Unproven(subject)) => {
+                self.page_poll = Some(DecisionPoll::new(subject, context.now.monotonic))
+            }
+            _ => self.backfill.finish_job(report),
+        }
     }
 
-    /// Runs on each tick, and returns whether `is_shedding` has changed.
+    fn advance_page_poll(&mut self, context: &mut Context) {
+        let Some(poll) = &mut self.page_poll else { return };
+        if let Some(is_confirmed) = poll.advance_poll(self.downloader.get_extra_delay(context), context) {
+            self.page_poll = None;
+            context.push_action(Action::Backfill(BackfillJob::ResumePage { is_confirmed }));
+        }
+    }
+
+    /// Runs on each tick, and returns whether `Context::is_shedding` has changed.
     pub(crate) fn update_shedding(&mut self, pipeline: &BlockPipeline, context: &mut Context) -> bool {
         self.catch_up.update_shedding(self.downloader.get_extra_delay(context), pipeline, context)
     }
@@ -223,10 +246,8 @@ impl Sync {
                 }
             }
             SyncResponse::Manifest(manifest) => {
-                // No later checkpoint may exist before a validator votes.
-                let is_validator = context.role == Role::Validator;
-                let manifest =
-                    manifest.filter(|it| is_validator || self.is_trusted_height(it.checkpoint.header.height));
+                // Without a trusted checkpoint, one of a retired set is taken: no later one may exist before a validator votes.
+                let manifest = manifest.filter(|it| it.checkpoint.header.height >= context.checkpoint_height);
                 self.snapshot.handle_manifest(from, manifest, context)
             }
             SyncResponse::Chunk { height, index, bytes: None } => {
@@ -239,9 +260,9 @@ impl Sync {
                 }
             }
             SyncResponse::Headers { height, chain } => {
-                let trusted_height =
-                    self.checkpoint_height.max(context.get_history().find_retired_height() + 1);
-                self.snapshot.handle_headers(from, height, chain.as_ref(), trusted_height, context)
+                self.snapshot.handle_headers(from, height, chain.as_ref(), context);
+                self.page_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain.as_ref()));
+                self.advance_page_poll(context);
             }
             SyncResponse::Page(_) | SyncResponse::PageUnavailable { .. } | SyncResponse::ChangeProofs(_) => {}
         }
@@ -257,9 +278,10 @@ impl Sync {
     ) -> Option<ValidatorIndex> {
         let (block, now) = (&certified.block, context.now.monotonic);
         self.downloader.record_answer(SyncRequest::Block(block.get_height()), from, now);
-        let forger = self.ancestors.insert_block(from, block, context);
-        if self.ancestors.check_block(block.get_height(), block.get_id()) == Some(true) {
-            self.blocks.insert_block(certified, self.get_window_start(pipeline), context);
+        let window_start = self.get_window_start(pipeline);
+        let forger = self.ancestors.insert_block(from, &certified, window_start, get_block_window(context));
+        if self.ancestors.check_block(&certified) == Some(true) {
+            self.blocks.insert_block(from, certified, window_start, context);
         }
         forger.inspect(|peer| self.downloader.record_invalid_answer(*peer, now))
     }
@@ -271,12 +293,34 @@ impl Sync {
         pipeline: &BlockPipeline,
         context: &Context,
     ) -> (Height, Vec<SyncRequest>) {
-        let (first_height, lowest_height) = (*heights.start(), self.ancestors.get_lowest_height());
+        let first_height = *heights.start();
+        let lowest_height = self.ancestors.get_lowest_height(first_height);
         if first_height < lowest_height && !heights.is_empty() {
             (lowest_height, self.ancestors.list_requests(first_height, context))
         } else {
             (first_height, self.blocks.list_requests(heights, pipeline, context))
         }
+    }
+
+    /// The certificate of the next block, which retired keys may have forged, has another result than the local one.
+    /// Halts if an honest peer has sent such a one, and otherwise returns its sender, which the next request avoids.
+    pub(crate) fn handle_retired_mismatch(
+        &mut self,
+        reason: HaltReason,
+        pipeline: &BlockPipeline,
+        context: &mut Context,
+    ) -> Option<ValidatorIndex> {
+        let height = pipeline.get_next_height();
+        let (sender, mismatched_peers) = self.blocks.record_mismatch(height)?;
+        if self.ancestors.get_result_hash(height).is_some()
+            || context.has_honest_member(mismatched_peers.iter().copied())
+        {
+            context.halt_node(reason);
+        } else {
+            tracing::warn!(peer = %sender, "asking another peer, because retired keys may be at fault: {reason}");
+        }
+        self.downloader.record_invalid_answer(sender, context.now.monotonic);
+        Some(sender)
     }
 
     /// Returns the sender if it is provably faulty. An honest chunk is invalid under another peer's false manifest.
@@ -299,6 +343,10 @@ impl Sync {
 
     /// Requests the manifests, chunks or blocks that the node needs next.
     pub(crate) fn send_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
+        if !self.is_trusted_height(pipeline.get_next_height()) {
+            self.ancestors.insert_own_blocks(pipeline.iter_undecided_blocks(), context.peers.get_own_index());
+        }
+        self.ancestors.discard_below(pipeline.get_next_height());
         let needs_snapshot = self.blocks.needs_snapshot(&self.downloader, pipeline, context);
         self.snapshot.advance_stage(needs_snapshot, pipeline, context);
         // A follower chooses within a round trip, and a restore would void the blocks.
@@ -314,7 +362,13 @@ impl Sync {
     }
 
     fn send_restore_requests(&mut self, pipeline: &BlockPipeline, context: &mut Context) {
-        self.snapshot.advance_tip_check(self.downloader.get_extra_delay(context), context);
+        let extra_delay = self.downloader.get_extra_delay(context);
+        self.snapshot.advance_tip_check(extra_delay, context);
+        self.snapshot.advance_result_check(
+            |height| self.ancestors.get_result_hash(height),
+            extra_delay,
+            context,
+        );
         let (chunk_requests, first_chunk_request) =
             (self.snapshot.list_chunk_requests(), self.snapshot.get_first_chunk_request());
         let Some(heights) = self.snapshot.get_history().map(SnapshotHistory::get_missing_heights) else {
@@ -332,7 +386,7 @@ impl Sync {
             self.downloader.send_request(request, context);
         }
         if self.downloader.has_failed_everywhere(awaited_request, context) {
-            self.snapshot.abort_stalled_restore(self.downloader.get_extra_delay(context), context);
+            self.snapshot.abort_stalled_restore(extra_delay, context);
         }
     }
 

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::limits::MAX_VALIDITY_WINDOW;
-use jonquil_types::{HeaderChain, Height, MonotonicTime, ValidatorIndex};
+use jonquil_types::{Decision, Hash, HeaderChain, Height, MonotonicTime, ValidatorIndex, hash_value};
 
 use super::blocks::get_lag;
+use super::decision_poll::DecisionPoll;
 use super::history::SnapshotHistory;
 use super::tip_check::{TipCheck, TipVerdict};
 use crate::context::{Context, Role};
 use crate::pipeline::BlockPipeline;
-use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest};
+use crate::{Action, ExecutionJob, Message, SnapshotManifest, SyncRequest, UnprovenDecision};
 
 const MANIFEST_TIMEOUT: Duration = Duration::from_millis(400);
 /// A follower stops waiting once every upstream has answered.
@@ -63,6 +64,9 @@ struct Restore {
     /// Set until the peers have answered, if a gap lies between the tip and the history.
     tip_check: Option<TipCheck>,
     is_unlinked: bool,
+    /// Retired keys can certify any state for a true block.
+    is_result_confirmed: bool,
+    result_poll: Option<DecisionPoll>,
     /// The proven height when the restore began.
     initial_proven_height: Height,
 }
@@ -103,6 +107,7 @@ impl SnapshotSync {
                 *sender = convert_index(*sender).unwrap_or(context.get_own_index());
             }
             restore.tip_check.iter_mut().for_each(|check| check.forget_peers(context.now.monotonic));
+            restore.result_poll = None;
         }
     }
 
@@ -229,7 +234,9 @@ impl SnapshotSync {
             self.distrusted_peers.clear();
         }
         let get_offer = |manifest: &SnapshotManifest| {
-            (manifest.checkpoint.header.height, manifest.history_header.height, manifest.chunk_count)
+            let subject = (&manifest.checkpoint.header, manifest.checkpoint.result, &manifest.history_header);
+            let heights = (manifest.checkpoint.header.height, manifest.history_header.height);
+            (heights, manifest.chunk_count, hash_value("offer", &subject))
         };
         let mut offers: BTreeMap<_, Vec<ValidatorIndex>> = BTreeMap::new();
         for (peer, manifest) in manifests.iter().filter(|(peer, _)| !self.distrusted_peers.contains(peer)) {
@@ -261,6 +268,8 @@ impl SnapshotSync {
             history: SnapshotHistory::new(&manifest, chain),
             tip_check: has_gap.then(|| TipCheck::new(chain, context.now.monotonic)),
             is_unlinked: false,
+            is_result_confirmed: !context.is_retired_height(manifest.checkpoint.header.height),
+            result_poll: None,
             manifest,
             sources,
             open_chunks: BTreeMap::new(),
@@ -280,14 +289,11 @@ impl SnapshotSync {
         from: ValidatorIndex,
         height: Height,
         chain: Option<&HeaderChain>,
-        trusted_height: Height,
         context: &mut Context,
     ) {
-        if let Stage::Restoring(restore) = &mut self.stage
-            && let Some(check) = &mut restore.tip_check
-        {
-            check.record_answer(from, height, chain, trusted_height, context);
-        }
+        let Stage::Restoring(restore) = &mut self.stage else { return };
+        restore.tip_check.iter_mut().for_each(|check| check.record_answer(from, height, chain, context));
+        restore.result_poll.iter_mut().for_each(|poll| poll.record_answer(from, height, chain));
     }
 
     pub(super) fn advance_tip_check(&mut self, extra_delay: Duration, context: &mut Context) {
@@ -299,6 +305,35 @@ impl SnapshotSync {
             Some(verdict) => {
                 (restore.tip_check, restore.is_unlinked) = (None, verdict == TipVerdict::Unlinked)
             }
+        }
+    }
+
+    /// Checks the result of a checkpoint of a retired set, once the history has proven its block. `get_result_hash`
+    /// returns the result that a later block names.
+    pub(super) fn advance_result_check(
+        &mut self,
+        get_result_hash: impl Fn(Height) -> Option<Hash>,
+        extra_delay: Duration,
+        context: &mut Context,
+    ) {
+        let Stage::Restoring(restore) = &mut self.stage else { return };
+        if restore.is_result_confirmed || !restore.history.get_missing_heights().is_empty() {
+            return;
+        }
+        let (height, checkpoint) = (restore.get_height(), &restore.manifest.checkpoint);
+        let decision = Decision {
+            block_id: checkpoint.header.compute_id(),
+            result_hash: checkpoint.result.compute_hash(),
+        };
+        let verdict = get_result_hash(height).map(|hash| hash == decision.result_hash).or_else(|| {
+            let subject = UnprovenDecision { height, decision, is_block_proven: true };
+            let poll =
+                restore.result_poll.get_or_insert_with(|| DecisionPoll::new(subject, context.now.monotonic));
+            poll.advance_poll(extra_delay, context)
+        });
+        match verdict {
+            Some(false) => self.reject_manifest(context),
+            _ => restore.is_result_confirmed = verdict.is_some(),
         }
     }
 
@@ -375,6 +410,7 @@ impl SnapshotSync {
         match std::mem::take(&mut self.stage) {
             Stage::Restoring(restore)
                 if restore.has_all_chunks()
+                    && restore.is_result_confirmed
                     && restore.history.get_missing_heights().is_empty()
                     && pipeline.get_block_log().is_synced() =>
             {

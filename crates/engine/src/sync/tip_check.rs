@@ -58,13 +58,12 @@ impl TipCheck {
         self.answers.clear();
     }
 
-    /// Below `trusted_height` the node halts only once an honest peer has presented a conflicting header.
+    /// For a certificate of retired keys, the node halts only once an honest peer has presented a conflicting header.
     pub(super) fn record_answer(
         &mut self,
         from: ValidatorIndex,
         height: Height,
         chain: Option<&HeaderChain>,
-        trusted_height: Height,
         context: &mut Context,
     ) {
         if height != self.child_height {
@@ -80,7 +79,7 @@ impl TipCheck {
             return;
         }
         let reporters = self.answers.iter().filter(|(_, answer)| **answer == Answer::Conflicting);
-        if chain.is_some_and(|chain| chain.certificate.vote.height >= trusted_height)
+        if chain.is_some_and(|chain| !context.is_retired_height(chain.certificate.vote.height))
             || context.has_honest_member(reporters.map(|(peer, _)| *peer))
         {
             context.halt_node(HaltReason::ConflictingChain { height });

@@ -1,6 +1,7 @@
 //! Block sync and restores against slow links, pruned peers, silent peers and conflicting chains.
 
 mod network;
+mod retired_keys;
 mod tip_check;
 
 use std::time::Duration;

@@ -30,6 +30,9 @@ pub struct Network {
     pub transfer_count: u64,
     pub manifests: Vec<Arc<SnapshotManifest>>,
     pub abort_count: u32,
+    /// The commits that were written to the block log.
+    pub commits: Vec<CertifiedBlock>,
+    pub backfill_jobs: Vec<BackfillJob>,
     pub halt_reason: Option<HaltReason>,
     validator_count: u16,
     verifier: Verifier,
@@ -90,6 +93,30 @@ impl Chain {
         self.blocks.push(certify_block(&self.genesis.to_committee(), block));
     }
 
+    /// Appends blocks up to `last_height`, each with the certificate of the block three heights below.
+    pub fn append_including_blocks(&mut self, last_height: u64) {
+        for height in self.blocks.len() as u64 + 1..=last_height {
+            let certificate = Some(self.get_block(height - 3).certificate);
+            self.append_block(Duration::from_secs(1), BlockMetadata { certificate, ..Default::default() });
+        }
+    }
+
+    /// Returns the block at `height` with a valid certificate of `result`.
+    pub fn certify_result(&self, height: Height, result: ExecutionResult) -> CertifiedBlock {
+        let CertifiedBlock { block, certificate } = self.get_block(height.0);
+        let decision = Decision { block_id: block.get_id(), result_hash: result.compute_hash() };
+        let vote = Vote { ballot: Ballot::Precommit(Some(decision)), ..certificate.vote };
+        CertifiedBlock { block, certificate: certify_vote(0, &self.genesis.to_committee(), vote) }
+    }
+
+    /// Appends a block that ends epoch 0, and replaces validators 2 and 3.
+    pub fn append_replacement(&mut self) {
+        let committee = self.genesis.to_committee();
+        let removed = committee.validators.as_slice()[2..].iter().map(|it| it.public_key).collect();
+        let added = [100, 101].map(|index| build_added_validator(0, index, "host:1".into()));
+        self.append_last_block(ValidatorChange::new(&committee, removed, added.into()));
+    }
+
     /// Appends a block that ends epoch 0.
     pub fn append_change(&mut self) {
         let committee = self.genesis.to_committee();
@@ -98,6 +125,11 @@ impl Chain {
             Vec::new(),
             vec![build_added_validator(0, 100, "host:1".into())],
         );
+        self.append_last_block(change);
+    }
+
+    fn append_last_block(&mut self, change: ValidatorChange) {
+        let committee = self.genesis.to_committee();
         let metadata = BlockMetadata {
             validator_change: Some(Arc::new(approve_change(0, &committee, change))),
             ..Default::default()
@@ -178,11 +210,27 @@ impl Network {
             transfer_count: 0,
             manifests: Vec::new(),
             abort_count: 0,
+            commits: Vec::new(),
+            backfill_jobs: Vec::new(),
             halt_reason: None,
             verifier: Verifier::from_history(history),
             link_idle_at: Duration::ZERO,
             events: BTreeMap::from([(Duration::ZERO, connections.collect())]),
         }
+    }
+
+    /// Delivers the proof of the change in `last_block`, after which peers 2 and 3 are the added validators.
+    pub fn queue_replacement(&mut self, last_block: &CertifiedBlock) {
+        let proofs = SyncResponse::ChangeProofs(Vec::from_iter(ChangeProof::from_block(last_block)));
+        self.queue_message(self.elapsed, ValidatorIndex(1), Message::SyncResponse(proofs));
+        for (added, removed) in [(2, 4), (3, 5)] {
+            self.queue_event(Event::PeerConnected(ValidatorIndex(added)));
+            self.queue_event(Event::PeerDisconnected(ValidatorIndex(removed)));
+        }
+    }
+
+    pub fn queue_event(&mut self, event: Event) {
+        self.events.entry(self.elapsed).or_default().push(event);
     }
 
     pub fn get_height(&self) -> u64 {
@@ -236,7 +284,13 @@ impl Network {
                         .inspect(|response| self.send_response(peer, response.clone()));
                 }
             }
-            Action::WriteBlockLog { sequence, .. } => return Some(Event::BlockLogSynced(sequence)),
+            Action::WriteBlockLog { sequence, record } => {
+                if let BlockRecord::Commit { certified, .. } = record {
+                    self.commits.push(certified);
+                }
+                return Some(Event::BlockLogSynced(sequence));
+            }
+            Action::Backfill(job) => self.backfill_jobs.push(job),
             Action::Execute(ExecutionJob::Execute(block)) => {
                 let output =
                     Arc::new(ExecutionOutput { result: Default::default(), receipts: Default::default() });

@@ -12,7 +12,7 @@ use super::Upstreams;
 pub fn check_trusted_checkpoint(history: &ValidatorHistory, trusted: &Committee) -> Result<bool> {
     let committee = history.find_committee(trusted.epoch);
     ensure!(
-        committee.is_none_or(|committee| **committee == *trusted),
+        committee.is_none_or(|committee| committee.matches_checkpoint(trusted)),
         "the validators of epoch {} differ from the trusted checkpoint",
         trusted.epoch
     );

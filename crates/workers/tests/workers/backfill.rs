@@ -54,7 +54,10 @@ fn backfill_from(node: &mut Node, peer: &mut Node) -> TestResult {
             SyncResponse::PageUnavailable { next_height, .. } => BackfillJob::Seek(next_height),
             _ => BackfillJob::StorePage(request_page(peer, height)),
         };
-        let (next_height, verdict) = run_job(node, job)?;
+        let (mut next_height, mut verdict) = run_job(node, job)?;
+        while matches!(verdict, Some(PageVerdict::Unproven(_))) {
+            (next_height, verdict) = run_job(node, BackfillJob::ResumePage { is_confirmed: true })?;
+        }
         let is_before_gap = !peer.workers.block_reader.is_available(Height(next_height));
         assert!(next_height < height && verdict != Some(PageVerdict::Invalid));
         assert!(verdict != Some(PageVerdict::Short) || is_before_gap);

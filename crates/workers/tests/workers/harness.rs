@@ -94,6 +94,20 @@ impl Chain {
         block_spacing: Duration,
         build_change: impl Fn(&Committee, u64) -> Option<ValidatorChange>,
     ) -> Self {
+        Self::with_metadata(block_count, entry_count, block_spacing, |committee, blocks| {
+            let change = build_change(committee, blocks.len() as u64 + 1)?;
+            let validator_change = Some(Arc::new(testing::approve_change(0, committee, change)));
+            Some(BlockMetadata { validator_change, ..BlockMetadata::default() })
+        })
+    }
+
+    /// `build_metadata` takes the earlier blocks. If it returns metadata, the next block has that and no transaction.
+    pub fn with_metadata(
+        block_count: u64,
+        entry_count: u32,
+        block_spacing: Duration,
+        build_metadata: impl Fn(&Committee, &[CertifiedBlock]) -> Option<BlockMetadata>,
+    ) -> Self {
         let genesis_state =
             State::from_entries((0..entry_count).map(|index| (index.to_be_bytes(), [0; 40]))).unwrap();
         let genesis = build_genesis(0, 1, Duration::from_millis(200), genesis_state.get_root());
@@ -116,9 +130,7 @@ impl Chain {
         for height in 1..=block_count {
             let mut block = chain.build_block(height, &(height as u32 % 7).to_be_bytes());
             let committee = history.get_latest().clone();
-            if let Some(change) = build_change(&committee, height) {
-                let validator_change = Some(Arc::new(testing::approve_change(0, &committee, change)));
-                let metadata = BlockMetadata { validator_change, ..BlockMetadata::default() };
+            if let Some(metadata) = build_metadata(&committee, &chain.blocks) {
                 block = Arc::new(Block::new(block.get_header().get_position(), metadata, Vec::new()));
             }
             let overlay = execute_block::<TestApplication>(&state, &block).unwrap().0;

@@ -10,3 +10,4 @@ mod operation;
 mod read_errors;
 mod restore;
 mod retention;
+mod retired_keys;

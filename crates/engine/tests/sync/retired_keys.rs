@@ -1,0 +1,158 @@
+//! A running validator learns that epoch 0 ended at height 200. Peer 1 then lies with the keys of that epoch.
+
+use std::sync::Arc;
+
+use jonquil_engine::*;
+use jonquil_types::*;
+
+use crate::network::{Chain, Network};
+use crate::{deny_request, is_block_request};
+
+const LAST_HEIGHT: u64 = 200;
+
+fn build_false_result() -> ExecutionResult {
+    ExecutionResult { state_root: Hash([1; 32]), ..ExecutionResult::default() }
+}
+
+fn start_network(height: usize, snapshot_threshold: u64) -> (Chain, Network) {
+    let mut chain = Chain::new(4, 3, 0);
+    chain.append_including_blocks(LAST_HEIGHT - 1);
+    let mut network = Network::new(&chain, height, snapshot_threshold);
+    chain.append_replacement();
+    network.queue_replacement(&chain.get_block(LAST_HEIGHT));
+    (chain, network)
+}
+
+fn run_network(
+    chain: &Chain,
+    network: &mut Network,
+    answer_request: impl Fn(u16, SyncRequest) -> Option<SyncResponse>,
+) {
+    (0..100).for_each(|_| network.run_interval(chain.get_block(LAST_HEIGHT), &answer_request));
+}
+
+/// Answers with the header of that height alone, as a peer that stores the block does.
+fn answer_headers(CertifiedBlock { block, certificate }: CertifiedBlock) -> SyncResponse {
+    let chain = HeaderChain { headers: vec![block.get_header().clone()], certificate };
+    SyncResponse::Headers { height: block.get_height(), chain: Some(chain) }
+}
+
+#[test]
+fn block_sync_takes_no_forged_block_or_result() {
+    // No block includes a certificate of heights 197 to 199.
+    for (forged_height, is_block_forged) in [(100, true), (100, false), (198, false)] {
+        let (chain, mut network) = start_network(90, 1000);
+        let forged = match is_block_forged {
+            true => chain.build_branch(99, 100).get_block(100),
+            false => chain.certify_result(Height(forged_height), build_false_result()),
+        };
+        let has_lied = std::cell::Cell::new(0);
+        run_network(&chain, &mut network, |peer, request| match request {
+            SyncRequest::Block(Height(height)) if height == forged_height && peer == 1 => {
+                has_lied.set(has_lied.get() + 1);
+                Some(SyncResponse::Block(forged.clone()))
+            }
+            SyncRequest::Block(Height(height)) if height == forged_height && has_lied.get() < 2 => None,
+            _ => Some(chain.answer_request(request, 1, 1)),
+        });
+        assert_eq!(network.halt_reason, None, "height {forged_height}");
+        assert_eq!(network.commits, Vec::from_iter((91..=LAST_HEIGHT).map(|height| chain.get_block(height))));
+    }
+}
+
+#[test]
+fn result_that_an_honest_peer_confirms_still_halts_the_node() {
+    let (chain, mut network) = start_network(190, 1000);
+    run_network(&chain, &mut network, |_, request| match request {
+        SyncRequest::Block(height @ Height(198)) => {
+            Some(SyncResponse::Block(chain.certify_result(height, build_false_result())))
+        }
+        _ => Some(chain.answer_request(request, 1, 1)),
+    });
+    assert!(matches!(network.halt_reason, Some(HaltReason::ResultMismatch { height: Height(198), .. })));
+}
+
+#[test]
+fn checkpoint_is_restored_only_with_its_true_result() {
+    for (checkpoint_height, is_forged) in [(180, true), (198, true), (180, false), (198, false)] {
+        let (chain, mut network) = start_network(10, 20);
+        let result = if is_forged { build_false_result() } else { ExecutionResult::default() };
+        let offered = chain.certify_result(Height(checkpoint_height), result);
+        run_network(&chain, &mut network, |peer, request| {
+            Some(match (peer, request) {
+                (1, SyncRequest::Manifest) => {
+                    let mut response = chain.answer_request(request, checkpoint_height, 1);
+                    let SyncResponse::Manifest(Some(manifest)) = &mut response else { unreachable!() };
+                    let checkpoint = &mut Arc::make_mut(manifest).checkpoint;
+                    (checkpoint.result, checkpoint.certificate) = (result, offered.certificate.clone());
+                    response
+                }
+                (1, SyncRequest::Headers(height)) if height.0 == checkpoint_height => {
+                    answer_headers(offered.clone())
+                }
+                (_, SyncRequest::Headers(height)) => answer_headers(chain.get_block(height.0)),
+                (_, SyncRequest::Manifest) => deny_request(request, 60),
+                _ if is_block_request(request, |height| height < 60) => deny_request(request, 60),
+                _ => chain.answer_request(request, checkpoint_height, 1),
+            })
+        });
+        assert!(!network.manifests.is_empty());
+        let expected = (u64::from(!is_forged), None);
+        assert_eq!((network.count_restores(), network.halt_reason), expected, "height {checkpoint_height}");
+    }
+}
+
+#[test]
+fn conflicting_header_halts_the_node_only_if_an_honest_peer_has_it() {
+    let conflict = Some(HaltReason::ConflictingChain { height: Height(11) });
+    for (reporter_count, expected) in [(1, (1, None)), (2, (0, conflict))] {
+        let (chain, mut network) = start_network(10, 20);
+        let other_chain = chain.build_branch(9, 20);
+        run_network(&chain, &mut network, |peer, request| {
+            Some(match request {
+                SyncRequest::Headers(_) if peer <= reporter_count => {
+                    other_chain.answer_request(request, 180, 1)
+                }
+                SyncRequest::Headers(_) if reporter_count == 2 => deny_request(request, 60),
+                _ if is_block_request(request, |height| height < 60) => deny_request(request, 60),
+                _ => chain.answer_request(request, 180, 1),
+            })
+        });
+        assert_eq!((network.count_restores(), network.halt_reason), expected);
+    }
+}
+
+#[test]
+fn unproven_page_needs_an_honest_peer_or_for_a_result_no_contradiction() {
+    for (is_block_proven, answers, expected) in [
+        (false, [Some(true), None, None], false),
+        (false, [Some(true), Some(false), Some(true)], true),
+        (true, [Some(true), None, None], true),
+        (true, [Some(true), None, Some(false)], false),
+        (true, [Some(false), Some(true), Some(true)], true),
+    ] {
+        let ((chain, mut network), height) = (start_network(199, 1000), Height(198));
+        let decision = chain.get_block(height.0).certificate.get_decision().unwrap();
+        network.queue_event(Event::BackfillJobFinished(BackfillReport {
+            target_height: height,
+            missing_height: height,
+            missing_count: 1,
+            verdict: Some(PageVerdict::Unproven(UnprovenDecision { height, decision, is_block_proven })),
+        }));
+        run_network(&chain, &mut network, |peer, request| {
+            Some(match (request, answers[usize::from(peer) - 1]) {
+                (SyncRequest::Headers(_), Some(true)) => answer_headers(chain.get_block(height.0)),
+                (SyncRequest::Headers(_), Some(false)) => {
+                    answer_headers(chain.certify_result(height, build_false_result()))
+                }
+                _ => deny_request(request, 1),
+            })
+        });
+        let get_verdict = |job: &BackfillJob| match job {
+            BackfillJob::ResumePage { is_confirmed } => Some(*is_confirmed),
+            _ => None,
+        };
+        let verdicts = Vec::from_iter(network.backfill_jobs.iter().filter_map(get_verdict));
+        assert_eq!(verdicts, [expected], "{is_block_proven} {answers:?}");
+    }
+}

@@ -1,0 +1,140 @@
+//! The only validator is replaced at height 20, and its key then forges commits for a node that has the proof.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jonquil_engine::{BackfillJob, ExecutionJob, PageVerdict, UnprovenDecision};
+use jonquil_storage::{CheckpointStore, SimulatedDisk};
+use jonquil_types::testing::{approve_change, build_added_validator};
+use jonquil_types::*;
+use jonquil_workers::import_blocks;
+
+use crate::harness::{Chain, Node};
+
+const CHANGE_HEIGHT: u64 = 20;
+const LAST_HEIGHT: u64 = 45;
+
+/// In epoch 0, each block includes the certificate of the block three heights below.
+fn build_chain() -> Chain {
+    Chain::with_metadata(LAST_HEIGHT, 10, Duration::from_secs(20), |committee, blocks| {
+        let height = blocks.len() as u64 + 1;
+        let validator_change = (height == CHANGE_HEIGHT).then(|| {
+            let removed = vec![committee.validators.as_slice()[0].public_key];
+            let added = vec![build_added_validator(0, 1, "a:1".into())];
+            Arc::new(approve_change(0, committee, ValidatorChange::new(committee, removed, added)))
+        });
+        let certificate = blocks.iter().rev().nth(2).map(|included| included.certificate.clone());
+        (height <= CHANGE_HEIGHT).then(|| BlockMetadata {
+            certificate,
+            validator_change,
+            ..Default::default()
+        })
+    })
+}
+
+fn build_restored_disk(chain: &Chain, peer: &mut Node) -> SimulatedDisk {
+    let disk = SimulatedDisk::new();
+    let mut node = chain.boot_node(&disk);
+    let proof = ChangeProof::from_block(&chain.get_block(CHANGE_HEIGHT)).unwrap();
+    node.write_record(BlockRecord::ChangeProof(Arc::new(proof))).unwrap();
+    node.restore_from(peer).unwrap();
+    disk
+}
+
+fn read_output(peer: &Node, height: u64) -> ExecutionOutput {
+    peer.workers.block_reader.read_output(Height(height)).unwrap().unwrap()
+}
+
+fn encode_page(chain: &Chain, peer: &Node, heights: impl Iterator<Item = u64>) -> BackfillJob {
+    let encode_entry = |height| encode_value(&(chain.get_block(height), read_output(peer, height)));
+    BackfillJob::StorePage(heights.map(encode_entry).collect())
+}
+
+/// Returns a page of `block` with other events than the true ones.
+fn forge_page(chain: &Chain, block: Arc<Block>) -> BackfillJob {
+    let mut receipts = Receipts::default();
+    receipts.events.push_topic(1, vec![1]);
+    let (receipts_root, events_root) =
+        (receipts.build_tree(&block).get_root(), receipts.events.compute_root().unwrap());
+    let result = ExecutionResult { receipts_root, events_root, ..ExecutionResult::default() };
+    let entry = (chain.certify_block(block, result.compute_hash()), ExecutionOutput { result, receipts });
+    BackfillJob::StorePage(vec![encode_value(&entry)])
+}
+
+/// Returns the target height and the verdict.
+fn run_job(node: &mut Node, job: BackfillJob) -> (u64, Option<PageVerdict>) {
+    let report = node.workers.backfill.handle_job(job).unwrap();
+    (report.target_height.0, report.verdict)
+}
+
+#[test]
+fn backfill_stores_no_result_that_a_later_block_or_the_peers_contradict() {
+    let chain = build_chain();
+    let mut peer = chain.boot_node(&chain.build_disk(LAST_HEIGHT));
+    let mut node = chain.boot_node(&build_restored_disk(&chain, &mut peer));
+    run_job(&mut node, BackfillJob::Scan);
+    run_job(&mut node, BackfillJob::Seek(Height(LAST_HEIGHT)));
+    let mut outcome = run_job(&mut node, encode_page(&chain, &peer, (16..=LAST_HEIGHT).rev()));
+    // The proof names the result of height 20, and that block the result of height 17.
+    for height in [19, 18] {
+        let decision = chain.get_block(height).certificate.get_decision().unwrap();
+        let unproven = UnprovenDecision { height: Height(height), decision, is_block_proven: true };
+        assert_eq!(outcome, (height, Some(PageVerdict::Unproven(unproven))));
+        outcome = run_job(&mut node, BackfillJob::ResumePage { is_confirmed: true });
+    }
+    assert_eq!(outcome, (15, Some(PageVerdict::Short)));
+    // The second attempt reads the included result from the disk.
+    for _ in 0..2 {
+        let outcome = run_job(&mut node, forge_page(&chain, chain.get_block(15).block));
+        assert_eq!(outcome, (15, Some(PageVerdict::Invalid)));
+        run_job(&mut node, BackfillJob::Seek(Height(15)));
+    }
+    assert_eq!(run_job(&mut node, encode_page(&chain, &peer, (1..=15).rev())), (0, Some(PageVerdict::Full)));
+    assert!((1..=LAST_HEIGHT).all(|height| read_output(&node, height) == read_output(&peer, height)));
+}
+
+#[test]
+fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
+    let chain = build_chain();
+    let peer_disk = chain.build_disk(LAST_HEIGHT);
+    let disk = build_restored_disk(&chain, &mut chain.boot_node(&peer_disk));
+    let mut node = chain.boot_node(&disk);
+    assert_eq!(run_job(&mut node, BackfillJob::Seek(Height(10))).0, 10);
+    let position = chain.get_block(10).block.get_header().get_position();
+    let planted = Arc::new(Block::new(position, BlockMetadata::default(), Vec::new()));
+    let (_, verdict) = run_job(&mut node, forge_page(&chain, planted));
+    assert!(matches!(verdict, Some(PageVerdict::Unproven(it)) if !it.is_block_proven), "{verdict:?}");
+    let outcome = run_job(&mut node, BackfillJob::ResumePage { is_confirmed: false });
+    assert_eq!(outcome, (10, Some(PageVerdict::Invalid)));
+    run_job(&mut node, BackfillJob::Seek(Height(0)));
+    drop(node);
+
+    // An import has no peers to ask.
+    for (source, expected_count) in [(chain.build_disk(10), 0), (peer_disk, LAST_HEIGHT)] {
+        let report =
+            import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
+        assert_eq!(report.imported_count, expected_count);
+    }
+}
+
+#[test]
+fn false_history_header_below_the_tip_does_not_shorten_the_history() {
+    let chain = Chain::with_spacing(40, 10, Duration::from_secs(5));
+    let (mut peer, disk) = (chain.boot_node(&chain.build_disk(40)), chain.build_disk(30));
+    let (mut node, mut manifest) = (chain.boot_node(&disk), peer.request_manifest().unwrap());
+    let true_height = manifest.history_header.height;
+    Arc::make_mut(&mut manifest).history_header.height = Height(29);
+    node.run_job(ExecutionJob::BeginRestore(manifest.clone())).unwrap();
+    assert!(
+        (0..manifest.chunk_count)
+            .all(|index| node.restore_chunk(index, peer.request_chunk(40, index).unwrap()))
+    );
+    for certified in (31..=40).map(|height| chain.get_block(height)) {
+        node.write_record(BlockRecord::Commit { certified, output: None }).unwrap();
+    }
+    node.run_job(ExecutionJob::FinishRestore).unwrap();
+    node.complete_checkpoint().unwrap();
+    let checkpoint =
+        CheckpointStore::open_store(disk.to_shared()).unwrap().open_checkpoint(Height(40)).unwrap();
+    assert_eq!(checkpoint.get_metadata().history_start, true_height);
+}

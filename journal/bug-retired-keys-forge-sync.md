@@ -1,0 +1,23 @@
+# Retired keys misled a node that had the change proofs
+
+**Found by:** A model's reading of the code. The tests below reproduce it.
+
+**Symptom:** With the keys of a quorum of an ended epoch, one peer could make a node store false receipts for a true block, restore a false state, store a planted
+block below a gap, or exit with a result mismatch. A node that had learned the proof while running also executed forged blocks. A trusted checkpoint accepted a proof with
+another last block or result, and a false `history_header` below the tip shortened the history from which a restart rebuilds the replay set.
+
+**Cause:** A block ID does not cover the result, and an epoch ID covers only the change and its height. Only the proofs present at a start anchored the parent IDs.
+Manifests were grouped by heights, so a liar's could stand for an honest group.
+
+**Fix:** [The manual](../docs/validators.md#clients-and-checkpoints) has the rules. Each proof that retires an epoch anchors the parent IDs, and results come from the certificates that
+later blocks include. For what no block names, the peers are asked. A result mismatch at a retired height halts the node only once an honest peer has sent that result.
+`Committee::proofs_hash` ties a checkpoint to the earlier proofs. The checkpoint worker checks the start of a restored history against the stored header.
+
+**Limit:** Nothing on the chain names the results of the last `W - 1` heights below an epoch's end. If every connected peer that has one lies, the backfill or a restore accepts
+it; requiring `f + 1` would lose those receipts whenever a whole set is replaced. The certificates of those heights in a snapshot's history are not checked. Closing this needs the first blocks of an epoch to include
+these certificates, which changes the validity rules.
+
+**Test:** `crates/engine/tests/sync/retired_keys.rs`, `crates/workers/tests/workers/retired_keys.rs`, and `checkpoint_covers_the_last_block_and_result_of_each_earlier_epoch` in `crates/types/tests`.
+
+**Cost:** Block sync downloads the blocks of retired epochs two or three times, and holds up to about 50 MB of IDs. The backfill needs `W` more round trips per retired epoch. A block of such an
+epoch below a height that no peer has is fetched only if `f + 1` validators have it; until then `/readyz` waits for its holder.
