@@ -9,8 +9,7 @@ already been overtaken is refused. Submitting one call per signer at a time lost
 
 A follower with several upstreams had a second path: the next upstream accepted a transaction after the first had accepted later ones. It now asks the
 others about a refusal for the fee only at the end of the hold, and the signer's later transactions wait meanwhile. One such round serves all open
-calls of the signer. The path remains where the upstream is itself a follower with several upstreams, because the feed does not carry the state of the
-hold.
+calls of the signer. [Predecessors](bug-fee-hold-reorders-behind-follower.md) cover an upstream that is itself a follower.
 
 **Test.** The unit test in `signer_order.rs`, and `a_later_transaction_of_the_signer_waits_behind_a_held_one` in
 `crates/rpc/tests/end_to_end/fee_hold.rs`.

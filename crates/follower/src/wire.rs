@@ -35,6 +35,9 @@ pub struct Hello {
     pub chain_id: ChainId,
 }
 
+/// A transaction, and the nonce of its signer's transaction that must execute first.
+pub type OrderedTransaction = (Transaction, Option<u64>);
+
 /// A message from a follower to its upstream.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -44,7 +47,7 @@ pub enum Request {
     /// Answered by `Reply::Sync`, in order.
     Sync(SyncRequest),
     /// Answered by `Reply::Admission`, in order.
-    Submit(Vec<Transaction>),
+    Submit(Vec<OrderedTransaction>),
     /// Answered by `Reply::ReadProof` in any order, or not at all.
     ReadProbe(ReadProbe),
 }

@@ -72,7 +72,7 @@ pub fn build_feed_seeds() -> Vec<Vec<u8>> {
     let requests = [
         Request::PushBodies(true),
         Request::Sync(SyncRequest::ChangeProofs(Epoch(1))),
-        Request::Submit(TRANSACTIONS[..3].to_vec()),
+        Request::Submit(TRANSACTIONS.iter().cloned().zip([None, Some(0), Some(1)]).collect()),
     ];
     let replies = [
         Reply::Heartbeat(NodePhase::Active),

@@ -25,11 +25,11 @@ impl SubmissionSink for SubmissionQueue {
     fn queue_submission(
         &self,
         source: SubmissionSource,
-        _: CallArrival,
+        arrival: CallArrival,
         transactions: Vec<Transaction>,
         reply: oneshot::Sender<Admission>,
     ) {
-        self.queue_submission(source, transactions, reply);
+        self.queue_submission(source, transactions, arrival.predecessors, reply);
     }
 }
 

@@ -18,7 +18,8 @@ use tokio::time::{Instant, interval, sleep};
 
 use super::{Publisher, Subject};
 use crate::wire::{
-    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, Reply, Request, open_connection,
+    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, OrderedTransaction, Reply, Request,
+    open_connection,
 };
 use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof};
 
@@ -264,7 +265,7 @@ async fn read_requests(
             }
             Request::Sync(request) => sync_requests.send(request).await?,
             Request::Submit(transactions) => {
-                let byte_count = transactions.iter().map(Transaction::get_size).sum();
+                let byte_count = transactions.iter().map(|item| item.0.get_size()).sum();
                 budget.add_bytes(byte_count, MAX_SUBMITTED_BYTES_PER_SECOND, Instant::now());
                 admissions.reserve().await?.send(submit_batch(backend, transactions)?);
             }
@@ -277,7 +278,8 @@ async fn read_requests(
 }
 
 /// Applies the checks of the RPC server. An honest follower sends no malformed payload.
-fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result<PendingAdmission> {
+fn submit_batch(backend: &dyn Backend, transactions: Vec<OrderedTransaction>) -> Result<PendingAdmission> {
+    let (transactions, predecessors): (Vec<Transaction>, _) = transactions.into_iter().unzip();
     let count = transactions.len();
     ensure!(
         count <= MAX_BATCH_TRANSACTIONS,
@@ -286,9 +288,12 @@ fn submit_batch(backend: &dyn Backend, transactions: Vec<Transaction>) -> Result
     transactions.iter().try_for_each(|item| jonquil_exchange::check_payload(item.get_payload()))?;
     let (reply, receiver) = oneshot::channel();
     match Refusal::from_phase(backend.get_phase()) {
-        None => {
-            backend.submit_with_source(SubmissionSource::Feed, CallArrival::default(), transactions, reply)
-        }
+        None => backend.submit_with_source(
+            SubmissionSource::Feed,
+            CallArrival { predecessors, ..CallArrival::default() },
+            transactions,
+            reply,
+        ),
         Some(refusal) => drop(reply.send(Admission::refuse_all(count, refusal))),
     }
     Ok(receiver)

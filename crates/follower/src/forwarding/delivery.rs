@@ -6,13 +6,14 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use jonquil_mempool::AdmissionError;
 use jonquil_rpc::{Admission, Inserted, Refusal, RefusalMeaning};
-use jonquil_types::{Height, TokenBucket, Transaction};
+use jonquil_types::{Height, TokenBucket};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::DropGuard;
 
 use crate::Upstreams;
+use crate::wire::OrderedTransaction;
 
 /// The timeout is below half of the client's request timeout, so that the answer of a second upstream is still in time.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(700);
@@ -62,11 +63,15 @@ impl Attempt {
     }
 }
 
+/// A missing predecessor counts, because each refusal in an overload causes more of them.
 fn is_overload(refusal: &Refusal) -> bool {
-    matches!(
-        refusal,
-        Refusal::Overloaded | Refusal::Refused(AdmissionError::MempoolFull | AdmissionError::AccountLimit)
-    )
+    use AdmissionError::*;
+    matches!(refusal, Refusal::Overloaded | Refusal::Refused(MempoolFull | AccountLimit | PredecessorMissing))
+}
+
+/// Whether `refusal` is about the transaction, so that a retry does not help.
+pub(super) fn is_final(refusal: &Refusal) -> bool {
+    !is_overload(refusal) && !is_unavailability(refusal)
 }
 
 /// Whether `refusal` is about the upstream, and so says less than any other.
@@ -75,10 +80,12 @@ fn is_unavailability(refusal: &Refusal) -> bool {
 }
 
 /// Whether the client should get the refusal `later` instead of `earlier`. A final refusal of a lagging upstream must
-/// not hide that the transaction may have committed.
+/// not hide that the transaction may have committed, or that another upstream may accept it later.
 fn is_superseded(earlier: &Refusal, later: Refusal) -> bool {
     is_unavailability(earlier)
-        || (later.matches_resend() && !earlier.matches_resend() && !is_overload(earlier))
+        || ((later.matches_resend() || is_overload(&later))
+            && !earlier.matches_resend()
+            && !is_overload(earlier))
 }
 
 impl Dispatcher {
@@ -91,12 +98,11 @@ impl Dispatcher {
     }
 
     /// Queues the first attempt at once, so that batches reach an upstream in the order of the calls.
-    /// A transaction at one of `held_indexes` that cannot pay goes to no further upstream. That one could accept it
-    /// after the first has accepted a later transaction of its signer. `first_attempt_guard` is dropped before a second
-    /// attempt.
+    /// A transaction at one of `held_indexes` that cannot pay goes to no further upstream, because it is submitted
+    /// again. `first_attempt_guard` is dropped before a second attempt.
     pub fn deliver_transactions(
         self: Arc<Self>,
-        transactions: Vec<Transaction>,
+        transactions: Vec<OrderedTransaction>,
         held_indexes: HashSet<usize>,
         avoided_upstream: Option<usize>,
         first_attempt_guard: DropGuard,
@@ -133,7 +139,7 @@ impl Dispatcher {
     fn start_attempt(
         &self,
         order: &mut impl Iterator<Item = usize>,
-        transactions: &[Transaction],
+        transactions: &[OrderedTransaction],
         indexes: Vec<usize>,
     ) -> Option<(Attempt, oneshot::Sender<bool>)> {
         if indexes.is_empty() {
@@ -270,6 +276,20 @@ mod tests {
         assert!(matches!(admission.now_or_never(), Some(None)));
         second_end.send(true).unwrap();
         assert!(start_attempt().0.receive_admission(true).now_or_never().is_none());
+    }
+
+    #[tokio::test]
+    async fn an_overload_supersedes_the_fee_refusal_of_a_lagging_upstream() {
+        let mut delivery = record_results(vec![Err(AdmissionError::InsufficientFee.into())], &[]).0;
+        let admission = Some(Admission { height: Height(9), results: vec![Err(Refusal::Overloaded)] });
+        build_forwarder().dispatcher.record_attempt(
+            1,
+            vec![0],
+            admission,
+            &HashSet::default(),
+            &mut delivery,
+        );
+        assert_eq!(delivery.results, [Err(Refusal::Overloaded)]);
     }
 
     #[tokio::test]

@@ -1,7 +1,11 @@
 //! Forwards the transactions of a follower's clients. It verifies their signatures first, so that forged
 //! ones never reach a validator, and resends what an upstream accepted and no block includes.
+//!
+//! Each transaction names its signer's previous unconfirmed one, unless its submitter has named a predecessor.
+//! Validators enforce that, so no retry, resend or change of the upstream can reorder a signer.
 
 mod delivery;
+mod paused_signers;
 mod unconfirmed;
 
 use std::sync::Arc;
@@ -20,9 +24,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::delivery::{Delivery, Dispatcher};
+use self::delivery::{Delivery, Dispatcher, is_final};
+use self::paused_signers::PausedSigners;
 use self::unconfirmed::{Tracking, UnconfirmedSet};
 use crate::feed::Subject;
+use crate::wire::OrderedTransaction;
 use crate::{Publisher, Upstreams};
 
 /// Limit on the size of the submissions that have no answer yet. Further ones are refused.
@@ -50,6 +56,8 @@ pub struct SubmissionQueue {
 struct Submission {
     source: SubmissionSource,
     transactions: Vec<Transaction>,
+    /// It is empty, or has one item for each of `transactions`.
+    predecessors: Vec<Option<u64>>,
     reply: oneshot::Sender<Admission>,
     permit: OwnedSemaphorePermit,
 }
@@ -57,7 +65,9 @@ struct Submission {
 /// Transactions that are sent together, with the submissions that wait for their results.
 #[derive(Default)]
 struct Batch {
-    transactions: Vec<Transaction>,
+    /// Its number in `PausedSigners`.
+    number: u64,
+    transactions: Vec<OrderedTransaction>,
     /// The indexes of the transactions whose source is `HoldingClient`.
     held_indexes: HashSet<usize>,
     first_attempt: Arc<FirstAttempt>,
@@ -71,6 +81,9 @@ enum LocalResult {
     Decided(Result<Inserted, Refusal>),
     /// It has the result of the next transaction of the batch.
     Forwarded,
+    Delivered(SharedResult),
+    /// It has the result of a later delivery, because its signer is paused.
+    Held(oneshot::Receiver<SharedResult>),
     /// It has the result of a delivery that was already open.
     Duplicate(oneshot::Receiver<SharedResult>),
     /// As `Duplicate`, unless the delivery may be waiting for this answer in a cycle of followers: once it has gone
@@ -94,6 +107,18 @@ struct OpenDelivery {
     first_attempt: Arc<FirstAttempt>,
     /// Who waits for the result, beside the submission that began the delivery.
     duplicates: Vec<oneshot::Sender<SharedResult>>,
+    /// That submission, if the transaction has left its batch for `PausedSigners`.
+    submitters: Vec<oneshot::Sender<SharedResult>>,
+    /// A transaction is sent again only once for a missing predecessor.
+    is_retried: bool,
+}
+
+impl OpenDelivery {
+    fn defer_result(&mut self) -> LocalResult {
+        let (sender, receiver) = oneshot::channel();
+        self.submitters.push(sender);
+        LocalResult::Held(receiver)
+    }
 }
 
 pub struct Forwarder {
@@ -103,6 +128,7 @@ pub struct Forwarder {
     publisher: Publisher,
     dispatcher: Arc<Dispatcher>,
     unconfirmed: UnconfirmedSet,
+    paused_signers: PausedSigners,
     deliveries: FuturesUnordered<BoxFuture<'static, (Batch, Delivery)>>,
     open_deliveries: HashMap<TransactionId, OpenDelivery>,
     /// The batches of submissions that have no result yet, and the upstream to which they went first.
@@ -131,20 +157,15 @@ fn take_batches(first: Submission, queue: &mut mpsc::UnboundedReceiver<Submissio
     vec![submissions]
 }
 
-/// `forwarded_results` are those of the `Forwarded` transactions of `results`. `height` is that of this node.
-async fn send_reply(
-    submission: Submission,
-    results: Vec<LocalResult>,
-    forwarded_results: Vec<SharedResult>,
-    height: Height,
-) {
-    let (mut admission, mut forwarded_results) =
-        (Admission { height, results: Vec::with_capacity(results.len()) }, forwarded_results.into_iter());
+/// `height` is that of this node.
+async fn send_reply(submission: Submission, results: Vec<LocalResult>, height: Height) {
+    let mut admission = Admission { height, results: Vec::with_capacity(results.len()) };
     for result in results {
         let shared = match result {
             LocalResult::Decided(result) => Some((result, height)),
-            LocalResult::Forwarded => forwarded_results.next(),
-            LocalResult::Duplicate(receiver) => receiver.await.ok(),
+            LocalResult::Forwarded => None,
+            LocalResult::Delivered(shared) => Some(shared),
+            LocalResult::Held(receiver) | LocalResult::Duplicate(receiver) => receiver.await.ok(),
             LocalResult::FeedDuplicate(receiver, attempt) => {
                 let wait = timeout_at(attempt.started_at + MAX_FEED_DUPLICATE_DELAY, receiver);
                 match attempt.retry_signal.run_until_cancelled(wait).await {
@@ -170,8 +191,12 @@ fn open_delivery<'a>(
     transaction: &Transaction,
     batch: &Batch,
 ) -> &'a mut OpenDelivery {
-    let build_delivery =
-        || OpenDelivery { first_attempt: batch.first_attempt.clone(), duplicates: Vec::new() };
+    let build_delivery = || OpenDelivery {
+        first_attempt: batch.first_attempt.clone(),
+        duplicates: Vec::new(),
+        submitters: Vec::new(),
+        is_retried: false,
+    };
     deliveries.entry(transaction.get_id()).or_insert_with(build_delivery)
 }
 
@@ -181,13 +206,14 @@ impl SubmissionQueue {
         &self,
         source: SubmissionSource,
         transactions: Vec<Transaction>,
+        predecessors: Vec<Option<u64>>,
         reply: oneshot::Sender<Admission>,
     ) {
         let byte_count =
             TRANSACTION_OVERHEAD_BYTES + transactions.iter().map(get_charged_size).sum::<usize>();
         let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
         if let Ok(permit) = self.byte_permits.clone().try_acquire_many_owned(byte_count) {
-            let _ = self.sender.send(Submission { source, transactions, reply, permit });
+            let _ = self.sender.send(Submission { source, transactions, predecessors, reply, permit });
         } else {
             let _ = reply.send(Admission::refuse_all(transactions.len(), Refusal::Overloaded));
         }
@@ -219,6 +245,7 @@ impl Forwarder {
             publisher,
             unconfirmed: UnconfirmedSet::new(upstreams.get_count()),
             dispatcher: Arc::new(Dispatcher::new(upstreams)),
+            paused_signers: PausedSigners::default(),
             deliveries: FuturesUnordered::new(),
             open_deliveries: HashMap::default(),
             open_batch_count: 0,
@@ -273,10 +300,14 @@ impl Forwarder {
     }
 
     /// Returns whether new batches may go to `preferred`. After a change they wait for the open ones, which may still
-    /// fail over to it, so that they pass no earlier transaction of their signers.
+    /// fail over to it, and then follow a resend of the unconfirmed transactions, which it needs as their predecessors.
     fn select_upstream(&mut self, preferred: Option<usize>) -> bool {
-        if self.open_batch_count == 0 {
-            self.first_upstream = preferred;
+        if self.open_batch_count == 0
+            && std::mem::replace(&mut self.first_upstream, preferred) != preferred
+            && let Some(upstream) = preferred
+        {
+            let transactions = self.unconfirmed.begin_failover(upstream, Timestamp::read_system_clock());
+            self.resend_transactions(transactions, None);
         }
         self.first_upstream == preferred
     }
@@ -286,40 +317,49 @@ impl Forwarder {
         let mut verdicts = self.verifier.verify_transactions(transactions).into_iter();
         let (mut batch, now) = (Batch::default(), Timestamp::read_system_clock());
         for submission in submissions {
-            let results = verdicts.by_ref().take(submission.transactions.len()).map(|verdict| {
-                let Ok(verified) = verdict else {
-                    return LocalResult::Decided(Err(Refusal::InvalidSignature));
-                };
-                // It may be in a deleted block, and an upstream's silence would make it pending, then expired.
-                if verified.get_window().expires_at <= self.block_time {
-                    return LocalResult::Decided(Err(AdmissionError::Expired.into()));
-                }
-                match self.unconfirmed.begin_delivery(&verified, now) {
-                    Tracking::Started => {
-                        if submission.source == SubmissionSource::HoldingClient {
-                            batch.held_indexes.insert(batch.transactions.len());
+            let results =
+                verdicts.by_ref().take(submission.transactions.len()).enumerate().map(|(index, verdict)| {
+                    let Ok(verified) = verdict else {
+                        return LocalResult::Decided(Err(Refusal::InvalidSignature));
+                    };
+                    // It may be in a deleted block, and an upstream's silence would make it pending, then expired.
+                    if verified.get_window().expires_at <= self.block_time {
+                        return LocalResult::Decided(Err(AdmissionError::Expired.into()));
+                    }
+                    let predecessor = submission.predecessors.get(index).copied().flatten();
+                    match self.unconfirmed.begin_delivery(&verified, predecessor, now) {
+                        Tracking::Started if self.paused_signers.is_paused(verified.get_signer()) => {
+                            let result =
+                                open_delivery(&mut self.open_deliveries, &verified, &batch).defer_result();
+                            self.paused_signers.hold_transaction(verified.into_inner(), None);
+                            result
                         }
-                        open_delivery(&mut self.open_deliveries, &verified, &batch);
-                        batch.transactions.push(verified.into_inner());
-                        LocalResult::Forwarded
-                    }
-                    Tracking::Full => LocalResult::Decided(Err(Refusal::Overloaded)),
-                    Tracking::InRedelivery if submission.source != SubmissionSource::Feed => {
-                        LocalResult::Decided(Ok(Inserted::AlreadyPending))
-                    }
-                    Tracking::InDelivery | Tracking::InRedelivery => {
-                        let (sender, receiver) = oneshot::channel();
-                        let delivery = open_delivery(&mut self.open_deliveries, &verified, &batch);
-                        delivery.duplicates.push(sender);
-                        match submission.source {
-                            SubmissionSource::Feed => {
-                                LocalResult::FeedDuplicate(receiver, delivery.first_attempt.clone())
+                        Tracking::Started => {
+                            if submission.source == SubmissionSource::HoldingClient {
+                                batch.held_indexes.insert(batch.transactions.len());
                             }
-                            _ => LocalResult::Duplicate(receiver),
+                            open_delivery(&mut self.open_deliveries, &verified, &batch);
+                            let predecessor = self.unconfirmed.find_predecessor(&verified);
+                            batch.transactions.push((verified.into_inner(), predecessor));
+                            LocalResult::Forwarded
+                        }
+                        Tracking::Full => LocalResult::Decided(Err(Refusal::Overloaded)),
+                        Tracking::InRedelivery if submission.source != SubmissionSource::Feed => {
+                            LocalResult::Decided(Ok(Inserted::AlreadyPending))
+                        }
+                        Tracking::InDelivery | Tracking::InRedelivery => {
+                            let (sender, receiver) = oneshot::channel();
+                            let delivery = open_delivery(&mut self.open_deliveries, &verified, &batch);
+                            delivery.duplicates.push(sender);
+                            match submission.source {
+                                SubmissionSource::Feed => {
+                                    LocalResult::FeedDuplicate(receiver, delivery.first_attempt.clone())
+                                }
+                                _ => LocalResult::Duplicate(receiver),
+                            }
                         }
                     }
-                }
-            });
+                });
             let results = results.collect();
             batch.submissions.push((submission, results));
         }
@@ -329,6 +369,7 @@ impl Forwarder {
     }
 
     fn send_batch(&mut self, mut batch: Batch, avoided_upstream: Option<usize>) {
+        batch.number = self.paused_signers.begin_batch();
         let delivery = self.dispatcher.clone().deliver_transactions(
             batch.transactions.clone(),
             std::mem::take(&mut batch.held_indexes),
@@ -341,19 +382,78 @@ impl Forwarder {
     fn complete_batch(&mut self, batch: Batch, Delivery { claimed_height, results }: Delivery) {
         self.open_batch_count -= usize::from(!batch.submissions.is_empty());
         let now = Timestamp::read_system_clock();
-        for (transaction, result) in batch.transactions.iter().zip(&results) {
-            self.unconfirmed.end_delivery(transaction, result.ok().map(|it| it.0), self.height, now);
-            for sender in
-                self.open_deliveries.remove(&transaction.get_id()).into_iter().flat_map(|it| it.duplicates)
-            {
+        let end_delivery = |(item, result)| self.end_delivery(item, result, claimed_height, now);
+        let mut delivered =
+            Vec::from_iter(batch.transactions.into_iter().zip(results).map(end_delivery)).into_iter();
+        for (submission, mut results) in batch.submissions {
+            let forwarded = results.iter_mut().filter(|it| matches!(it, LocalResult::Forwarded));
+            forwarded.zip(&mut delivered).for_each(|(result, delivered)| *result = delivered);
+            self.replies.push(Box::pin(send_reply(submission, results, self.height)));
+        }
+        self.resume_signers(batch.number);
+    }
+
+    /// Returns the result for the submission that is waiting in the batch of `transaction`, if any.
+    fn end_delivery(
+        &mut self,
+        (transaction, predecessor): OrderedTransaction,
+        mut result: Result<(usize, Inserted), Refusal>,
+        claimed_height: Height,
+        now: Timestamp,
+    ) -> LocalResult {
+        let id = transaction.get_id();
+        if result == Err(AdmissionError::PredecessorMissing.into())
+            && self.unconfirmed.has_implied_predecessor(&transaction)
+        {
+            if let Some(delivery) = self.open_deliveries.get_mut(&id).filter(|it| !it.is_retried) {
+                delivery.is_retried = true;
+                self.paused_signers.hold_transaction(transaction, predecessor);
+                return delivery.defer_result();
+            }
+            // The submitter has named no predecessor.
+            result = Err(Refusal::Overloaded);
+        }
+        if result.as_ref().is_err_and(is_final) {
+            self.unconfirmed.remove_from_order(&transaction);
+        }
+        self.unconfirmed.end_delivery(&transaction, result.ok().map(|it| it.0), self.height, now);
+        let shared = (result.map(|it| it.1), claimed_height);
+        if let Some(OpenDelivery { duplicates, submitters, .. }) = self.open_deliveries.remove(&id) {
+            submitters.into_iter().for_each(|sender| _ = sender.send(shared));
+            for sender in duplicates {
                 _ = sender.send((result.map(|_| Inserted::AlreadyPending), claimed_height));
             }
         }
-        let mut shared_results = results.into_iter().map(|result| (result.map(|it| it.1), claimed_height));
-        for (submission, results) in batch.submissions {
-            let forwarded_count = results.iter().filter(|it| matches!(it, LocalResult::Forwarded)).count();
-            let forwarded_results = shared_results.by_ref().take(forwarded_count).collect();
-            self.replies.push(Box::pin(send_reply(submission, results, forwarded_results, self.height)));
+        LocalResult::Delivered(shared)
+    }
+
+    fn resume_signers(&mut self, ended_batch_number: u64) {
+        let mut transactions = Vec::new();
+        for held in self.paused_signers.end_batch(ended_batch_number) {
+            // A predecessor that has since been refused explains the failure. Otherwise the upstream has lost it.
+            let (first, missing_predecessor) = &held[0];
+            if self.unconfirmed.find_predecessor(first) == *missing_predecessor {
+                transactions.extend(self.unconfirmed.begin_signer_resend(first.get_signer()));
+            }
+            transactions.extend(held.into_iter().map(|item| item.0));
+        }
+        self.resend_transactions(transactions, None);
+    }
+
+    /// The delivery of each of `transactions` must have begun in `unconfirmed`.
+    fn resend_transactions(&mut self, mut transactions: Vec<Transaction>, avoided_upstream: Option<usize>) {
+        self.queue.resent_count.fetch_add(transactions.len() as u64, Relaxed);
+        self.unconfirmed.sort_transactions(&mut transactions);
+        let mut transactions = transactions.into_iter().peekable();
+        while transactions.peek().is_some() {
+            let (mut batch, mut byte_count) = (Batch::default(), 0);
+            while let Some(transaction) = transactions.next_if(|_| byte_count < BATCH_BYTES) {
+                byte_count += get_charged_size(&transaction);
+                open_delivery(&mut self.open_deliveries, &transaction, &batch);
+                let predecessor = self.unconfirmed.find_predecessor(&transaction);
+                batch.transactions.push((transaction, predecessor));
+            }
+            self.send_batch(batch, avoided_upstream);
         }
     }
 
@@ -366,17 +466,7 @@ impl Forwarder {
                     .upstreams
                     .suspend_upstream(upstream, "transactions that it accepted do not commit");
             }
-            self.queue.resent_count.fetch_add(overdue.transactions.len() as u64, Relaxed);
-            let mut transactions = overdue.transactions.into_iter().peekable();
-            while transactions.peek().is_some() {
-                let (mut batch, mut byte_count) = (Batch::default(), 0);
-                while let Some(transaction) = transactions.next_if(|_| byte_count < BATCH_BYTES) {
-                    byte_count += get_charged_size(&transaction);
-                    open_delivery(&mut self.open_deliveries, &transaction, &batch);
-                    batch.transactions.push(transaction);
-                }
-                self.send_batch(batch, Some(upstream));
-            }
+            self.resend_transactions(overdue.transactions, Some(upstream));
         }
     }
 }

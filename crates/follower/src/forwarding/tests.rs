@@ -32,7 +32,7 @@ async fn a_duplicate_shares_the_result_of_a_client_and_ends_a_cycle_at_once() {
         let (mut batches, mut replies) = (Vec::new(), Vec::new());
         for source in [SubmissionSource::Client, SubmissionSource::Client, SubmissionSource::Feed] {
             let (sender, receiver) = oneshot::channel();
-            forwarder.queue.queue_submission(source, vec![transaction.clone()], sender);
+            forwarder.queue.queue_submission(source, vec![transaction.clone()], Vec::new(), sender);
             let submission = forwarder.submissions.try_recv().unwrap();
             forwarder.forward_batch(vec![submission]);
             batches.push(forwarder.deliveries.next().await.unwrap());
@@ -59,7 +59,12 @@ async fn a_duplicate_from_the_feed_shares_the_result_of_a_first_attempt() {
     let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
     let (sender, mut receiver) = oneshot::channel();
     for sender in [oneshot::channel().0, sender] {
-        forwarder.queue.queue_submission(SubmissionSource::Feed, vec![transaction.clone()], sender);
+        forwarder.queue.queue_submission(
+            SubmissionSource::Feed,
+            vec![transaction.clone()],
+            Vec::new(),
+            sender,
+        );
         let submission = forwarder.submissions.try_recv().unwrap();
         forwarder.forward_batch(vec![submission]);
     }
@@ -76,7 +81,12 @@ async fn a_batch_never_exceeds_its_largest_submission_or_the_batch_size() {
     let (mut forwarder, transaction) = (build_forwarder(), sign_current_transaction());
     for count in [300, 300, 2048, 1, 1] {
         let transactions = vec![transaction.clone(); count];
-        forwarder.queue.queue_submission(SubmissionSource::Feed, transactions, oneshot::channel().0);
+        forwarder.queue.queue_submission(
+            SubmissionSource::Feed,
+            transactions,
+            Vec::new(),
+            oneshot::channel().0,
+        );
     }
     let mut counts = Vec::new();
     while let Ok(first) = forwarder.submissions.try_recv() {
@@ -92,11 +102,95 @@ async fn new_batches_go_to_another_upstream_only_after_the_open_ones() {
     let mut forwarder = build_forwarder();
     assert!(forwarder.select_upstream(Some(0)));
     let transactions = vec![sign_current_transaction()];
-    forwarder.queue.queue_submission(SubmissionSource::Client, transactions, oneshot::channel().0);
+    forwarder.queue.queue_submission(
+        SubmissionSource::Client,
+        transactions,
+        Vec::new(),
+        oneshot::channel().0,
+    );
     let submission = forwarder.submissions.try_recv().unwrap();
     forwarder.forward_batch(vec![submission]);
     assert!(forwarder.select_upstream(Some(0)) && !forwarder.select_upstream(Some(1)));
     let (batch, delivery) = forwarder.deliveries.next().await.unwrap();
     forwarder.complete_batch(batch, delivery);
     assert!(forwarder.select_upstream(Some(1)));
+}
+
+/// Returns the receiver of the answer. Each transaction has the nonce and the named predecessor of one of `items`.
+fn submit_nonces(forwarder: &mut Forwarder, items: &[(u64, Option<u64>)]) -> oneshot::Receiver<Admission> {
+    let sign_nonce =
+        |item: &(u64, _)| sign_transaction(ChainId::default(), 0, item.0, Timestamp(1 << 40), b"");
+    let (transactions, predecessors) = items.iter().map(|item| (sign_nonce(item), item.1)).unzip();
+    let (sender, receiver) = oneshot::channel();
+    forwarder.queue.queue_submission(SubmissionSource::Client, transactions, predecessors, sender);
+    let submission = forwarder.submissions.try_recv().unwrap();
+    forwarder.forward_batch(vec![submission]);
+    receiver
+}
+
+/// Answers the oldest open batch as upstream 0, and returns the nonces and predecessors in it.
+async fn answer_batch(
+    forwarder: &mut Forwarder,
+    results: &[Result<Inserted, Refusal>],
+) -> Vec<(u64, Option<u64>)> {
+    let (batch, mut delivery) = forwarder.deliveries.next().await.unwrap();
+    let items = Vec::from_iter(batch.transactions.iter().map(|item| (item.0.get_nonce(), item.1)));
+    assert_eq!(items.len(), results.len(), "{items:?}");
+    delivery.results = results.iter().map(|result| result.map(|inserted| (0, inserted))).collect();
+    forwarder.complete_batch(batch, delivery);
+    while let Some(Some(())) = forwarder.replies.next().now_or_never() {}
+    items
+}
+
+const ACCEPTED: Result<Inserted, Refusal> = Ok(Inserted::New);
+const MISSING: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::PredecessorMissing));
+const UNPAID: Result<Inserted, Refusal> = Err(Refusal::Refused(AdmissionError::InsufficientFee));
+
+#[tokio::test]
+async fn a_new_upstream_gets_the_unconfirmed_transactions_before_new_ones() {
+    let mut forwarder = build_forwarder();
+    submit_nonces(&mut forwarder, &[(5, None), (3, None)]);
+    answer_batch(&mut forwarder, &[ACCEPTED; 2]).await;
+    assert!(forwarder.select_upstream(Some(1)));
+    submit_nonces(&mut forwarder, &[(4, None)]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED; 2]).await, [(5, None), (3, Some(5))]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(4, Some(3))]);
+}
+
+#[tokio::test]
+async fn transactions_behind_a_refused_one_are_sent_again_without_it() {
+    let mut forwarder = build_forwarder();
+    let mut first = submit_nonces(&mut forwarder, &[(0, None), (1, None), (2, None)]);
+    let mut second = submit_nonces(&mut forwarder, &[(3, None)]);
+    answer_batch(&mut forwarder, &[ACCEPTED, UNPAID, MISSING]).await;
+    let mut third = submit_nonces(&mut forwarder, &[(4, None)]);
+    assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(3, Some(2))]);
+    answer_batch(&mut forwarder, &[]).await;
+    let items = answer_batch(&mut forwarder, &[ACCEPTED; 3]).await;
+    assert_eq!(items, [(2, Some(0)), (3, Some(2)), (4, Some(3))]);
+    assert_eq!(first.try_recv().unwrap().results, [ACCEPTED, UNPAID, ACCEPTED]);
+    assert_eq!([second.try_recv().unwrap().results, third.try_recv().unwrap().results], [[ACCEPTED]; 2]);
+}
+
+#[tokio::test]
+async fn a_lost_predecessor_is_resent_once_and_holds_back_nothing_after_a_final_refusal() {
+    let mut forwarder = build_forwarder();
+    submit_nonces(&mut forwarder, &[(0, None)]);
+    answer_batch(&mut forwarder, &[ACCEPTED]).await;
+    let mut reply = submit_nonces(&mut forwarder, &[(1, None)]);
+    answer_batch(&mut forwarder, &[MISSING]).await;
+    assert_eq!(answer_batch(&mut forwarder, &[UNPAID, MISSING]).await, [(0, None), (1, Some(0))]);
+    assert_eq!(reply.try_recv().unwrap().results, [Err(Refusal::Overloaded)]);
+    submit_nonces(&mut forwarder, &[(1, None)]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(1, None)]);
+}
+
+#[tokio::test]
+async fn a_named_predecessor_is_passed_on_and_may_be_submitted_after_its_successor() {
+    let mut forwarder = build_forwarder();
+    let mut reply = submit_nonces(&mut forwarder, &[(1, Some(0))]);
+    submit_nonces(&mut forwarder, &[(0, None)]);
+    assert_eq!(answer_batch(&mut forwarder, &[MISSING]).await, [(1, Some(0))]);
+    assert_eq!(reply.try_recv().unwrap().results, [MISSING]);
+    assert_eq!(answer_batch(&mut forwarder, &[ACCEPTED]).await, [(0, None)]);
 }

@@ -1,10 +1,10 @@
-//! The forwarded transactions that no block includes yet, and when each is resent. Free of I/O.
+//! The forwarded transactions that no block includes yet, their order, and when each is resent. Free of I/O.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use jonquil_types::{Backoff, Block, Height, Timestamp, Transaction, TransactionId};
+use jonquil_types::{Address, Backoff, Block, Height, Timestamp, Transaction, TransactionId};
 
 use super::get_charged_size;
 
@@ -12,6 +12,8 @@ use super::get_charged_size;
 const MAX_UNCONFIRMED_BYTES: usize = 256 << 20;
 /// A later `valid_from` does not postpone a resend further. A silent upstream has not checked it.
 const MAX_RESEND_LEAD: Duration = Duration::from_secs(120);
+/// A transaction that becomes valid later than this neither gets nor is an implied predecessor, as in gossip.
+const MAX_ORDERED_LEAD: Duration = Duration::from_secs(4);
 /// A transaction is resent once this time has passed, and one block for each `TIME_PER_BLOCK` of it.
 const RESEND_TIMEOUT: Backoff = Backoff::new(Duration::from_millis(800), Duration::MAX);
 const TIME_PER_BLOCK: Duration = Duration::from_millis(200);
@@ -31,6 +33,10 @@ pub(super) enum Tracking {
 
 struct Entry {
     transaction: Transaction,
+    /// The position in the order of submission.
+    number: u64,
+    /// The nonce that the submitter has named.
+    predecessor: Option<u64>,
     /// The last upstream that has or may have accepted it.
     upstream: Option<usize>,
     is_in_delivery: bool,
@@ -56,11 +62,21 @@ pub(super) struct Overdue {
 pub(super) struct UnconfirmedSet {
     entries: HashMap<TransactionId, Entry>,
     schedule: BTreeMap<Deadline, TransactionId>,
+    /// The entries whose submitters have named no predecessor, by signer and number. Each implies the previous one.
+    /// The others are left out, because their submitters may resend their predecessors after them.
+    implied_order: BTreeMap<(Address, u64), TransactionId>,
     next_number: u64,
     /// The counts are indexed by `is_post_dated`.
     byte_counts: [usize; 2],
     height: Height,
+    block_time: Timestamp,
     upstream_count: usize,
+}
+
+impl Entry {
+    fn get_order_key(&self) -> (Address, u64) {
+        (self.transaction.get_signer(), self.number)
+    }
 }
 
 impl UnconfirmedSet {
@@ -68,15 +84,25 @@ impl UnconfirmedSet {
         Self {
             entries: HashMap::default(),
             schedule: BTreeMap::new(),
+            implied_order: BTreeMap::new(),
             next_number: 0,
             byte_counts: [0; 2],
             height: Height(0),
+            block_time: Timestamp(0),
             upstream_count,
         }
     }
 
-    pub fn begin_delivery(&mut self, transaction: &Transaction, now: Timestamp) -> Tracking {
+    pub fn begin_delivery(
+        &mut self,
+        transaction: &Transaction,
+        predecessor: Option<u64>,
+        now: Timestamp,
+    ) -> Tracking {
         if let Some(entry) = self.entries.get_mut(&transaction.get_id()) {
+            if !entry.is_in_delivery {
+                entry.predecessor = predecessor;
+            }
             return match (std::mem::replace(&mut entry.is_in_delivery, true), entry.upstream) {
                 (false, _) => Tracking::Started,
                 (true, None) => Tracking::InDelivery,
@@ -89,8 +115,14 @@ impl UnconfirmedSet {
             return Tracking::Full;
         }
         *byte_count += get_charged_size(transaction);
+        self.next_number += 1;
+        if predecessor.is_none() && transaction.get_window().valid_from <= now + MAX_ORDERED_LEAD {
+            self.implied_order.insert((transaction.get_signer(), self.next_number), transaction.get_id());
+        }
         let entry = Entry {
             transaction: transaction.clone(),
+            number: self.next_number,
+            predecessor,
             upstream: None,
             is_in_delivery: true,
             is_post_dated,
@@ -120,17 +152,82 @@ impl UnconfirmedSet {
             let timeout = RESEND_TIMEOUT.compute_delay(entry.resend_count);
             let deadline = (
                 transaction.get_window().valid_from.clamp(now, now + MAX_RESEND_LEAD) + timeout,
-                self.next_number,
+                entry.number,
             );
-            self.next_number += 1;
             entry.min_resend_height = height + (timeout.as_millis() / TIME_PER_BLOCK.as_millis()) as u64;
             entry.deadline = Some(deadline);
             self.schedule.insert(deadline, id);
         }
     }
 
+    /// Whether this follower, and not the submitter, chooses the predecessor of `transaction`.
+    pub fn has_implied_predecessor(&self, transaction: &Transaction) -> bool {
+        self.entries.get(&transaction.get_id()).is_some_and(|entry| {
+            entry.predecessor.is_none() && self.implied_order.contains_key(&entry.get_order_key())
+        })
+    }
+
+    /// Returns the nonce that an upstream must have accepted or committed before `transaction`.
+    pub fn find_predecessor(&self, transaction: &Transaction) -> Option<u64> {
+        let entry = self.entries.get(&transaction.get_id())?;
+        let (signer, number) = entry.get_order_key();
+        let mut ids = self.implied_order.range((signer, 0)..=(signer, number)).rev().map(|item| item.1);
+        if entry.predecessor.is_some() || ids.next() != Some(&transaction.get_id()) {
+            return entry.predecessor;
+        }
+        let mut earlier = ids.map(|id| &self.entries[id].transaction);
+        earlier.find(|it| it.get_window().expires_at > self.block_time).map(Transaction::get_nonce)
+    }
+
+    /// Stops `transaction`, which the upstreams refuse for good, from holding back its signer's later ones.
+    pub fn remove_from_order(&mut self, transaction: &Transaction) {
+        if let Some(entry) = self.entries.get(&transaction.get_id()) {
+            self.implied_order.remove(&entry.get_order_key());
+        }
+    }
+
+    pub fn sort_transactions(&self, transactions: &mut [Transaction]) {
+        transactions.sort_by_cached_key(|it| self.entries.get(&it.get_id()).map(|entry| entry.number));
+    }
+
+    /// Begins the delivery of the implied predecessors of `signer` that an upstream has accepted, and returns them.
+    pub fn begin_signer_resend(&mut self, signer: Address) -> Vec<Transaction> {
+        let ids = self.implied_order.range((signer, 0)..=(signer, u64::MAX)).map(|item| *item.1).collect();
+        self.begin_resends(ids)
+    }
+
+    /// Begins the delivery of the current transactions that another upstream than `upstream` has accepted, and
+    /// returns them.
+    pub fn begin_failover(&mut self, upstream: usize, now: Timestamp) -> Vec<Transaction> {
+        let ids = self
+            .schedule
+            .range(..=(now + MAX_ORDERED_LEAD + RESEND_TIMEOUT.compute_delay(MAX_RESEND_COUNT), u64::MAX))
+            .map(|item| *item.1);
+        let is_moved = |id: &TransactionId| {
+            let entry = &self.entries[id];
+            entry.upstream != Some(upstream)
+                && entry.transaction.get_window().valid_from <= now + MAX_ORDERED_LEAD
+        };
+        self.begin_resends(ids.filter(is_moved).collect())
+    }
+
+    /// Restarts their timeouts, so that the next upstream is not blamed for the time at the previous one.
+    fn begin_resends(&mut self, ids: Vec<TransactionId>) -> Vec<Transaction> {
+        let begin_resend = |id: TransactionId| {
+            let entry = self.entries.get_mut(&id)?;
+            if entry.is_in_delivery || entry.transaction.get_window().expires_at <= self.block_time {
+                return None;
+            }
+            entry.is_in_delivery = true;
+            entry.deadline.take().inspect(|deadline| _ = self.schedule.remove(deadline));
+            Some(entry.transaction.clone())
+        };
+        ids.into_iter().filter_map(begin_resend).collect()
+    }
+
     fn remove_entry(&mut self, id: TransactionId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
+        self.implied_order.remove(&entry.get_order_key());
         self.byte_counts[usize::from(entry.is_post_dated)] -= get_charged_size(&entry.transaction);
         entry.deadline.inspect(|deadline| _ = self.schedule.remove(deadline));
         Some(entry)
@@ -139,6 +236,7 @@ impl UnconfirmedSet {
     /// Forgets the transactions of the committed `block`, and begins the delivery of the overdue ones,
     /// which it returns by upstream.
     pub fn record_block(&mut self, block: &Block, now: Timestamp) -> Vec<Overdue> {
+        self.block_time = block.get_header().time;
         // A snapshot or a full queue skips blocks.
         if std::mem::replace(&mut self.height, block.get_height()) + 1 != block.get_height() {
             self.entries.values_mut().for_each(|entry| entry.may_be_committed = true);
@@ -214,12 +312,13 @@ mod tests {
             }
             for index in 0..if height.0 < 25 { random.random_range(0..20) } else { 0 } {
                 let transaction = sign_transaction(ChainId::default(), 0, height.0 * 100 + index, time, b"");
-                assert!(matches!(set.begin_delivery(&transaction, time), Tracking::Started));
+                assert!(matches!(set.begin_delivery(&transaction, None, time), Tracking::Started));
                 let is_refused = random.random_bool(0.1);
                 // A duplicate during the delivery shares its result, and so must not keep a refused transaction.
                 let is_duplicated = drop_probability > 0.0 && random.random_bool(0.2);
                 assert!(
-                    !is_duplicated || matches!(set.begin_delivery(&transaction, time), Tracking::InDelivery)
+                    !is_duplicated
+                        || matches!(set.begin_delivery(&transaction, None, time), Tracking::InDelivery)
                 );
                 set.end_delivery(&transaction, (!is_refused).then_some(0), height, time);
                 accepted_count += usize::from(!is_refused);
@@ -253,11 +352,11 @@ mod tests {
         let (mut set, mut now) = (UnconfirmedSet::new(1), Timestamp(0) + Duration::from_secs(100));
         let sign_at = |nonce, time| sign_transaction(ChainId::default(), 0, nonce, time, b"");
         let distant = sign_at(0, now + Duration::from_secs(365 * 24 * 3600));
-        set.begin_delivery(&distant, now);
+        set.begin_delivery(&distant, None, now);
         set.end_delivery(&distant, Some(0), Height(0), now);
         set.byte_counts[1] += MAX_UNCONFIRMED_BYTES;
-        assert!(matches!(set.begin_delivery(&sign_at(1, now + MAX_RESEND_LEAD), now), Tracking::Full));
-        assert!(matches!(set.begin_delivery(&sign_at(2, now), now), Tracking::Started));
+        assert!(matches!(set.begin_delivery(&sign_at(1, now + MAX_RESEND_LEAD), None, now), Tracking::Full));
+        assert!(matches!(set.begin_delivery(&sign_at(2, now), None, now), Tracking::Started));
         for height in 1..1000 {
             now = now + Duration::from_secs(1);
             let overdue = set.record_block(&build_empty_block(height, now), now).remove(0);
@@ -271,7 +370,7 @@ mod tests {
     fn skipped_blocks_do_not_count_against_an_upstream() {
         let (mut set, now) = (UnconfirmedSet::new(1), Timestamp(0) + Duration::from_secs(100));
         let transaction = sign_transaction(ChainId::default(), 0, 0, now, b"");
-        set.begin_delivery(&transaction, now);
+        set.begin_delivery(&transaction, None, now);
         set.end_delivery(&transaction, Some(0), Height(0), now);
         let later = now + Duration::from_secs(1);
         let overdue = set.record_block(&build_empty_block(50, later), later).remove(0);

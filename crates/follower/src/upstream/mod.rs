@@ -15,12 +15,13 @@ use jonquil_engine::{FollowerEvent, SyncRequest, SyncResponse, Verifier, compute
 use jonquil_rpc::Admission;
 use jonquil_types::limits::MAX_HEIGHT_WINDOW;
 use jonquil_types::metrics::UpstreamMetrics;
-use jonquil_types::{Committee, Counters, Epoch, Height, NodePhase, Transaction};
+use jonquil_types::{Committee, Counters, Epoch, Height, NodePhase};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 pub use self::verification::check_trusted_checkpoint;
+use crate::wire::OrderedTransaction;
 use crate::{ReadBarrier, ReadProbe};
 
 /// Capacity of the queue of events, and of the pushes of one session.
@@ -65,7 +66,7 @@ enum Command {
     PushBodies(bool),
     ReadProbe(ReadProbe),
     Sync(SyncRequest, oneshot::Sender<SyncResponse>),
-    Submit(Vec<Transaction>, oneshot::Sender<Admission>),
+    Submit(Vec<OrderedTransaction>, oneshot::Sender<Admission>),
     /// Ends the session, because the upstream sent something that no honest node sends.
     Reject(Error),
 }
@@ -182,7 +183,7 @@ impl Upstreams {
     pub(crate) fn send_transactions(
         &self,
         index: usize,
-        transactions: Vec<Transaction>,
+        transactions: Vec<OrderedTransaction>,
     ) -> Option<oneshot::Receiver<Admission>> {
         let (sender, receiver) = oneshot::channel();
         self.members[index]
