@@ -1,11 +1,13 @@
-# A transaction that a later one overtakes in a failover is not resent
+# A transaction that a later one overtook in a failover was not resent
 
-**Found** in the work on the client's routing ([client-routing.md](client-routing.md)). In `overtaken-transaction-not-resent`, the
-first endpoint fails with two payments, and the second refuses the first and accepts the later one. The first is reported as
-expired after 25 s. If both are refused once, both are confirmed after 1.2 s.
+**Found** in the work on the client's routing ([client-routing.md](client-routing.md)).
 
-**Cause.** `settle_stream` in `crates/client/src/routing/streams/replies.rs` abandons an overtaken transaction. The failed node
-may hold it, so it cannot be reported as refused.
+**Symptom.** The first endpoint failed with two payments, and the second refused the first and accepted the later one. The first expired after 25 s.
 
-**Why it stays open.** A resend would admit it after its successor. Only the end of its window proves that it will not execute.
-Sending one transaction of a signer at a time after a failover would avoid the case, at a round trip each; that was not tried.
+**Cause.** The library abandoned an overtaken transaction, because a resend would be out of order. The failed node could hold it, so it was not reported as refused either.
+
+**Fix.** With [predecessors](bug-reorder-at-failover-in-overload.md), an honest node lets nothing overtake it. It is therefore always resent.
+
+**Test.** `order_holds_and_every_transaction_is_resent_until_it_has_an_outcome`.
+
+**Cost.** If a faulty node ignores the predecessor, as the proxy of the script does, the transaction executes late instead of expiring.

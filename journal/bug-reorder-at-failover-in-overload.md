@@ -1,17 +1,21 @@
-# A failover in an overload still reorders one signer's transactions
+# A failover in an overload reordered one signer's transactions
 
-**Found by** a model tester of the fix for the [overload](bug-reorder-in-overload.md). **It is still open.**
+**Found by** a model tester of the fix for the [overload](bug-reorder-in-overload.md).
 
-**Symptom.** With regional latency, 40,000 tx/s and clients with four endpoints, a few confirmed payments executed up to 10 blocks after later ones. One endpoint, or no overload, shows none.
+**Symptom.** With regional latency, 40,000 tx/s and clients with four endpoints, a few confirmed payments executed up to 10 blocks after later ones.
 
-**One cause.** After a refusal, the client moved a signer's stream and kept sending new transactions. The new node could refuse a resend that was pending
-at the old one, and accept a later call. Only a move away from a failed endpoint waited for the answers.
+**Cause.** A node decides on each transaction by itself, so it can refuse one and accept the next. If the first may be pending elsewhere, or the answers are lost or
+late, it executes second. That happened within one resend, across its calls, with the copy of an overdue transaction, and past one that had used up `max_send_count`.
 
-**Fix, in part.** Every move holds new transactions until the resends that may be pending are answered.
+**Invariant.** No node is sent a transaction that it could admit before an earlier one of its signer that may still execute.
 
-**Test.** `new_transaction_waits_for_the_answer_to_a_resend_that_may_be_pending`.
+**Fix.** Each send names the nonce of the signer's previous unresolved transaction, and a node admits it only after that one. Otherwise it answers
+`PredecessorMissing`, and the library resends the stream or reports that refusal. The holds after a move are gone. A fix in the client alone needs one transaction in
+flight per signer, which takes seconds for a market maker after a failover.
 
-**Result.** One run with paused validators had no inversion, and one without pauses had two in about 7,700 confirmed payments. The cause of those is not traced. Two candidates: one stream's
-resends can be split over several calls, and a stream continues past a transaction that has used up `max_send_count` although it may be pending.
+**Tests.** `random_faults` in `crates/client/tests/routing` runs the router against nodes that refuse, pause, crash and lose replies; 10,000 seeds of each
+test passed once, and the earlier router fails at seed 1. `resend_order` has the single rules.
 
-**Cost.** After such a move, a signer's new transactions wait for one answer. In `predict`, refusals end about 4 s after a fivefold overload, instead of 2 s.
+**Cost.** A nonce per transaction in the call. After a refusal, the signer's transactions in flight are refused too, and its new ones wait for those answers, which
+delays a cancel by up to two round trips. The library needs nodes that know `predecessors`. A cancel still passes a transaction that may be pending and that
+nodes refuse as invalid, since an account without a balance could otherwise not cancel until that window ends.

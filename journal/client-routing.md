@@ -53,8 +53,3 @@ at a load average near 50, it confirmed 44 to 47% and refused the rest, on 1.4 c
 - **Copies to the next endpoint by preference** walked through a whole partition. They go to the best-ranked endpoint.
 - **Discarding a reply at `request_timeout`** left 3,873, 1,389 and 0 unresolved in the surge, since a lost reply rules out `Refused`.
 - **Checking the signature of each refused resubmission** took over 70% of the client's time in an overload.
-
-## Open
-
-A transaction that a failed node may hold, and that the next node refuses while it accepts a later one of the signer, is not resent.
-Its outcome is right, but waits for the end of its window.

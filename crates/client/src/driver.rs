@@ -19,7 +19,8 @@ use crate::routing::{Action, CallId, EndpointIndex, Event, Reply, Resolution, Ro
 use crate::{Delivery, SubmissionTrace};
 
 pub(crate) type Completion = (Resolution, SubmissionTrace);
-type QueuedCall = (CallId, Vec<Transaction>);
+/// The last member has the predecessors.
+type QueuedCall = (CallId, Vec<Transaction>, Vec<Option<u64>>);
 
 pub(crate) struct Driver {
     /// The origin of `MonotonicTime`.
@@ -98,10 +99,16 @@ impl Context {
         self: &Arc<Self>,
         route: RouteId,
         transaction: Transaction,
+        may_be_repeated: bool,
     ) -> oneshot::Receiver<Completion> {
         let ((sender, receiver), mut state) = (oneshot::channel(), self.driver.state.lock());
         state.waiters.entry(transaction.get_id()).or_default().push(sender);
-        self.apply_event(&mut state, Event::Submitted { route, transaction }, None);
+        let event = if may_be_repeated {
+            Event::Resubmitted { route, transaction }
+        } else {
+            Event::Submitted { route, transaction }
+        };
+        self.apply_event(&mut state, event, None);
         receiver
     }
 
@@ -148,13 +155,13 @@ impl Context {
                     .zip(completions)
                     .for_each(|(waiter, completion)| _ = waiter.send(completion));
             }
-            Action::Send { endpoint, call, transactions } => {
+            Action::Send { endpoint, call, transactions, predecessors } => {
                 if state.call_queues.get(&endpoint).is_none_or(|queue| queue.is_closed()) {
                     let (sender, receiver) = mpsc::unbounded_channel();
                     tokio::spawn(start_calls(Arc::downgrade(self), endpoint, receiver));
                     state.call_queues.insert(endpoint, sender);
                 }
-                _ = state.call_queues[&endpoint].send((call, transactions));
+                _ = state.call_queues[&endpoint].send((call, transactions, predecessors));
             }
             Action::Activate { route, endpoint } => _ = state.active_endpoints[&route].send_replace(endpoint),
             Action::Probe(index) => _ = tokio::spawn(probe_endpoint(self.get_endpoint(index))),
@@ -212,14 +219,16 @@ async fn start_calls(
     {
         let connection = context.get_endpoint(index).get_connection(Purpose::Interactive).await;
         // The calls that have waited for the connection share its failure.
-        for (call, transactions) in std::iter::successors(Some(first), |_| queue.try_recv().ok()) {
+        for (call, transactions, predecessors) in
+            std::iter::successors(Some(first), |_| queue.try_recv().ok())
+        {
             let numbered =
                 connection.clone().map(|it| (it.next_sequence.fetch_add(1, Ordering::Relaxed), it));
             let endpoint = context.get_endpoint(index);
             tokio::spawn(async move {
                 let result = match numbered {
                     Ok((sequence, connection)) => {
-                        endpoint.send_transactions(&connection, sequence, &transactions).await
+                        endpoint.send_transactions(&connection, sequence, &transactions, predecessors).await
                     }
                     Err(error) => Err(error),
                 };

@@ -60,6 +60,11 @@ pub enum Event<C = Confirmation> {
         route: RouteId,
         transaction: Transaction,
     },
+    /// `Submitted` for a transaction that a node may have accepted or committed before.
+    Resubmitted {
+        route: RouteId,
+        transaction: Transaction,
+    },
     /// `replies` has one element for each transaction of the call.
     Replied {
         call: CallId,
@@ -103,6 +108,8 @@ pub enum Action<C = Confirmation> {
         endpoint: EndpointIndex,
         call: CallId,
         transactions: Vec<Transaction>,
+        /// For each transaction, the nonce of its signer that the node must have accepted or committed first.
+        predecessors: Vec<Option<u64>>,
     },
     /// Fetch and verify the latest header, and keep the connection open.
     Probe(EndpointIndex),
@@ -205,17 +212,18 @@ impl<C> Router<C> {
     pub fn handle_event(&mut self, event: Event<C>, now: Now) {
         let time = now.monotonic;
         self.next_tick_at.get_or_insert(time + TICK_INTERVAL);
+        let may_be_repeated = matches!(event, Event::Resubmitted { .. });
         match event {
-            Event::Submitted { route, transaction } => {
+            Event::Submitted { route, transaction } | Event::Resubmitted { route, transaction } => {
                 self.routes.record_submission(route);
-                if let Some(attempt) = self.streams.add_parallel_attempt(route, transaction.get_id()) {
+                if let Some(attempt) = self.streams.add_parallel_attempt(route, transaction.get_id(), time) {
                     let endpoint = self.routes.get_active(route);
                     self.start_call(
                         Call { endpoint, attempts: vec![attempt], checked_endpoint: None },
                         vec![transaction],
                     );
                 } else {
-                    self.streams.add_transaction(route, transaction, &mut self.routes, now);
+                    self.streams.add_transaction(route, transaction, may_be_repeated, &mut self.routes, now);
                 }
             }
             Event::Replied { call, replies } => self.handle_replies(call, replies, time),
@@ -258,7 +266,13 @@ impl<C> Router<C> {
     }
 
     fn start_call(&mut self, call: Call, transactions: Vec<Transaction>) {
-        self.actions.push_back(Action::Send { endpoint: call.endpoint, call: self.next_call, transactions });
+        let predecessors = call.attempts.iter().map(Attempt::get_predecessor_nonce).collect();
+        self.actions.push_back(Action::Send {
+            endpoint: call.endpoint,
+            call: self.next_call,
+            transactions,
+            predecessors,
+        });
         self.calls.insert(self.next_call, call);
         self.next_call.0 += 1;
     }

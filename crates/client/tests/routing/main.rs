@@ -1,6 +1,7 @@
 //! Failover, resends and overload on virtual time. Times are in milliseconds.
 
 mod network;
+mod random_faults;
 mod resend_order;
 
 use jonquil_client::routing::Resolution;

@@ -1,6 +1,6 @@
 //! A model of a chain and its nodes on virtual time, which drives one router.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use jonquil_client::routing::{Action, Event, Reply, Resolution, RouteId, Router};
@@ -77,6 +77,7 @@ pub struct Network {
     /// The time until which each node sends every certificate.
     watch_ends: Vec<u64>,
     pool: Vec<TransactionId>,
+    gossiped_nonces: HashSet<u64>,
     messages: BTreeMap<u64, Vec<Message>>,
     last_sequences: HashMap<PublicKey, u64>,
     pub records: HashMap<TransactionId, Record>,
@@ -110,6 +111,7 @@ impl Network {
             node_heights: vec![Height(0); order.len()],
             watch_ends: vec![0; order.len()],
             pool: Vec::new(),
+            gossiped_nonces: HashSet::new(),
             messages: BTreeMap::new(),
             last_sequences: HashMap::new(),
             records: HashMap::new(),
@@ -252,10 +254,12 @@ impl Network {
 
     fn answer_request(&mut self, action: Action<()>) {
         match action {
-            Action::Send { endpoint, call, transactions } => {
+            Action::Send { endpoint, call, transactions, predecessors } => {
                 self.send_count += transactions.len();
                 self.send_endpoints.push(endpoint);
-                let results = transactions.iter().map(|item| self.admit_transaction(endpoint, item.get_id()));
+                let items = transactions.iter().zip(predecessors);
+                let results =
+                    items.map(|(item, nonce)| self.admit_transaction(endpoint, item.get_id(), nonce));
                 let replies = results.map(|result| result.unwrap_or_else(Reply::Failed)).collect();
                 self.send_response(endpoint, Event::Replied { call, replies });
             }
@@ -279,7 +283,12 @@ impl Network {
         }
     }
 
-    fn admit_transaction(&mut self, endpoint: usize, id: TransactionId) -> Result<Reply<()>, ClientError> {
+    fn admit_transaction(
+        &mut self,
+        endpoint: usize,
+        id: TransactionId,
+        predecessor: Option<u64>,
+    ) -> Result<Reply<()>, ClientError> {
         self.check_responsive(endpoint)?;
         let build_refusal =
             |kind: ErrorKind| Err(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") });
@@ -296,7 +305,11 @@ impl Network {
             (_, Some(height)) => return Ok(Reply::Confirmed(height, ())),
             _ if was_pending => {}
             _ if self.admission_credit < cost => return build_refusal(ErrorKind::RateLimited),
+            _ if predecessor.is_some_and(|nonce| !self.gossiped_nonces.contains(&nonce)) => {
+                return build_refusal(ErrorKind::PredecessorMissing);
+            }
             _ => {
+                self.gossiped_nonces.insert(record.sequence);
                 (record.gossiped_at, self.admission_credit) = (Some(self.time), self.admission_credit - cost);
                 self.pool.push(id);
             }

@@ -1,48 +1,150 @@
-//! One signer's order while its stream moves after a refusal.
+//! The predecessors that a stream names, and what it does when a node lacks one.
 
 use std::time::Duration;
 
 use jonquil_api::ErrorKind;
-use jonquil_client::routing::{Action, CallId, Event, Reply, Router};
+use jonquil_client::routing::{Action, CallId, Event, Reply, Resolution, RouteId, Router};
 use jonquil_client::{ClientConfig, ClientError, build_default_window};
+use jonquil_exchange::{Operation, Payload};
 use jonquil_types::{MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction};
 
-/// Handles `event`, and returns the call and the nonces of what is sent in the next 20 ms.
-fn collect_send(router: &mut Router<()>, event: Event<()>, now: &mut Now) -> Option<(CallId, Vec<u64>)> {
-    router.handle_event(event, *now);
-    now.monotonic = now.monotonic + Duration::from_millis(20);
-    router.handle_timeout(now.monotonic);
-    let sends = std::iter::from_fn(|| router.poll_action()).filter_map(|action| match action {
-        Action::Send { call, transactions, .. } => {
-            Some((call, transactions.iter().map(Transaction::get_nonce).collect()))
+const ACCEPTANCE: Reply<()> = Reply::Pending { was_pending: false };
+
+/// The nonce and the predecessor of each transaction of a call.
+type Sends = Vec<(u64, Option<u64>)>;
+
+struct Fixture {
+    router: Router<()>,
+    route: RouteId,
+    now: Now,
+    calls: Vec<CallId>,
+    refused_count: usize,
+}
+
+fn build_refusal(kind: ErrorKind) -> Reply<()> {
+    Reply::Failed(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") })
+}
+
+impl Fixture {
+    fn new(order: &[usize]) -> Self {
+        let mut router =
+            Router::new(&["0", "1"].map(String::from), &ClientConfig::default(), Duration::from_millis(80));
+        let now = Now { monotonic: MonotonicTime(0), wall: Timestamp(1 << 50) };
+        Self { route: router.add_route(order), router, now, calls: Vec::new(), refused_count: 0 }
+    }
+
+    /// Returns what is sent in the next `duration`.
+    fn advance_time(&mut self, duration: Duration) -> Sends {
+        self.now.monotonic = self.now.monotonic + duration;
+        self.router.handle_timeout(self.now.monotonic);
+        let mut sends = Vec::new();
+        while let Some(action) = self.router.poll_action() {
+            match action {
+                Action::Send { call, transactions, predecessors, .. } => {
+                    self.calls.push(call);
+                    sends.extend(transactions.iter().map(Transaction::get_nonce).zip(predecessors));
+                }
+                Action::Resolve { resolution: Resolution::Refused(_), .. } => self.refused_count += 1,
+                _ => {}
+            }
         }
-        _ => None,
-    });
-    sends.last()
+        sends
+    }
+
+    fn handle_event(&mut self, event: Event<()>) -> Sends {
+        self.router.handle_event(event, self.now);
+        self.advance_time(Duration::from_millis(20))
+    }
+
+    fn submit_payload(&mut self, nonce: u64, payload: &[u8], delay: Duration) -> Sends {
+        let window = build_default_window(self.now.wall + delay);
+        let transaction =
+            Transaction::sign_externally(PublicKey([7; 32]), nonce, window, payload, |_| Signature([0; 64]));
+        self.handle_event(Event::Submitted { route: self.route, transaction: transaction.unwrap() })
+    }
+
+    fn submit_transaction(&mut self, nonce: u64) -> Sends {
+        self.submit_payload(nonce, b"", Duration::ZERO)
+    }
+
+    /// Answers the oldest unanswered call.
+    fn answer_call(&mut self, replies: &[Reply<()>]) -> Sends {
+        let call = self.calls.remove(0);
+        self.handle_event(Event::Replied { call, replies: replies.to_vec() })
+    }
 }
 
 #[test]
-fn new_transaction_waits_for_the_answer_to_a_resend_that_may_be_pending() {
-    let mut router =
-        Router::new(&["0", "1"].map(String::from), &ClientConfig::default(), Duration::from_millis(80));
-    let (route, wall) = (router.add_route(&[0, 1]), Timestamp(1 << 50));
-    let now = &mut Now { monotonic: MonotonicTime(0), wall };
-    let build_submission = |nonce| {
-        let window = build_default_window(wall);
-        let transaction =
-            Transaction::sign_externally(PublicKey([7; 32]), nonce, window, b"", |_| Signature([0; 64]));
-        Event::Submitted { route, transaction: transaction.unwrap() }
-    };
-    let build_acceptance = || Reply::Pending { was_pending: false };
-    let (call, _) = collect_send(&mut router, build_submission(0), now).unwrap();
-    collect_send(&mut router, Event::Replied { call, replies: vec![build_acceptance()] }, now);
-    let (call, _) = collect_send(&mut router, build_submission(1), now).unwrap();
-    let refusal =
-        ClientError::Rpc { endpoint: String::new(), error: ErrorKind::RateLimited.with_message("") };
-    let event = Event::Replied { call, replies: vec![Reply::Failed(refusal)] };
-    let (call, nonces) = collect_send(&mut router, event, now).unwrap();
-    assert_eq!(nonces, [0, 1]);
-    assert!(collect_send(&mut router, build_submission(2), now).is_none());
-    let event = Event::Replied { call, replies: vec![build_acceptance(), build_acceptance()] };
-    assert_eq!(collect_send(&mut router, event, now).unwrap().1, [2]);
+fn new_transaction_names_a_resend_that_may_be_pending() {
+    let mut fixture = Fixture::new(&[0, 1]);
+    assert_eq!(fixture.submit_transaction(0), [(0, None)]);
+    fixture.answer_call(&[ACCEPTANCE]);
+    assert_eq!(fixture.submit_transaction(1), [(1, Some(0))]);
+    assert_eq!(fixture.answer_call(&[build_refusal(ErrorKind::RateLimited)]), [(0, None), (1, Some(0))]);
+    assert_eq!(fixture.submit_transaction(2), [(2, Some(1))]);
+}
+
+#[test]
+fn refusal_of_a_predecessor_does_not_refuse_its_successor() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_transaction(0);
+    fixture.submit_transaction(1);
+    fixture.answer_call(&[build_refusal(ErrorKind::InvalidTransaction)]);
+    assert_eq!(fixture.answer_call(&[build_refusal(ErrorKind::PredecessorMissing)]), [(1, None)]);
+    assert_eq!(fixture.refused_count, 1);
+}
+
+#[test]
+fn node_that_has_lost_a_predecessor_gets_the_stream_again_a_bounded_number_of_times() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_transaction(0);
+    fixture.answer_call(&[ACCEPTANCE]);
+    fixture.submit_transaction(1);
+    let replies = [ACCEPTANCE, build_refusal(ErrorKind::PredecessorMissing)];
+    assert_eq!(fixture.answer_call(&replies[1..]), [(0, None), (1, Some(0))]);
+    assert_eq!(fixture.answer_call(&replies), [(0, None), (1, Some(0))]);
+    assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (Vec::new(), 1));
+}
+
+#[test]
+fn only_a_cancel_passes_an_invalid_transaction_that_may_be_pending() {
+    let mut fixture = Fixture::new(&[0]);
+    fixture.submit_transaction(0);
+    fixture.answer_call(&[ACCEPTANCE]);
+    fixture.submit_transaction(1);
+    let replies = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing].map(build_refusal);
+    fixture.answer_call(&replies[1..]);
+    assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (Vec::new(), 1));
+    let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
+    assert_eq!(fixture.submit_payload(2, &cancel, Duration::ZERO), [(2, None)]);
+    fixture.answer_call(&[ACCEPTANCE]);
+    assert_eq!(fixture.submit_transaction(3), [(3, Some(0))]);
+}
+
+#[test]
+fn refused_resend_of_a_post_dated_transaction_blocks_no_current_one() {
+    let mut fixture = Fixture::new(&[0, 1]);
+    fixture.submit_payload(0, b"", Duration::from_secs(3600));
+    fixture.answer_call(&[ACCEPTANCE]);
+    fixture.submit_transaction(1);
+    assert_eq!(fixture.answer_call(&[build_refusal(ErrorKind::RateLimited)]), [(0, None), (1, None)]);
+    fixture.answer_call(&[build_refusal(ErrorKind::MempoolFull), ACCEPTANCE]);
+    assert_eq!(fixture.submit_transaction(2), [(2, Some(1))]);
+}
+
+#[test]
+fn old_resubmission_neither_abandons_nor_hides_a_pending_transaction() {
+    let mut fixture = Fixture::new(&[0]);
+    let window = build_default_window(fixture.now.wall - Duration::from_secs(1));
+    let old = Transaction::sign_externally(PublicKey([7; 32]), 0, window, b"", |_| Signature([0; 64]));
+    fixture.submit_transaction(1);
+    fixture.handle_event(Event::Resubmitted { route: fixture.route, transaction: old.unwrap() });
+    // Nonce 0 is committed, so a node would accept what names it.
+    assert_eq!(fixture.submit_transaction(2), [(2, Some(2))]);
+    let error = ClientError::NoResponse { endpoint: String::new(), reason: String::new() };
+    fixture.answer_call(&[Reply::Failed(error)]);
+    fixture.answer_call(&[Reply::Confirmed(jonquil_types::Height(1), ())]);
+    fixture.answer_call(&[build_refusal(ErrorKind::PredecessorMissing)]);
+    assert_eq!(fixture.advance_time(Duration::from_secs(1)), [(1, None)]);
+    assert_eq!(fixture.submit_transaction(3), [(3, Some(1))]);
 }

@@ -236,7 +236,7 @@ impl Client {
         let Some(calls) = self.connections[to].unsent_calls.take() else { return };
         self.connections[to].next_flush_at = self.now + self.config.coalescing_interval;
         let indexes = calls.submissions.iter().flat_map(|(_, indexes)| indexes);
-        let byte_count: usize = indexes.map(|index| environment.transactions[*index].get_size()).sum();
+        let byte_count: usize = indexes.map(|(index, _)| environment.transactions[*index].get_size()).sum();
         // Base64 adds a third.
         let packet =
             Packet { from: self.region, to, byte_count: byte_count * 4 / 3, payload: Payload::Calls(calls) };
@@ -245,11 +245,14 @@ impl Client {
 
     fn perform_action(&mut self, action: Action<()>, tallies: &mut OutcomeTallies) {
         match action {
-            Action::Send { endpoint, call, transactions } => {
+            Action::Send { endpoint, call, transactions, predecessors } => {
                 let id =
                     self.start_call(endpoint, Purpose::Send { call, transaction_count: transactions.len() });
-                let indexes =
-                    transactions.iter().map(|transaction| transaction.get_nonce() as usize).collect();
+                let indexes = transactions
+                    .iter()
+                    .map(|transaction| transaction.get_nonce() as usize)
+                    .zip(predecessors)
+                    .collect();
                 self.connections[endpoint]
                     .unsent_calls
                     .get_or_insert_default()

@@ -17,10 +17,13 @@ pub(super) struct Frame {
     pub byte_count: usize,
 }
 
+/// The second member is the nonce of the predecessor.
+pub(super) type SentTransaction = (TransactionIndex, Option<u64>);
+
 /// One socket write of a client.
 #[derive(Default)]
 pub(super) struct Calls {
-    pub submissions: Vec<(RequestId, Vec<TransactionIndex>)>,
+    pub submissions: Vec<(RequestId, Vec<SentTransaction>)>,
     /// Reads and probes, whose answers matter only for their height.
     pub queries: Vec<RequestId>,
     /// Whether one of `queries` is `watchCertificates`.

@@ -3,6 +3,7 @@
 //! A stream uses one endpoint at a time. It moves as a whole: the next endpoint gets all of its unresolved
 //! transactions in the order of submission, before any new one.
 
+mod predecessors;
 mod replies;
 mod sending;
 
@@ -12,9 +13,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use jonquil_exchange::classify_payload;
 use jonquil_types::{
-    Address, Backoff, MonotonicTime, Now, Priority, TokenBucket, Transaction, TransactionId,
+    Address, Backoff, MonotonicTime, Now, Priority, Timestamp, TokenBucket, Transaction, TransactionId,
 };
 
+use self::predecessors::Predecessor;
 use super::outbox::{FlushTimes, Outbox};
 use super::routes::Routes;
 use super::{Action, EndpointIndex, Fault, Resolution, RouteId};
@@ -36,6 +38,8 @@ type StreamKey = (RouteId, Address);
 pub(super) struct Attempt {
     id: TransactionId,
     number: u64,
+    /// Set when the attempt is sent.
+    predecessor: Option<Predecessor>,
 }
 
 struct Entry {
@@ -65,6 +69,10 @@ struct Entry {
     /// The most informative refusal so far.
     refusal: Option<Box<ClientError>>,
     refusal_count: usize,
+    /// The latest attempt was refused as invalid.
+    is_invalid: bool,
+    /// It was signed before an earlier entry of its stream, and may have been admitted without that one.
+    is_old_resubmission: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +85,11 @@ enum State {
     Refused {
         can_fail_over: bool,
     },
-    /// The transaction may be pending, but a resend would be futile or out of order.
+    /// The node lacks the predecessor, which it has refused too, or which has since been resolved.
+    Blocked,
+    /// The node lacks a predecessor that will not reach it without a resend of the stream.
+    Orphaned,
+    /// The transaction may be pending, but it is invalid, post-dated or out of sends. Only a move resends it.
     Abandoned,
 }
 
@@ -86,6 +98,8 @@ enum Mode {
     Open,
     /// New transactions are held until none is in flight, and it is known whether the stream has to move.
     Draining,
+    /// The held transactions are released tick by tick, because the refusal of a burst would pause the stream again.
+    Pacing,
     /// No endpoint accepts a transaction that may be pending. The stream is resent at this time.
     Waiting(MonotonicTime),
 }
@@ -97,6 +111,10 @@ struct Stream {
     in_flight_count: usize,
     /// The highest sequence that has been accepted or confirmed since the last move.
     accepted_sequence: u64,
+    /// The highest `valid_from` of the transactions that were not post-dated.
+    latest_valid_from: Timestamp,
+    /// The latest transaction that was abandoned as invalid. Cancels may have passed it.
+    invalid_id: Option<TransactionId>,
     mode: Mode,
     /// The endpoints that the stream has left since it was on the active one.
     tried: Vec<EndpointIndex>,
@@ -117,11 +135,19 @@ pub(super) struct Streams<C> {
     held_ids: VecDeque<(MonotonicTime, TransactionId)>,
     /// Streams in `Mode::Draining` that may have nothing in flight.
     drained: VecDeque<StreamKey>,
+    /// Has every stream in `Mode::Pacing`.
+    paced_keys: BTreeSet<StreamKey>,
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
     resend_debt: usize,
     /// The source of sequences and attempt numbers.
     last_number: u64,
+}
+
+impl Attempt {
+    fn new(id: TransactionId, number: u64) -> Self {
+        Self { id, number, predecessor: None }
+    }
 }
 
 impl Entry {
@@ -146,6 +172,8 @@ impl Stream {
             ids: BTreeMap::new(),
             in_flight_count: 0,
             accepted_sequence: 0,
+            latest_valid_from: Timestamp(0),
+            invalid_id: None,
             mode: Mode::Open,
             tried: Vec::new(),
             moved_at: now,
@@ -158,6 +186,12 @@ impl Stream {
         self.endpoint != routes.get_active(route)
             && now - self.moved_at >= RETURN_DELAY
             && !routes.is_overloaded(route, now)
+    }
+
+    fn record_acceptance(&mut self, entry: &Entry) {
+        if !entry.is_old_resubmission {
+            self.accepted_sequence = self.accepted_sequence.max(entry.sequence);
+        }
     }
 
     /// Returns whether the signer is within its fair rate.
@@ -182,6 +216,7 @@ impl<C> Streams<C> {
             resume_times: BTreeSet::new(),
             held_ids: VecDeque::new(),
             drained: VecDeque::new(),
+            paced_keys: BTreeSet::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
             last_number: 0,
@@ -219,6 +254,8 @@ impl<C> Streams<C> {
             accepted_at: None,
             refusal: None,
             refusal_count: 0,
+            is_invalid: false,
+            is_old_resubmission: false,
         }
     }
 
@@ -226,6 +263,7 @@ impl<C> Streams<C> {
         &mut self,
         route: RouteId,
         transaction: Transaction,
+        may_be_repeated: bool,
         routes: &mut Routes,
         now: Now,
     ) {
@@ -239,22 +277,22 @@ impl<C> Streams<C> {
             routes.is_overloaded(route, now) && !entry.is_urgent() && self.yield_to_resends(key, routes, now);
         let stream = self.streams.entry(key).or_insert_with(|| Stream::new(active, now));
         stream.ids.insert(entry.sequence, id);
+        if entry.valid_at <= now {
+            let valid_from = entry.transaction.get_window().valid_from;
+            entry.is_old_resubmission = may_be_repeated && valid_from < stream.latest_valid_from;
+            stream.latest_valid_from = stream.latest_valid_from.max(valid_from);
+        }
         entry.has_priority = stream.charge_submission(now) && entry.is_urgent();
         self.expiry_times.insert((entry.expires_at, entry.sequence), id);
         routes.start_wait(route, now);
         let must_resend = match stream.mode {
-            Mode::Open if !stream.must_return(route, routes, now) => false,
-            // The present endpoint could refuse a transaction in flight and accept a later one.
-            Mode::Open if stream.in_flight_count > 0 => {
-                stream.mode = Mode::Draining;
-                false
-            }
-            Mode::Open => true,
-            Mode::Draining => false,
+            Mode::Open => stream.must_return(route, routes, now),
+            Mode::Draining | Mode::Pacing => false,
             Mode::Waiting(_) => entry.is_urgent() && routes.is_available(active),
         };
         let outbox = &self.outboxes[stream.endpoint];
         let has_priority = outbox.can_prioritize(now) && entry.has_priority;
+        let ends_pacing = stream.mode == Mode::Pacing && entry.has_priority;
         self.entries.insert(id, entry);
         if is_displaced || outbox.is_full() && !has_priority {
             self.resolve_entry(id, Resolution::Refused(outbox.build_overflow_error()), routes, now);
@@ -265,6 +303,8 @@ impl<C> Streams<C> {
             if has_priority {
                 self.prioritize_stream(key, now);
             }
+        } else if ends_pacing {
+            self.release_held_entries(key, Duration::MAX, now);
         } else {
             self.held_ids.push_back((now, id));
         }
@@ -305,7 +345,7 @@ impl<C> Streams<C> {
         stream.ids.remove(&entry.sequence);
         stream.in_flight_count -= usize::from(entry.state == State::InFlight);
         if matches!(resolution, Resolution::Confirmed(_)) {
-            stream.accepted_sequence = stream.accepted_sequence.max(entry.sequence);
+            stream.record_acceptance(&entry);
             stream.resume_delay.reset_delay();
             if entry.open_call_count == 1 && entry.send_count == 1 && !entry.may_be_pending {
                 self.outboxes[stream.endpoint].record_held_answer(now);
@@ -329,6 +369,7 @@ impl<C> Streams<C> {
             routes.record_load(endpoint, outbox.get_answer_delay(now), outbox.is_saturated(now));
         }
         self.shed_held_entries(routes, now);
+        self.advance_paced_streams(now);
         while self.resume_times.first().is_some_and(|(time, _)| *time <= now) {
             self.resume_first_stream(routes, now);
         }
@@ -354,11 +395,6 @@ impl<C> Streams<C> {
             }
             if routes.is_available(target) || fault.loses_submissions() {
                 self.return_stream(key, routes, now);
-                // If a new transaction were accepted and a resent one refused, only its expiry would resolve the latter.
-                let stream = self.get_stream(key);
-                if stream.in_flight_count > 0 {
-                    stream.mode = Mode::Draining;
-                }
             }
         }
     }
@@ -379,16 +415,11 @@ impl<C> Streams<C> {
                 self.queue_entry(id, now);
             }
         }
-        // `endpoint` could refuse a resend that is pending elsewhere, and accept a new transaction before it.
-        let is_resend = |entry: &Entry| entry.state == State::InFlight && !entry.is_unaccepted();
-        if self.streams[&key].ids.values().any(|id| is_resend(&self.entries[id])) {
-            self.get_stream(key).mode = Mode::Draining;
-        }
         self.prioritize_stream(key, now);
     }
 
     fn can_send(&self, entry: &Entry) -> bool {
-        entry.state != State::Abandoned && entry.send_count < self.config.max_send_count.max(1)
+        entry.send_count < self.config.max_send_count.max(1)
     }
 
     fn get_stream(&mut self, key: StreamKey) -> &mut Stream {

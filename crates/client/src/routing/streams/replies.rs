@@ -1,7 +1,7 @@
 //! What a stream does with a node's replies.
 //!
-//! A refused transaction goes to another node only together with its stream, and only if no later transaction of
-//! the signer has been accepted, since it would then execute out of order.
+//! A refused transaction goes to another node only together with its stream. One that no node may hold is reported
+//! instead if a later transaction of the signer has been accepted, since it would then execute out of order.
 
 use jonquil_api::{ErrorKind, RetryHint};
 use jonquil_exchange::{Operation, Payload};
@@ -14,16 +14,14 @@ use crate::routing::{Call, CallId, EndpointIndex, Fault, Reply, Resolution, Rout
 
 impl Entry {
     pub(super) fn is_priority_cancel(&self) -> bool {
-        let is_cancel =
-            |item: &Operation| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. });
-        self.has_priority
-            && Payload::from_bytes(self.transaction.get_payload())
-                .is_ok_and(|payload| payload.operation.get_items().iter().all(is_cancel))
+        self.has_priority && self.is_cancel()
     }
 
-    fn is_invalid(&self) -> bool {
-        let error = self.refusal.as_deref().and_then(ClientError::get_rpc_error);
-        error.is_some_and(|error| error.kind.get_retry_hint() == RetryHint::Never)
+    pub(super) fn is_cancel(&self) -> bool {
+        let is_cancel =
+            |item: &Operation| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. });
+        Payload::from_bytes(self.transaction.get_payload())
+            .is_ok_and(|payload| payload.operation.get_items().iter().all(is_cancel))
     }
 }
 
@@ -43,7 +41,7 @@ impl<C> Streams<C> {
         self.outboxes[call.endpoint].end_call(id);
         self.schedule_flush(call.endpoint, now);
         let (is_copy, mut refused_route) = (call.checked_endpoint.is_some(), None);
-        for (attempt @ Attempt { id, number }, reply) in call.attempts.into_iter().zip(replies) {
+        for (attempt @ Attempt { id, number, .. }, reply) in call.attempts.into_iter().zip(replies) {
             // An older attempt belongs to an earlier submission of the same bytes.
             let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.sequence < number) else {
                 continue;
@@ -69,7 +67,7 @@ impl<C> Streams<C> {
                     {
                         self.record_saturation(call.endpoint, key.0, routes, now);
                     }
-                    self.handle_failure(id, is_current && !is_copy, error, routes, now);
+                    self.handle_failure(attempt, is_current && !is_copy, error, routes, now);
                 }
             }
         }
@@ -96,29 +94,38 @@ impl<C> Streams<C> {
 
     fn handle_failure(
         &mut self,
-        id: TransactionId,
+        attempt: Attempt,
         is_current: bool,
         error: ClientError,
         routes: &mut Routes,
         now: MonotonicTime,
     ) {
+        let (id, kind, is_node_fault) =
+            (attempt.id, error.get_rpc_error().map(|it| it.kind), Fault::from_error(&error).is_some());
+        let lacks_predecessor = kind == Some(ErrorKind::PredecessorMissing);
+        let is_blocked = lacks_predecessor && self.is_predecessor_unsettled(attempt);
         let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
-        let (kind, is_node_fault) =
-            (error.get_rpc_error().map(|it| it.kind), Fault::from_error(&error).is_some());
         // A node that fails internally, as a follower does that loses its upstream, may have forwarded it.
         let is_refusal = matches!(error, ClientError::Unreachable { .. })
             || kind.is_some_and(|kind| kind != ErrorKind::InternalError);
         entry.may_be_pending |= !is_refusal;
         entry.send_count -= usize::from(is_refusal);
         // Nodes that are down or stalled do not count, however many of them come first.
-        let is_verdict = !is_node_fault && kind != Some(ErrorKind::HistoryPruned);
+        let is_verdict = !is_node_fault && !is_blocked && kind != Some(ErrorKind::HistoryPruned);
         entry.refusal_count += usize::from(is_current && is_verdict);
         let earlier =
             entry.refusal.take().map(|it| *it).filter(|it| is_node_fault || Fault::from_error(it).is_none());
         entry.refusal = Some(Box::new(error.select_informative(earlier)));
         if is_current {
-            let can_fail_over = self.decide_failover(id, kind, routes, now);
-            self.end_attempt(id, State::Refused { can_fail_over });
+            entry.is_invalid = kind.is_some_and(|kind| kind.get_retry_hint() == RetryHint::Never);
+            let state = if is_blocked {
+                State::Blocked
+            } else if lacks_predecessor && entry.refusal_count < self.config.max_refusal_count {
+                State::Orphaned
+            } else {
+                State::Refused { can_fail_over: self.decide_failover(id, kind, routes, now) }
+            };
+            self.end_attempt(id, state);
         }
         let entry = &self.entries[&id];
         if matches!(entry.state, State::Refused { can_fail_over: false } | State::Abandoned)
@@ -169,9 +176,13 @@ impl<C> Streams<C> {
         entry.state = state;
         stream.in_flight_count -= 1;
         if state == State::Accepted {
-            stream.accepted_sequence = stream.accepted_sequence.max(entry.sequence);
+            stream.record_acceptance(entry);
+            stream.invalid_id.take_if(|invalid_id| *invalid_id == id);
         }
-        if matches!(state, State::Refused { can_fail_over } if can_fail_over || !entry.is_unaccepted()) {
+        // New transactions would name those in flight as their predecessors, and so be refused without end.
+        if matches!(state, State::Blocked | State::Orphaned)
+            || matches!(state, State::Refused { can_fail_over } if can_fail_over || !entry.is_unaccepted())
+        {
             stream.mode = Mode::Draining;
         }
         if stream.mode == Mode::Draining && stream.in_flight_count == 0 {
@@ -198,30 +209,49 @@ impl<C> Streams<C> {
         let (stream, successor) = (&self.streams[&key], self.select_successor(key, routes));
         let (mut refused_ids, mut held_ids, mut target, mut must_wait) =
             (Vec::new(), Vec::new(), None, false);
+        let (is_overloaded, mut has_abandoned_entry) = (routes.is_overloaded(key.0, now), false);
+        let mut invalid_id = None;
         for id in stream.ids.values() {
             let entry = &self.entries[id];
-            let is_overtaken = entry.sequence < stream.accepted_sequence;
-            let can_fail_over = entry.state == State::Refused { can_fail_over: true } && !is_overtaken;
-            let successor =
-                can_fail_over.then(|| successor.or_else(|| self.select_last_resort(entry, routes))).flatten();
+            // A resend is the only prompt way to an outcome for a transaction that may be pending.
+            let is_overtaken = entry.sequence < stream.accepted_sequence && entry.is_unaccepted();
+            let can_send = self.can_send(entry);
+            let next_endpoint = match entry.state {
+                _ if is_overtaken || !can_send => None,
+                State::Refused { can_fail_over: true } => {
+                    successor.or_else(|| self.select_last_resort(entry, routes))
+                }
+                State::Orphaned => successor.or(Some(stream.endpoint)),
+                _ => None,
+            };
             let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
+            let can_retry_now = |entry: &Entry| {
+                !must_wait
+                    && (!has_abandoned_entry || entry.is_cancel())
+                    && (!is_overloaded || !entry.is_unaccepted() || entry.is_priority_cancel())
+            };
             match entry.state {
-                State::Refused { .. } if successor.is_some() => target = successor,
-                State::Refused { .. } if entry.is_unaccepted() => refused_ids.push(*id),
-                State::Refused { .. }
-                    if is_overtaken
-                        || entry.is_invalid()
-                        || entry.send_count >= self.config.max_send_count =>
-                {
+                State::InFlight | State::Accepted | State::Abandoned => {}
+                State::Held => held_ids.push(*id),
+                _ if next_endpoint.is_some() => target = next_endpoint,
+                State::Blocked if target.is_some() => {}
+                State::Blocked if can_send && !is_overtaken && can_retry_now(entry) => held_ids.push(*id),
+                _ if entry.is_unaccepted() => refused_ids.push(*id),
+                _ if entry.is_invalid || !can_send => entry.state = State::Abandoned,
+                // Its resends would make the signer's current transactions wait until its window begins.
+                _ if entry.valid_at > now && entry.sequence < stream.accepted_sequence => {
                     entry.state = State::Abandoned
                 }
-                State::Refused { .. } => must_wait = true,
-                State::Held => held_ids.push(*id),
-                State::InFlight | State::Accepted | State::Abandoned => {}
+                _ => must_wait = true,
+            }
+            if entry.state == State::Abandoned && entry.valid_at <= now {
+                has_abandoned_entry = true;
+                invalid_id = entry.is_invalid.then_some(*id).or(invalid_id);
             }
         }
         refused_ids.into_iter().for_each(|id| self.report_refusal(id, routes, now));
         let Some(stream) = self.streams.get_mut(&key) else { return };
+        stream.invalid_id = invalid_id.or(stream.invalid_id);
         if let Some(target) = target {
             self.move_stream(key, target, now);
         } else if must_wait {
@@ -230,6 +260,15 @@ impl<C> Streams<C> {
             self.resume_times.insert((resume_at, key));
         } else if stream.must_return(key.0, routes, now) {
             self.return_stream(key, routes, now);
+        } else if is_overloaded
+            && !held_ids.is_empty()
+            && held_ids
+                .iter()
+                .map(|id| &self.entries[id])
+                .all(|it| it.state == State::Held && !it.has_priority)
+        {
+            stream.mode = Mode::Pacing;
+            self.paced_keys.insert(key);
         } else {
             stream.mode = Mode::Open;
             held_ids.into_iter().for_each(|id| self.queue_entry(id, now));

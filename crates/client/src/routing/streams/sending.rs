@@ -5,12 +5,14 @@ use std::time::Duration;
 use jonquil_api::limits::MAX_SUBMISSION_BYTES;
 use jonquil_types::{Backoff, MonotonicTime, Transaction, TransactionId};
 
-use super::{Attempt, Entry, State, StreamKey, Streams};
+use super::{Attempt, Entry, Mode, State, StreamKey, Streams};
 use crate::routing::routes::Routes;
 use crate::routing::{Call, CallId, EndpointIndex, Resolution, RouteId, TICK_INTERVAL};
 
 /// The interval between the copies of one transaction grows to this many times `resend_timeout`.
 const MAX_COPY_INTERVAL_FACTOR: u32 = 4;
+/// A stream in `Mode::Pacing` sends this many times faster than its transactions were submitted.
+const PACING_FACTOR: u32 = 2;
 
 impl Entry {
     fn record_send(&mut self) -> Transaction {
@@ -31,10 +33,34 @@ impl<C> Streams<C> {
         entry.is_queued = true;
         let (endpoint, outbox) = (stream.endpoint, &mut self.outboxes[stream.endpoint]);
         let was_empty = outbox.get_send_time().is_none();
-        outbox.push_attempt(Attempt { id, number: self.last_number }, now);
+        outbox.push_attempt(Attempt::new(id, self.last_number), now);
         if was_empty {
             self.schedule_flush(endpoint, now);
         }
+    }
+
+    /// Call it once per tick.
+    pub(super) fn advance_paced_streams(&mut self, now: MonotonicTime) {
+        for key in std::mem::take(&mut self.paced_keys) {
+            if self.streams.get(&key).is_some_and(|stream| stream.mode == Mode::Pacing) {
+                self.release_held_entries(key, TICK_INTERVAL * PACING_FACTOR, now);
+            }
+        }
+    }
+
+    /// Queues what the stream `key`, which is in `Mode::Pacing`, got within `duration` of its oldest held transaction.
+    pub(super) fn release_held_entries(&mut self, key: StreamKey, duration: Duration, now: MonotonicTime) {
+        let entries = self.streams[&key].ids.values().map(|id| (*id, &self.entries[id]));
+        let held = entries.filter(|(_, entry)| entry.state == State::Held);
+        let held = Vec::from_iter(held.map(|(id, entry)| (id, entry.submitted_at)));
+        let count = held.partition_point(|(_, time)| *time - held[0].1 < duration);
+        held[..count].iter().for_each(|(id, _)| self.queue_entry(*id, now));
+        if count == held.len() {
+            self.get_stream(key).mode = Mode::Open;
+        } else {
+            self.paced_keys.insert(key);
+        }
+        self.prioritize_stream(key, now);
     }
 
     /// Lets the unsent transactions of the stream `key` pass a backlog in their own order, if one of them has priority.
@@ -55,8 +81,7 @@ impl<C> Streams<C> {
             if std::mem::take(&mut entry.is_queued) {
                 self.last_number += 1;
                 entry.attempt_number = self.last_number;
-                self.outboxes[stream.endpoint]
-                    .push_priority_attempt(Attempt { id, number: self.last_number });
+                self.outboxes[stream.endpoint].push_priority_attempt(Attempt::new(id, self.last_number));
             }
         }
         self.schedule_flush(stream.endpoint, now);
@@ -69,10 +94,15 @@ impl<C> Streams<C> {
     }
 
     /// Returns an attempt beside the current one, if the transaction `id` is unresolved on another route than `route`.
-    pub fn add_parallel_attempt(&mut self, route: RouteId, id: TransactionId) -> Option<Attempt> {
+    pub fn add_parallel_attempt(
+        &mut self,
+        route: RouteId,
+        id: TransactionId,
+        now: MonotonicTime,
+    ) -> Option<Attempt> {
         self.entries.get_mut(&id).filter(|entry| entry.route != route)?.record_send();
         self.last_number += 1;
-        Some(Attempt { id, number: self.last_number })
+        Some(self.name_predecessor(Attempt::new(id, self.last_number), now))
     }
 
     pub(super) fn schedule_flush(&mut self, endpoint: EndpointIndex, earliest: MonotonicTime) {
@@ -143,8 +173,8 @@ impl<C> Streams<C> {
                 self.resolve_entry(attempt.id, Resolution::Refused(error), routes, now);
             } else {
                 byte_count += entry.transaction.get_size();
-                attempts.push(attempt);
                 transactions.push(entry.record_send());
+                attempts.push(self.name_predecessor(attempt, now));
             }
         }
         (attempts, transactions)
@@ -183,7 +213,7 @@ impl<C> Streams<C> {
     /// Returns the route of `attempt` and the time from which it may be copied, or `None` if it never may.
     pub fn get_check_time(&self, attempt: Attempt) -> Option<(RouteId, MonotonicTime)> {
         let entry = self.find_entry(attempt).filter(|entry| self.can_send(entry))?;
-        // A copy must not overtake the oldest transaction of its stream.
+        // Another node refuses a copy until it has the oldest transaction of the stream.
         let oldest = &self.entries[self.streams[&entry.get_stream_key()].ids.values().next()?];
         let overdue_at = entry.valid_at + self.config.resend_timeout;
         Some((entry.route, overdue_at.max(entry.next_copy_at).max(oldest.next_copy_at)))

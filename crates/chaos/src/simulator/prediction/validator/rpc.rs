@@ -111,12 +111,13 @@ impl Validator {
         &mut self,
         client: usize,
         id: RequestId,
-        indexes: &[TransactionIndex],
+        indexes: &[(TransactionIndex, Option<u64>)],
         environment: &Environment,
     ) {
         self.rpc.subscriptions.resize(environment.transactions.len(), 0);
         let (mut results, mut committed, mut admitted) = (Vec::new(), Vec::new(), Vec::new());
-        for &index in indexes {
+        let mut predecessors = Vec::new();
+        for &(index, predecessor) in indexes {
             let subscription = &mut self.rpc.subscriptions[index];
             if *subscription == COMMITTED_FLAG {
                 committed.push(index);
@@ -124,6 +125,7 @@ impl Validator {
                 continue;
             }
             results.push(None);
+            predecessors.push(predecessor);
             *subscription |= 1 << client;
             admitted.push(environment.transactions[index].clone().into_inner());
         }
@@ -133,7 +135,7 @@ impl Validator {
                 .send_response(client, Response::Admission(id, results.into_iter().flatten().collect()));
         }
         let (sender, reply) = oneshot::channel();
-        let arrival = CallArrival { connection_id: client as u64, ..CallArrival::default() };
+        let arrival = CallArrival { connection_id: client as u64, predecessors, ..CallArrival::default() };
         self.inbox.push_inputs([(
             Lane::Submission,
             Input::Submission { arrival, transactions: admitted, reply: sender },

@@ -1,0 +1,74 @@
+//! Keeps the order of a stream, whatever is refused, lost or late.
+//!
+//! Invariant: no node is sent a transaction that it could admit before an earlier one of its stream that may still
+//! execute. Each send names the previous unresolved transaction, and a node admits a transaction only after it has
+//! accepted or committed that predecessor. The client alone could not ensure this: a node may refuse one call and accept
+//! the next, and both answers may be lost.
+
+use jonquil_types::{MonotonicTime, TransactionId};
+
+use super::{Attempt, Entry, State, Streams};
+
+#[derive(Clone, Copy)]
+pub(super) struct Predecessor {
+    id: TransactionId,
+    nonce: u64,
+}
+
+impl Attempt {
+    pub(in crate::routing) fn get_predecessor_nonce(&self) -> Option<u64> {
+        self.predecessor.map(|predecessor| predecessor.nonce)
+    }
+}
+
+impl Entry {
+    /// Whether `self` may be admitted while `earlier` is unresolved and no longer resent. A post-dated transaction has no
+    /// position in the order yet. A cancel must work without a balance, for lack of which `earlier` may be invalid.
+    fn can_overtake(&self, earlier: &Self, now: MonotonicTime) -> bool {
+        if earlier.valid_at > now {
+            // Naming one that the node takes is harmless, and ends the search through a long schedule.
+            let is_first_send = earlier.state == State::InFlight && !earlier.may_be_pending;
+            self.valid_at <= now && earlier.state != State::Accepted && !is_first_send
+        } else {
+            earlier.state == State::Abandoned && earlier.is_invalid && self.is_cancel()
+        }
+    }
+}
+
+impl<C> Streams<C> {
+    /// Returns `attempt` with its predecessor. Call it for each send.
+    pub fn name_predecessor(&self, attempt: Attempt, now: MonotonicTime) -> Attempt {
+        let entry = &self.entries[&attempt.id];
+        let stream = &self.streams[&entry.get_stream_key()];
+        let mut earlier = stream.ids.range(..entry.sequence).rev().map(|(_, id)| &self.entries[id]);
+        let Some(previous) = earlier.find(|it| !entry.can_overtake(it, now)) else {
+            return Attempt { predecessor: None, ..attempt };
+        };
+        // The acceptance of `previous` says nothing about a transaction that it may have passed.
+        let passed = if previous.is_old_resubmission && !entry.is_old_resubmission {
+            earlier.find(|it| !it.is_old_resubmission && !entry.can_overtake(it, now))
+        } else {
+            let invalid = stream.invalid_id.and_then(|id| self.entries.get(&id));
+            invalid.filter(|it| it.sequence < previous.sequence && previous.is_cancel() && !entry.is_cancel())
+        };
+        let named = match passed {
+            None => previous,
+            Some(passed) if previous.state == State::Accepted => passed,
+            // One nonce cannot require both. With its own, the transaction is refused until `previous` is settled.
+            Some(_) => entry,
+        };
+        let predecessor =
+            Some(Predecessor { id: named.transaction.get_id(), nonce: named.transaction.get_nonce() });
+        Attempt { predecessor, ..attempt }
+    }
+
+    /// Whether the predecessor of `attempt` is resolved, or its own attempt is unanswered or refused. A node that lacks
+    /// it has then given no verdict on the transaction of `attempt`.
+    pub(super) fn is_predecessor_unsettled(&self, attempt: Attempt) -> bool {
+        attempt.predecessor.is_some_and(|predecessor| {
+            self.entries
+                .get(&predecessor.id)
+                .is_none_or(|entry| !matches!(entry.state, State::Accepted | State::Abandoned))
+        })
+    }
+}

@@ -1,0 +1,264 @@
+//! One signer's order under random refusals, pauses, crashes and lost replies. Times are in milliseconds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use jonquil_client::routing::{Action, CallId, Event, Fault, Reply, Resolution, Router};
+use jonquil_client::{ClientConfig, ClientError, ErrorKind, build_default_window};
+use jonquil_types::{
+    Height, MonotonicTime, Now, PublicKey, Signature, Timestamp, Transaction, TransactionId,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const SIGNER_COUNT: u8 = 3;
+const STEP: u64 = 5;
+const BLOCK_INTERVAL: u64 = 100;
+const REQUEST_TIMEOUT: u64 = 1500;
+const FAULT_DURATION: u64 = 8000;
+/// Every validity window has ended by then.
+const RUN_DURATION: u64 = FAULT_DURATION + 30_000;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mode {
+    #[default]
+    Healthy,
+    /// Refuses each new transaction with this probability.
+    Refusing(ErrorKind, f64),
+    /// Reads its requests and gossips only after the pause.
+    Paused,
+    Down,
+}
+
+#[derive(Default)]
+struct Node {
+    mode: Mode,
+    /// Each has its arrival time.
+    requests: VecDeque<(u64, Action<()>)>,
+    accepted_nonces: BTreeSet<u64>,
+    /// In the order of acceptance.
+    ungossiped: Vec<Transaction>,
+    subscriptions: BTreeMap<u64, TransactionId>,
+    height: Height,
+}
+
+/// The nonces count the submissions of all signers.
+struct Model {
+    rng: StdRng,
+    router: Router<()>,
+    time: u64,
+    nodes: Vec<Node>,
+    responses: BTreeMap<u64, Vec<Event<()>>>,
+    /// The deadline and the transaction count of each unanswered call.
+    open_calls: BTreeMap<CallId, (u64, usize)>,
+    heights: BTreeMap<u64, Height>,
+    last_nonces: BTreeMap<PublicKey, u64>,
+    inversion_count: usize,
+    nonces: BTreeMap<TransactionId, u64>,
+    resolutions: BTreeMap<u64, Resolution<()>>,
+}
+
+fn build_refusal(kind: ErrorKind) -> Reply<()> {
+    Reply::Failed(ClientError::Rpc { endpoint: String::new(), error: kind.with_message("") })
+}
+
+impl Model {
+    fn get_now(&self) -> Now {
+        Now { monotonic: MonotonicTime(self.time * 1000), wall: Timestamp((1 << 50) + self.time * 1000) }
+    }
+
+    fn send_response(&mut self, event: Event<()>) {
+        let delay = STEP * self.rng.random_range(1..20);
+        self.responses.entry(self.time + delay).or_default().push(event);
+    }
+
+    fn change_mode(&mut self, endpoint: usize, refusal_kinds: &[ErrorKind]) {
+        let kind = refusal_kinds[self.rng.random_range(0..refusal_kinds.len())];
+        let mode = match self.rng.random_range(0..8) {
+            0 => Mode::Down,
+            1 | 2 => Mode::Paused,
+            3..=5 => Mode::Refusing(kind, self.rng.random()),
+            _ => Mode::Healthy,
+        };
+        if mode == Mode::Down {
+            let requests = std::mem::take(&mut self.nodes[endpoint].requests);
+            self.nodes[endpoint] = Node { requests, ..Node::default() };
+            self.send_response(Event::Failed { endpoint, fault: Fault::Disconnected });
+        }
+        self.nodes[endpoint].mode = mode;
+    }
+
+    fn admit_transaction(
+        &mut self,
+        endpoint: usize,
+        item: Transaction,
+        predecessor: Option<u64>,
+    ) -> Reply<()> {
+        let (node, nonce) = (&mut self.nodes[endpoint], item.get_nonce());
+        let was_pending = node.accepted_nonces.contains(&nonce);
+        if let Some(height) = self.heights.get(&nonce) {
+            return Reply::Confirmed(*height, ());
+        } else if let Mode::Refusing(kind, probability) = node.mode
+            && !was_pending
+            && self.rng.random_bool(probability)
+        {
+            return build_refusal(kind);
+        } else if predecessor.is_some_and(|it| {
+            !was_pending && !node.accepted_nonces.contains(&it) && !self.heights.contains_key(&it)
+        }) {
+            return build_refusal(ErrorKind::PredecessorMissing);
+        }
+        node.accepted_nonces.insert(nonce);
+        node.subscriptions.insert(nonce, item.get_id());
+        node.ungossiped.push(item);
+        Reply::Pending { was_pending }
+    }
+
+    fn answer_request(&mut self, endpoint: usize, request: Action<()>) {
+        let (is_down, height) = (self.nodes[endpoint].mode == Mode::Down, self.nodes[endpoint].height);
+        let error = ClientError::Unreachable { endpoint: String::new(), reason: String::new() };
+        let response = match request {
+            Action::Send { call, transactions, .. } if is_down => {
+                Event::Replied { call, replies: vec![Reply::Failed(error); transactions.len()] }
+            }
+            Action::Send { call, transactions, predecessors, .. } => {
+                let items = transactions.into_iter().zip(predecessors);
+                let replies = items.map(|(item, it)| self.admit_transaction(endpoint, item, it)).collect();
+                if self.time < FAULT_DURATION && self.rng.random_bool(0.01) {
+                    return;
+                }
+                Event::Replied { call, replies }
+            }
+            Action::Probe(_) => {
+                Event::Probed { endpoint, result: if is_down { Err(error) } else { Ok(height) } }
+            }
+            Action::FetchRegion(_) => Event::RegionFetched { endpoint, region: Some(endpoint.to_string()) },
+            _ => return,
+        };
+        self.send_response(response);
+    }
+
+    /// The transactions of a node execute in its order, and those of different nodes in any.
+    fn commit_transactions(&mut self, endpoint: usize) {
+        let (height, wall) = (Height(self.time / BLOCK_INTERVAL), self.get_now().wall);
+        let (node, is_late) = (&mut self.nodes[endpoint], self.rng.random_bool(0.5));
+        for item in node.ungossiped.extract_if(.., |_| !is_late) {
+            if !self.heights.contains_key(&item.get_nonce()) && item.get_window().contains_time(wall) {
+                self.heights.insert(item.get_nonce(), height);
+                let previous = self.last_nonces.insert(item.get_signer(), item.get_nonce());
+                self.inversion_count += usize::from(previous > Some(item.get_nonce()));
+            }
+        }
+        let committed = node.subscriptions.extract_if(.., |nonce, _| self.heights.contains_key(nonce));
+        let confirmations = committed.map(|(_, id)| (id, ())).collect();
+        node.height = height;
+        self.send_response(Event::Confirmed { endpoint, confirmations });
+        self.send_response(Event::Certified { endpoint, height });
+    }
+
+    fn run_node(&mut self, endpoint: usize) {
+        if self.nodes[endpoint].mode == Mode::Paused {
+            return;
+        }
+        while let Some((_, request)) = self.nodes[endpoint].requests.pop_front_if(|it| it.0 <= self.time) {
+            self.answer_request(endpoint, request);
+        }
+        if self.time.is_multiple_of(BLOCK_INTERVAL) && self.nodes[endpoint].mode != Mode::Down {
+            self.commit_transactions(endpoint);
+        }
+    }
+
+    fn run_router(&mut self) {
+        let now = self.get_now();
+        for event in self.responses.remove(&self.time).unwrap_or_default() {
+            if !matches!(&event, Event::Replied { call, .. } if self.open_calls.remove(call).is_none()) {
+                self.router.handle_event(event, now);
+            }
+        }
+        for (call, (_, count)) in self.open_calls.extract_if(.., |_, it| it.0 <= self.time) {
+            let error = ClientError::NoResponse { endpoint: String::new(), reason: String::new() };
+            self.router
+                .handle_event(Event::Replied { call, replies: vec![Reply::Failed(error); count] }, now);
+        }
+        self.router.handle_timeout(now.monotonic);
+        while let Some(action) = self.router.poll_action() {
+            let endpoint = match &action {
+                Action::Send { endpoint, call, transactions, .. } => {
+                    self.open_calls.insert(*call, (self.time + REQUEST_TIMEOUT, transactions.len()));
+                    *endpoint
+                }
+                Action::Probe(endpoint) | Action::FetchRegion(endpoint) => *endpoint,
+                Action::Resolve { id, resolution, .. } => {
+                    assert_eq!(self.resolutions.insert(self.nonces[id], resolution.clone()), None);
+                    continue;
+                }
+                Action::Watch(_) | Action::Activate { .. } => continue,
+            };
+            let arrival_time = self.time + self.rng.random_range(0..60);
+            self.nodes[endpoint].requests.push_back((arrival_time, action));
+        }
+    }
+}
+
+/// Checks the order, and that each resolution is true. Returns how many transactions waited for the end of their window.
+fn check_run(seed: u64, max_send_count: usize, refusal_kinds: &[ErrorKind]) -> usize {
+    let order = Vec::from_iter(0..=seed as usize % 4);
+    let names = Vec::from_iter(order.iter().map(usize::to_string));
+    let config = ClientConfig { max_send_count, ..ClientConfig::default() };
+    let mut model = Model {
+        rng: StdRng::seed_from_u64(seed),
+        router: Router::new(&names, &config, Duration::from_millis(BLOCK_INTERVAL)),
+        time: 0,
+        nodes: order.iter().map(|_| Node::default()).collect(),
+        responses: BTreeMap::new(),
+        open_calls: BTreeMap::new(),
+        heights: BTreeMap::new(),
+        last_nonces: BTreeMap::new(),
+        inversion_count: 0,
+        nonces: BTreeMap::new(),
+        resolutions: BTreeMap::new(),
+    };
+    let route = model.router.add_route(&order);
+    while model.time < RUN_DURATION {
+        model.time += STEP;
+        if model.time < FAULT_DURATION && model.rng.random_bool(0.3) {
+            let (nonce, now) = (model.nonces.len() as u64, model.get_now());
+            let signer = PublicKey([7 + model.rng.random_range(0..SIGNER_COUNT); 32]);
+            let window = build_default_window(now.wall);
+            let transaction =
+                Transaction::sign_externally(signer, nonce, window, b"", |_| Signature([0; 64])).unwrap();
+            model.nonces.insert(transaction.get_id(), nonce);
+            model.router.handle_event(Event::Submitted { route, transaction }, now);
+        }
+        for &endpoint in &order {
+            if model.time >= FAULT_DURATION {
+                model.nodes[endpoint].mode = Mode::Healthy;
+            } else if model.rng.random_bool(0.007) {
+                model.change_mode(endpoint, refusal_kinds);
+            }
+            model.run_node(endpoint);
+        }
+        model.run_router();
+    }
+    assert_eq!((model.inversion_count, model.resolutions.len()), (0, model.nonces.len()), "seed {seed}");
+    for (nonce, resolution) in &model.resolutions {
+        let is_false = matches!(resolution, Resolution::Refused(_)) && model.heights.contains_key(nonce);
+        assert!(!is_false, "seed {seed}: nonce {nonce} is refused and has executed");
+    }
+    model.resolutions.values().filter(|it| **it == Resolution::WindowEnded).count()
+}
+
+#[test]
+fn order_holds_and_every_transaction_is_resent_until_it_has_an_outcome() {
+    for seed in 0..200 {
+        let kinds = [ErrorKind::RateLimited, ErrorKind::NodeBehind, ErrorKind::InternalError];
+        assert_eq!(check_run(seed, usize::MAX, &kinds), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn order_holds_past_transactions_that_are_invalid_or_out_of_sends() {
+    for seed in 0..200 {
+        check_run(seed, 1 + seed as usize % 7, &[ErrorKind::RateLimited, ErrorKind::InvalidTransaction]);
+    }
+}

@@ -1,0 +1,14 @@
+# Submitting a confirmed transaction again abandoned the signer's pending ones
+
+**Found by** a model tester of the clients' records.
+
+**Symptom.** In a stall, the application resubmitted an old payment. A pending one was then never resent, and expired while a later one executed.
+
+**Cause.** The resubmission took the last position of the stream, and its confirmation made the earlier entries count as overtaken. As a
+[predecessor](bug-reorder-at-failover-in-overload.md), its committed nonce would also have let the next transaction pass them.
+
+**Fix.** A possible resubmission that was signed before an earlier entry overtakes nothing, and the next transaction names the entry before it.
+
+**Test.** `old_resubmission_neither_abandons_nor_hides_a_pending_transaction`.
+
+**Cost.** A transaction that directly follows an unanswered old resubmission is sent twice.
