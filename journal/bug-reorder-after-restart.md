@@ -19,7 +19,9 @@ has committed. After 4 s a held batch is discarded, never released. A dropped ba
 round trip. With 100 validators and a third of the relays dropping, the time until a receiver may propose a transaction has a median of 587 ms and a p99 of 945 ms,
 until those relays are suspended.
 
-**Not restored.** The last batch before a silence is still recovered within 1,300 ms, not 800 ms. That needs pulls sooner than 400 ms, which
-[mistook late relays for faulty ones](transaction-path.md) under load. It affects no order.
+**The last batch before a silence** is recovered within 800 ms again, as `the_last_batch_before_silence_is_recovered` requires. The origin's direct notice
+follows 400 ms after that batch, and a receiver pulls at once instead of waiting another 400 ms. A relay that is 400 ms late with such a batch now counts as withholding it.
+A pull also makes a silent origin announce that its batches have committed (`a_silent_origin_ends_the_wait_for_a_gap_that_has_committed`). Without that, a
+receiver that had lost all four replies kept discarding and pulling the later batches.
 
 **Not covered.** A transaction that is more than 4 s before its `valid_from` holds back no gossip, because it could do so for two minutes.

@@ -204,13 +204,21 @@ impl Gossip {
         reachable: &[bool],
         actions: &mut Vec<GossipAction>,
     ) {
-        let Self { membership, statistics, publisher, relay, streams, rng, .. } = self;
+        let Self { membership, statistics, publisher, relay, streams, stream_deadlines, rng } = self;
         if from == membership.own_index || from.to_usize() >= streams.len() {
             return;
         }
         let context = &mut Context { membership, now: now.monotonic, reachable, actions, statistics };
         if let GossipMessage::Pull(pull) = &message {
+            publisher.announce_settlement(now);
             return publisher.answer_pull(from, pull, context);
+        }
+        if let GossipMessage::Reply(batches) = &message
+            && batches.iter().all(|batch| batch.transactions.is_empty())
+        {
+            let stream = &mut streams[from.to_usize()];
+            stream.record_silence(context.now);
+            stream_deadlines.extend(stream.schedule_timeout().map(|deadline| (deadline, from)));
         }
         let mut message_digests = BTreeSet::new();
         for batch in message.get_batches().iter().take(MAX_MESSAGE_ITEMS) {

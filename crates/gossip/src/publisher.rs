@@ -13,9 +13,11 @@ use jonquil_types::{
 
 use crate::message::{Batch, Digest, GossipAction, GossipMessage, MAX_MESSAGE_ITEMS, Pull};
 use crate::relay::Relay;
+use crate::stream::PULL_DELAY;
 use crate::{Context, Membership};
 
 /// After its last transactions an origin sends empty batches, which reveal the loss of the ones before.
+/// The last one also goes directly to all peers, which then pull at once, so it follows after `PULL_DELAY`.
 const TRAILING_BATCH_COUNT: u8 = 3;
 const TRAILING_BATCH_INTERVAL: Duration = Duration::from_millis(150);
 /// Settled batches answer pulls until either limit drops them, oldest first.
@@ -74,6 +76,8 @@ pub(crate) struct Publisher {
     pub(crate) is_avoided: Vec<bool>,
     reply_limiter: PeerRateLimiter,
     empty_batch_count: u8,
+    /// When a receiver that lacks the last batch with transactions may pull it.
+    overdue_at: MonotonicTime,
     /// The bytes that the own zone has published since `published_at`.
     zone_bytes: usize,
     published_at: MonotonicTime,
@@ -104,6 +108,7 @@ impl Publisher {
             is_avoided: Vec::new(),
             reply_limiter: PeerRateLimiter::new(REPLY_LIMIT),
             empty_batch_count: 0,
+            overdue_at: MonotonicTime(0),
             zone_bytes: 0,
             published_at: MonotonicTime(0),
             tick_index: 0,
@@ -144,7 +149,13 @@ impl Publisher {
             }
         }
         self.deadline = None;
-        if self.empty_batch_count < TRAILING_BATCH_COUNT {
+        if self.empty_batch_count == 0 {
+            self.overdue_at = context.now + PULL_DELAY;
+        }
+        if self.empty_batch_count + 1 == TRAILING_BATCH_COUNT {
+            // This selects the end of a tick that is closest to `overdue_at`.
+            self.schedule_batch((self.overdue_at - context.now).saturating_sub(self.tick / 2), now);
+        } else if self.empty_batch_count < TRAILING_BATCH_COUNT {
             self.schedule_batch(TRAILING_BATCH_INTERVAL, now);
         } else {
             self.broadcast_trailing_batches(context);
@@ -161,6 +172,18 @@ impl Publisher {
     pub(crate) fn settle_batches(&mut self, is_pending: impl Fn(&Transaction) -> bool) {
         let is_settled = |sent: &&SentBatch| !sent.batch.transactions.iter().rev().any(&is_pending);
         self.settled_count += self.history.range(self.settled_count..).take_while(is_settled).count();
+    }
+
+    /// A receiver whose replies were all lost waits until a batch shows that the gap has committed. A silent origin
+    /// therefore sends one more, once per silence.
+    pub(crate) fn announce_settlement(&mut self, now: Now) {
+        if self.deadline.is_none()
+            && self.settled_count == self.history.len()
+            && self.history.back().is_some_and(|sent| sent.batch.pending_predecessor_count > 0)
+        {
+            self.empty_batch_count = TRAILING_BATCH_COUNT - 1;
+            self.schedule_batch(Duration::ZERO, now);
+        }
     }
 
     pub(crate) fn iter_recent_publications(&self, now: MonotonicTime) -> impl Iterator<Item = &Transaction> {

@@ -15,11 +15,12 @@ use crate::{Batch, Context, Digest, GossipAction, GossipMessage, Pull};
 const HOLD_TIMEOUT: Duration = Duration::from_secs(4);
 /// A batch is withheld, and not merely late, once it has been missing for this long. A block that needs it
 /// sooner has its own repair.
-const PULL_DELAY: Duration = Duration::from_millis(400);
+pub(crate) const PULL_DELAY: Duration = Duration::from_millis(400);
 /// Bounds the pulls that an origin with false digests causes.
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(200);
-/// Pulls for one gap, which are shared by retries and by the predecessors that the replies reveal.
-const MAX_PULL_COUNT: u8 = 6;
+/// Pulls for one gap, which are shared by retries and by the predecessors that the replies reveal. The retries
+/// last as long as the batches behind the gap are held, because a pull also makes a silent origin report a commit.
+const MAX_PULL_COUNT: u8 = (HOLD_TIMEOUT.as_millis() / PULL_DELAY.as_millis() - 1) as u8;
 /// Length of `Pull::released_digests`.
 const PULL_RELEASED_COUNT: usize = 16;
 /// Beyond this limit, the oldest held batch is discarded.
@@ -69,6 +70,8 @@ pub(crate) struct Stream {
     pub(crate) relayed: RecentDigests,
     gaps: Vec<Gap>,
     pulled_at: MonotonicTime,
+    /// When the origin's own notice of its silence last arrived.
+    silence_noticed_at: Option<MonotonicTime>,
     held: BTreeMap<Digest, HeldBatch>,
     /// The previous digest and the digest of each held batch.
     links: BTreeSet<(Digest, Digest)>,
@@ -104,7 +107,8 @@ impl Stream {
                 // A predecessor has been missing for at least as long as its successor.
                 let (detected_at, pull_count) =
                     filled_gap.map_or((now, 0), |gap| (gap.detected_at, gap.pull_count));
-                let pull_at = now.max(detected_at + PULL_DELAY);
+                let is_overdue = self.silence_noticed_at == Some(now);
+                let pull_at = if is_overdue { now } else { now.max(detected_at + PULL_DELAY) };
                 self.add_gap(Gap { digest: previous_digest, detected_at, pull_at, pull_count });
                 self.held.insert(digest, HeldBatch { previous_digest, pending_predecessor_count: u32::MAX });
                 self.links.insert((previous_digest, digest));
@@ -116,6 +120,13 @@ impl Stream {
             self.release_batches(first_digest, batch.origin, actions);
         }
         self.discard_batches(batch.origin, now, actions);
+    }
+
+    /// The origin has sent no transaction for `PULL_DELAY`, so each missing batch is overdue. That includes one
+    /// that the batches of this notice reveal.
+    pub(crate) fn record_silence(&mut self, now: MonotonicTime) {
+        self.silence_noticed_at = Some(now);
+        self.gaps.iter_mut().filter(|gap| gap.pull_count == 0).for_each(|gap| gap.pull_at = now);
     }
 
     fn add_gap(&mut self, gap: Gap) {

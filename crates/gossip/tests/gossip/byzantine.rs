@@ -38,6 +38,24 @@ fn flood_behind_gaps_holds_a_bounded_number_of_batches_and_releases_none() {
     }
 }
 
+/// The ingress tests of the engine bound the bytes that the owner stores.
+#[test]
+fn flood_behind_gaps_leaves_no_batch_in_the_memory_of_gossip() {
+    for (tick_ms, transaction_count) in list_ticks_ms().into_iter().flat_map(|it| [(it, 0), (it, 1000)]) {
+        let (mut network, mut batches) = (Network::new(16, tick_ms), Vec::new());
+        let template = sign_batch(&network, BYZANTINE_INDEX, None, &vec![u64::MAX; transaction_count]);
+        for digest in 0..1000 {
+            let batch = Arc::new(Batch { previous_digest: Some(digest), ..template.clone() });
+            batches.push(Arc::downgrade(&batch));
+            network.send_message(BYZANTINE_INDEX, 0, GossipMessage::Forward(vec![batch]));
+            network.run_for(Duration::from_micros(300));
+        }
+        network.run_for(Duration::from_millis(10));
+        assert_eq!(std::mem::take(&mut network.held_batches).len(), 1000);
+        assert_eq!(batches.iter().filter_map(|it| Some(it.upgrade()?.get_size())).sum::<usize>(), 0);
+    }
+}
+
 #[test]
 fn replayed_batches_do_not_delay_an_origin() {
     for tick_ms in list_ticks_ms() {

@@ -161,7 +161,7 @@ fn the_last_batch_before_silence_is_recovered() {
         network.publish_transaction(0);
         network.run_for(Duration::from_millis(500));
         assert!(network.count_missing() >= 3 * 24, "the relays of the three other groups drop the batch");
-        network.run_for(Duration::from_millis(760 + u64::from(tick_ms)));
+        network.run_for(Duration::from_millis(300));
         assert_exact_delivery(&network);
     }
 }
@@ -176,7 +176,7 @@ fn a_single_transaction_is_recovered_from_any_tick_while_a_third_drop() {
             network.filter = Box::new(drop_relayed);
             network.run_for(Duration::from_millis(tick_ms.into()) * tick_index);
             network.publish_transaction(0);
-            network.run_for(Duration::from_millis(1260 + u64::from(tick_ms)));
+            network.run_for(Duration::from_millis(800));
             assert_exact_delivery(&network);
         }
     }
@@ -204,9 +204,9 @@ fn lossy_links_lose_almost_nothing_and_replay_exactly() {
 
 #[test]
 fn an_unrecoverable_gap_blocks_until_its_transactions_commit() {
-    for tick_ms in list_ticks_ms() {
+    for (tick_ms, commit_delay_ms) in list_ticks_ms().into_iter().flat_map(|it| [(it, 100_u32), (it, 300)]) {
         let mut network = Network::new(16, tick_ms);
-        network.commit_delay = Duration::from_millis(300);
+        network.commit_delay = Duration::from_millis(commit_delay_ms.into());
         network.filter = Box::new(|_, _, message| {
             let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
             Vec::from_iter(
@@ -216,9 +216,25 @@ fn an_unrecoverable_gap_blocks_until_its_transactions_commit() {
         network.run_load(&[0], 1000 / tick_ms, 100 * tick_ms);
         network.run_until_idle();
         assert_eq!((network.count_missing(), network.reordered_count), (15, 0));
-        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + 320);
+        // The first batch after the commit ends the wait. The first held batch is sent two ticks after the lost
+        // transaction was admitted.
+        let max_wait_ms = commit_delay_ms.next_multiple_of(tick_ms) - 2 * tick_ms;
+        assert!(network.get_latency_ms(1.0) <= compute_latency_limit_ms(tick_ms) + u128::from(max_wait_ms));
         assert!(network.get_latency_ms(0.8) <= compute_latency_limit_ms(tick_ms));
     }
+}
+
+#[test]
+fn a_silent_origin_ends_the_wait_for_a_gap_that_has_committed() {
+    let mut network = Network::new(4, 40);
+    network.commit_delay = Duration::from_secs(1);
+    network.filter = Box::new(|_, _, message| {
+        let mut transactions = message.get_batches().iter().flat_map(|batch| &batch.transactions);
+        Vec::from_iter(transactions.all(|transaction| transaction.get_nonce() != 0).then(|| message.clone()))
+    });
+    network.run_load(&[0], 25, 120);
+    network.run_for(Duration::from_secs(2));
+    assert_eq!((network.count_missing(), network.held_batches.len()), (3, 0));
 }
 
 #[test]
