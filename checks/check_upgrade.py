@@ -24,6 +24,8 @@ HOST = "127.0.0.1"
 TIMEOUT_SECONDS = 120
 ACCOUNTS = ("alice", "bob", "fees")
 LATEST_RULES_VERSION = 4
+# Each with the first rules version in which it removes an aliased order.
+ALIAS_CANCEL_COMMANDS = {"cancel --order-id": 3, "cancel-all --from-order-id": 4}
 FEE = 3
 HALT_DISTANCE = 600
 """The blocks in which every node restarts once to set `halt_height`."""
@@ -182,6 +184,26 @@ class Chain:
         )
         self.send_transaction(f"cancel {order}", allows_failure=True)
         self.send_transaction(f"submit {signed['transaction']}", allows_failure=True)
+        return self.has_open_order(order_id)
+
+    def rests_after_failed_replacement(self, order_id: int, cancel_command: str) -> bool:
+        """`cancel_command` gets the new ID of a failed replacement. The rules versions differ here too."""
+        signer = "--key bob.key --market 0"
+        self.send_transaction(f"place {signer} --order-id {order_id} --side buy --price 1 --quantity 1")
+        terms = f"--order-id {order_id} --new-order-id {order_id + 1} --price 1 --quantity 999999999"
+        self.send_transaction(f"replace {signer} {terms}", allows_failure=True)
+        self.send_transaction(f"{cancel_command} {order_id + 1} {signer}", allows_failure=True)
+        return self.has_open_order(order_id)
+
+    def check_aliases(self, rules_version: int, order_id: int) -> None:
+        for index, (command, first_version) in enumerate(ALIAS_CANCEL_COMMANDS.items()):
+            require_equal(
+                f"under rules {rules_version}, `{command}` reaches an alias only from {first_version} on",
+                self.rests_after_failed_replacement(order_id + 2 * index, command),
+                rules_version < first_version,
+            )
+
+    def has_open_order(self, order_id: int) -> bool:
         orders = self.run_client(f"query orders {self.addresses['bob']}", self.follower)["orders"]
         return any(int(item["orderId"]) == order_id for item in orders)
 
@@ -240,6 +262,7 @@ def write_old_chain(chain: Chain) -> None:
         chain.rests_after_early_cancel(30),
         chain.old_rules_version == 1,
     )
+    chain.check_aliases(chain.old_rules_version, order_id=32)
 
 
 def halt_chain(chain: Chain) -> int:
@@ -264,6 +287,7 @@ def continue_chain(chain: Chain) -> None:
     require_equal(
         "under the new rules, an early cancel voids its order", chain.rests_after_early_cancel(60), False
     )
+    chain.check_aliases(LATEST_RULES_VERSION, order_id=62)
     chain.change_validators("--remove validator-3", chain.validators[1:4])
     balances = chain.run_client(f"query account {chain.addresses['fees']}", chain.follower)["balances"]
     require_equal("each transaction paid its fee", int(balances[0]["free"]), FEE * len(chain.transaction_ids))
