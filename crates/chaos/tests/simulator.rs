@@ -70,6 +70,14 @@ fn larger_validator_set_commits() {
     assert!(report["blockCount"].as_u64().unwrap() >= 5);
 }
 
+/// With more than six groups, the relays combine the votes of their own group.
+#[test]
+fn validator_set_with_combined_votes_commits() {
+    let report = run_passing_simulation("--seeds 0 --validators 151 --faults crash,vote-loss");
+    assert!(report["effects"]["group_vote_messages"].as_u64() > Some(0));
+    assert!(report["blockCount"].as_u64().unwrap() >= 5);
+}
+
 #[test]
 fn seed_replays_exactly() {
     let run_seed = |seed| simulate_seed(&RunOptions::new(seed, 4..=7));
@@ -159,5 +167,23 @@ fn interval_and_fee_changes_survive_crashes_lost_disks_and_liars() {
     ] {
         let arguments = format!("--seeds 0..40 --validators 4..7 --faults parameter-change,{faults}");
         assert!(run_passing_simulation(&arguments)["faults"]["parameter-change"].as_u64().unwrap() >= 10);
+    }
+}
+
+/// The checks of a precommit exempt those that a start found on a damaged disk, and no other.
+#[test]
+fn checker_catches_a_vote_before_the_fsync_of_the_block_log_on_a_damaged_disk() {
+    let faults = vec![Fault::BitFlip, Fault::OldDisk, Fault::Crash, Fault::SlowDisk];
+    let build_options =
+        |seed, defect| RunOptions { defect, faults: faults.clone(), ..RunOptions::new(seed, 4..=4) };
+    for expected in ["before the fsync of the body", "before the fsync of the commit"] {
+        let is_detected = |seed: &u64| {
+            let report = simulate_seed(&build_options(*seed, Some(Defect::BlockBeforeFsyncAfterDamage)));
+            report
+                .violation
+                .is_some_and(|it| it.kind == ViolationKind::NotDurable && it.detail.contains(expected))
+        };
+        let seed = (0..MAX_SEARCHED_SEEDS).find(is_detected).expect(expected);
+        assert_eq!(simulate_seed(&build_options(seed, None)).violation, None);
     }
 }

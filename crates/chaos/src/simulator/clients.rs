@@ -32,12 +32,15 @@ const IDLE_ACCOUNT_COUNT: usize = 8_500;
 /// Every second run has one of these fees. With the highest, accounts run out of funds and most submissions are refused.
 pub(super) const FEES: [u64; 3] = [1, 1, 20];
 const ASSET_COUNT: u16 = 2;
+const FEE_ASSET: u16 = 0;
 /// Orders reuse few IDs and prices, so that they cross, collide and get cancelled.
 const ORDER_ID_COUNT: u64 = 4;
 /// Transactions that are submitted after the healing and must all commit.
 const RECOVERY_TRANSACTION_COUNT: usize = 3;
+/// Exceeds what the pending transactions of one account can spend.
+const FUNDING_AMOUNT: u64 = 500_000;
 
-/// On a chain with a fee, the last keys sign the transactions after the healing. They have ample funds.
+/// On a chain with a fee, the last keys fund the first after the healing. They are otherwise unused.
 static ACCOUNT_KEYS: LazyLock<[SigningKey; ACCOUNT_COUNT + RECOVERY_TRANSACTION_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| derive_account_key(0, index as u64)));
 
@@ -52,7 +55,8 @@ pub(super) struct Clients {
     /// The highest height that the clients were shown.
     shown_height: Height,
     recovery_transactions: Vec<Transaction>,
-    first_recovery_account: usize,
+    /// By recipient. The recovery transactions wait until these have committed.
+    funding_transactions: Vec<Option<Transaction>>,
 }
 
 pub(super) fn build_genesis_state(is_large: bool, fee: u64, rng: &mut ChaCha8Rng) -> State {
@@ -104,8 +108,7 @@ impl Clients {
             confirmed_heights: BTreeSet::new(),
             shown_height: Height(0),
             recovery_transactions: Vec::new(),
-            // An account that was used during the faults also shows that its queue is not blocked.
-            first_recovery_account: if may_have_fee { ACCOUNT_COUNT } else { 0 },
+            funding_transactions: vec![None; if may_have_fee { RECOVERY_TRANSACTION_COUNT } else { 0 }],
         }
     }
 
@@ -146,7 +149,7 @@ impl Simulation<'_> {
         if let Some(&node) =
             self.healing.as_ref().and_then(|healing| healing.quorum.choose(&mut self.scheduler.rng))
         {
-            if self.is_member(node, &self.get_latest_set()) {
+            if self.is_member(node, &self.get_latest_set()) && !self.submit_funding_transactions(node) {
                 self.submit_recovery_transactions(node);
             }
             return Ok(());
@@ -184,7 +187,37 @@ impl Simulation<'_> {
         }
     }
 
-    /// Submits the pending ones again, as a client that fails over does, and replaces the expired ones.
+    /// Like `submit_recovery_transactions`, for the transfers that pay their fees. Returns whether any is pending.
+    fn submit_funding_transactions(&mut self, node: NodeIndex) -> bool {
+        let mut pending = Vec::new();
+        for recipient in 0..self.clients.funding_transactions.len() {
+            let transaction = match self.clients.funding_transactions[recipient].clone() {
+                Some(it) if self.checker.get_inclusion_height(it.get_id()).is_some() => continue,
+                Some(it) if self.checker.get_block_time() < it.get_window().expires_at => it,
+                _ => {
+                    let to = ACCOUNT_KEYS[recipient].get_public_key();
+                    let transfer = Operation::Transfer { to, asset: FEE_ASSET, amount: FUNDING_AMOUNT };
+                    let nonce = self.clients.submitted.len();
+                    let transaction = self.sign_operation(
+                        ACCOUNT_COUNT + recipient,
+                        nonce,
+                        Duration::from_secs(100),
+                        transfer,
+                    );
+                    self.clients.submitted.push(transaction.clone());
+                    transaction
+                }
+            };
+            self.clients.funding_transactions[recipient] = Some(transaction.clone());
+            pending.push(transaction);
+        }
+        let has_pending = !pending.is_empty();
+        self.submit_transactions(node, pending);
+        has_pending
+    }
+
+    /// Submits the pending ones again, as a client that fails over does, and replaces the expired ones. Their
+    /// accounts were used during the faults, which shows that no queue of theirs is blocked.
     fn submit_recovery_transactions(&mut self, node: NodeIndex) {
         let mut transactions = std::mem::take(&mut self.clients.recovery_transactions);
         let is_pending =
@@ -192,8 +225,7 @@ impl Simulation<'_> {
         let block_time = self.checker.get_block_time();
         transactions.retain(|it| !is_pending(&self.checker, it) || block_time < it.get_window().expires_at);
         transactions.resize_with(RECOVERY_TRANSACTION_COUNT, || {
-            let account = self.clients.first_recovery_account
-                + self.clients.submitted.len() % RECOVERY_TRANSACTION_COUNT;
+            let account = self.clients.submitted.len() % RECOVERY_TRANSACTION_COUNT;
             self.create_account_transaction(account, Duration::from_secs(100))
         });
         self.clients.recovery_transactions = transactions.clone();
@@ -211,12 +243,23 @@ impl Simulation<'_> {
         transaction
     }
 
-    /// The window follows the block time if that is ahead of the clock.
     fn sign_transaction(&mut self, account: usize, nonce: usize, lifetime: Duration) -> Transaction {
+        let operation = draw_operation(&mut self.scheduler.rng);
+        self.sign_operation(account, nonce, lifetime, operation)
+    }
+
+    /// The window follows the block time if that is ahead of the clock.
+    fn sign_operation(
+        &self,
+        account: usize,
+        nonce: usize,
+        lifetime: Duration,
+        operation: Operation,
+    ) -> Transaction {
         let time = self.get_true_time().max(self.checker.get_block_time());
         let window =
             ValidityWindow { valid_from: time - Duration::from_secs(2), expires_at: time + lifetime };
-        let payload = Payload::from(draw_operation(&mut self.scheduler.rng)).to_bytes();
+        let payload = Payload::from(operation).to_bytes();
         let (key, chain_id) = (&ACCOUNT_KEYS[account], self.clients.verifier.get_chain_id());
         Transaction::sign_payload(key, chain_id, nonce as u64, window, &payload)
             .expect("the window is within the limit")

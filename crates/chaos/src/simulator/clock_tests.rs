@@ -69,6 +69,17 @@ fn brief_backward_step_of_all_clocks_only_pauses_the_block_time() {
     });
 }
 
+#[test]
+#[ignore = "known issue: the block time follows a quorum's wrong clocks, and cannot decrease"]
+fn block_time_returns_after_a_lasting_forward_step_of_all_clocks() {
+    assert_script_result(None, |simulation| {
+        simulation.set_clock_offsets(HOUR.as_micros() as i64);
+        simulation.run_with_progress(Duration::from_secs(40))?;
+        simulation.set_clock_offsets(0);
+        simulation.assert_true_block_time_after(Duration::from_secs(45))
+    });
+}
+
 /// A suspension of all machines, which stops their monotonic clocks, looks the same.
 #[test]
 fn lasting_correction_of_all_clocks_is_followed() {

@@ -24,6 +24,8 @@ pub enum Defect {
     NoParentPrecommit,
     /// The driver acknowledges a vote log write before its fsync.
     VoteBeforeFsync,
+    /// After a start on a damaged disk, the driver acknowledges a block log write before its fsync.
+    BlockBeforeFsyncAfterDamage,
     /// The writes of a discarded block remain visible to the next block.
     OverlayKept,
     /// Clients accept an answer of any height.

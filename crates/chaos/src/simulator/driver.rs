@@ -155,6 +155,11 @@ impl Simulation<'_> {
                     }
                     BlockRecord::ChangeProof(proof) => self.clients.add_change_proof(proof)?,
                 }
+                if self.options.defect == Some(Defect::BlockBeforeFsyncAfterDamage)
+                    && self.nodes[node].damage.as_ref().is_some_and(|damage| damage.has_booted)
+                {
+                    self.schedule_event(node, Event::BlockLogSynced(sequence));
+                }
                 self.get_process_mut(node).block_log_queue.push_back((sequence, record));
                 self.wake_worker(node, Worker::BlockLog, Duration::ZERO);
             }
@@ -243,6 +248,9 @@ impl Simulation<'_> {
         let own_index = self.get_process_mut(node).peer_table.get_own_index();
         let epoch = self.get_process_mut(node).peer_table.get_committee().epoch;
         let mut has_locked = false;
+        if matches!(message, Message::GroupVotes(_)) {
+            self.count_effect("group_vote_messages");
+        }
         match message {
             Message::Votes(_) | Message::RelayVote(_) | Message::GroupVotes(_) if is_honest => {
                 for signed in message.get_votes().iter().filter(|signed| signed.signer == own_index) {

@@ -29,6 +29,8 @@ mod simulation;
 #[cfg(test)]
 mod slow_node_tests;
 mod violation;
+#[cfg(test)]
+mod wrong_result_tests;
 
 pub use command::{SimulateArguments, SimulationReport, run_simulate, simulate_seeds};
 pub use defects::Defect;

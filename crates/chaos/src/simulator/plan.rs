@@ -169,7 +169,7 @@ impl Plan {
         if faults.contains(&Fault::ValidatorChange) {
             // Several changes in a run leave a node more than one epoch behind.
             faults.extend([Fault::ValidatorChange; 2]);
-            // A fee weakens the recovery check of the clients, so half of the sampled seeds keep their parameters.
+            // Half of the sampled seeds keep their parameters, and so have only set changes.
             if has_parameter_changes && (options.faults.len() <= MAX_UNSAMPLED_FAULTS || rng.random()) {
                 // Twice the injections keep the set changes as frequent as without parameter changes.
                 faults.extend([Fault::ValidatorChange; 3]);
