@@ -20,11 +20,13 @@ pub struct ImportReport {
 }
 
 /// Durably copies to `disk` the blocks and receipts that it lacks below its highest block, and that `source` has.
+/// `trusted_height` is that of `BackfillWorker::set_trusted_height`.
 pub fn import_blocks(
     disk: Arc<dyn Disk>,
     source: Arc<dyn Disk>,
     genesis: &Genesis,
     config: &StorageConfig,
+    trusted_height: Height,
 ) -> Result<ImportReport, WorkerError> {
     bind_chain(&*disk, genesis.compute_chain_id())?;
     rewrite_small_files(&*disk)?;
@@ -35,6 +37,7 @@ pub fn import_blocks(
     let source = BlockLog::open_log(source, config.segment_bytes)?.get_reader().clone();
     let mut pages = PageServer::new(source.clone());
     let mut worker = BackfillWorker::new(&log, change_proofs, config, 0);
+    worker.set_trusted_height(trusted_height);
     worker.handle_job(BackfillJob::Scan)?;
     // No scrub has found the damage yet.
     let reader = log.get_reader();

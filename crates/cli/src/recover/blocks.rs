@@ -4,8 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use jonquil_node::load_keyless_home;
-use jonquil_storage::FileSystemDisk;
+use jonquil_node::{load_keyless_home, load_trusted_checkpoint};
+use jonquil_storage::{ChangeProofStore, FileSystemDisk};
+use jonquil_types::Height;
 use jonquil_workers::{ImportReport, import_blocks};
 use jonquil_workload::check::OverlayDisk;
 use serde_json::json;
@@ -21,9 +22,14 @@ pub fn run_import(home: &Path, source: &Path, is_json: bool) -> Result<()> {
         block_directory.display()
     );
     let disk = Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory())?);
+    let history = ChangeProofStore::open_store(disk.clone(), &home.genesis)?.get_history();
+    let trusted_height = match &home.config.follower {
+        Some(config) => load_trusted_checkpoint(&home, config, &history)?.first_height,
+        None => Height(0),
+    };
     let source = Arc::new(OverlayDisk::open_directory(source)?);
     let ImportReport { imported_count, missing_count } =
-        import_blocks(disk, source, &home.genesis, &home.config.storage)?;
+        import_blocks(disk, source, &home.genesis, &home.config.storage, trusted_height)?;
     let text = format!(
         "imported {imported_count} heights; {missing_count} still lack their block or their receipts"
     );

@@ -368,7 +368,7 @@ fn import_copies_what_another_directory_has_and_rejects_another_branch() {
     let mut peer = chain.boot_node(&full_disk.take_snapshot());
     let disk = build_restored_disk(&chain, &mut peer, 0);
     let import_from = |source: &SimulatedDisk| {
-        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config)
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0))
     };
 
     let receiptless_disk = build_restored_disk(&chain, &mut chain.boot_node(&old_disk), 0);
@@ -392,7 +392,9 @@ fn import_rebuilds_a_damaged_index_of_its_source() {
     let source = chain.build_disk(LAST_HEIGHT);
     let disk = build_restored_disk(&chain, &mut chain.boot_node(&source.take_snapshot()), 0);
     damage_file(&source, &find_segment_file(&source, 10, ".index"));
-    let report = import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
+    let report =
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0))
+            .unwrap();
     assert_eq!(report.missing_count, 0);
 }
 
@@ -406,7 +408,9 @@ fn import_fills_a_gap_above_the_height_of_the_last_start() {
     assert_eq!(node.get_checked_height(), 0);
     node.advance_to(2).unwrap();
     assert_eq!(chain.boot_node(&disk).get_checked_height(), 0);
-    let report = import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
+    let report =
+        import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0))
+            .unwrap();
     assert_eq!(report, ImportReport { imported_count: 1, missing_count: 0 });
     assert_eq!(chain.boot_node(&disk).get_checked_height(), 60);
 }

@@ -112,7 +112,8 @@ fn block_below_a_gap_is_stored_only_if_the_peers_confirm_it() {
     // An import has no peers to ask.
     for (source, expected_count) in [(chain.build_disk(10), 0), (peer_disk, LAST_HEIGHT)] {
         let report =
-            import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config).unwrap();
+            import_blocks(disk.to_shared(), source.to_shared(), &chain.genesis, &chain.config, Height(0))
+                .unwrap();
         assert_eq!(report.imported_count, expected_count);
     }
 }
