@@ -72,14 +72,14 @@ pub(crate) fn get_parent_directory(path: &str) -> &str {
 #[derive(Debug)]
 pub struct FileSystemDisk {
     root: PathBuf,
-    _lock_file: Option<File>,
+    lock_file: Option<File>,
 }
 
 impl FileSystemDisk {
     /// Uses the existing directory `root` without locking it.
     pub fn new(root: impl Into<PathBuf>) -> Self {
         // The empty path, which is the parent of a bare file name, cannot be opened for fsync.
-        Self { root: Path::new(".").join(root.into()), _lock_file: None }
+        Self { root: Path::new(".").join(root.into()), lock_file: None }
     }
 
     /// Creates `root` unless it exists, and locks it against other processes until the value is dropped.
@@ -94,16 +94,29 @@ impl FileSystemDisk {
             TryLockError::Error(error) => error,
         });
         lock_result.add_context("lock", &display_path)?;
-        disk._lock_file = Some(lock_file);
+        disk.lock_file = Some(lock_file);
         Ok(disk)
+    }
+}
+
+impl Drop for FileSystemDisk {
+    /// Closing the file would not release the lock while a forked child has a duplicate of its descriptor.
+    fn drop(&mut self) {
+        let _ = self.lock_file.as_ref().map(File::unlock);
     }
 }
 
 impl Disk for FileSystemDisk {
     fn create_directory(&self, directory: &str) -> io::Result<()> {
         let path = self.root.join(directory);
+        let is_new = !path.is_dir();
         fs::create_dir_all(&path)?;
-        File::open(path.join(".."))?.sync_all()
+        match File::open(path.join("..")) {
+            // An existing directory is synced in case this user's last attempt created it. Under such a parent,
+            // another user did.
+            Err(error) if !is_new && error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            parent => parent?.sync_all(),
+        }
     }
 
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {

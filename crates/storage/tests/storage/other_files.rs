@@ -134,6 +134,41 @@ fn data_directory_is_locked_while_in_use() {
 }
 
 #[test]
+fn existing_directory_opens_below_a_parent_that_cannot_be_listed() {
+    use std::os::unix::fs::PermissionsExt;
+    // Without capabilities, which are per thread, permissions also apply to root.
+    let empty = rustix::thread::CapabilitySet::empty();
+    let capabilities = rustix::thread::capabilities(None).unwrap();
+    let parent = tempfile::tempdir().unwrap();
+    let set_mode = |mode| std::fs::set_permissions(parent.path(), PermissionsExt::from_mode(mode)).unwrap();
+    std::fs::create_dir(parent.path().join("home")).unwrap();
+    set_mode(0o311);
+    rustix::thread::set_capabilities(
+        None,
+        rustix::thread::CapabilitySets { effective: empty, ..capabilities },
+    )
+    .unwrap();
+    let results =
+        ["home", "new"].map(|name| FileSystemDisk::open_exclusive(parent.path().join(name)).is_ok());
+    rustix::thread::set_capabilities(None, capabilities).unwrap();
+    set_mode(0o700);
+    assert_eq!(results, [true, false]);
+}
+
+/// Between its `fork` and its `exec`, a child process has a duplicate of the lock's descriptor.
+#[test]
+fn lock_is_released_while_another_thread_starts_processes() {
+    let directory = tempfile::tempdir().unwrap();
+    let spawner = std::thread::spawn(|| {
+        (0..200).for_each(|_| assert!(std::process::Command::new("true").status().unwrap().success()))
+    });
+    while !spawner.is_finished() {
+        FileSystemDisk::open_exclusive(directory.path()).unwrap();
+    }
+    spawner.join().unwrap();
+}
+
+#[test]
 fn simulated_power_loss_is_reproducible_and_loses_unsynced_data() {
     let crash_disk = |seed| {
         let disk = SimulatedDisk::new();
