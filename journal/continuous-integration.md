@@ -19,8 +19,23 @@ range by holding the UDP port of the same number, which the kernel releases at e
 - `set_changes_under_load_without_a_halt` first failed because no endpoint could answer a read just after a change. With a wait for that,
   it failed with 31 of 2,400 transactions refused. The report showed two stalls of over 2 s. A change within `2W` heights of a node's start
   repeats its handshake, and with one of four validators down that takes the 2 s until the node counts itself. The test had passed whenever
-  the client's retries outlasted this. It is now two tests: one waits after each start and allows no refusal, and one keeps the schedule and
-  allows only the refusals of a stall.
+  the client's retries outlasted this. That stall is [fixed](bug-change-after-restart.md), and the test has its original schedule
+  and allows no refusal.
+- The offline recovery and data directory tests found a directory locked that they had released. A process that another test spawns holds a duplicate of
+  the descriptor until its `exec`. `lock_is_released_while_another_thread_starts_processes` reproduces that. The lock is now released explicitly, and the tests lock again.
+
+## Limits of tests that were raised on purpose
+
+| Test | Limit | Reason |
+|---|---|---|
+| `dead_region_fails_the_rounds_of_at_most_one_run` | 2 failed rounds instead of 1 | The limit of 1 needs the shift of the rotation after a failed round, which [Byzantine regions could exploit](short-runs.md). A dead region now fails both turns of its run |
+| `saturated_queue_serves_a_single_cancel_first_and_refuses_a_flood_of_them_early` | A flood is 50 cancels instead of 10 | An account with up to 40 waiting transactions is no cause of an overload, so its cancels go first and are not refused early. Ten are no flood any more |
+
+## Exemptions of the simulator's checker
+
+A precommit that a start finds on a damaged disk needs no body and no commit below its window, if an earlier process had fsynced that body.
+`--defect block-before-fsync-after-damage` shows that new votes of such a node are still checked: 94 of 200 seeds report it, 9 for a body and 85 for a commit. The
+latter come from the check of each vote log write, which has no exemption and precedes the check of the window.
 
 ## `cargo install --git`
 

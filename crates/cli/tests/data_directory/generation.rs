@@ -1,15 +1,17 @@
 //! Writes the fixture with real validator processes.
 
 use std::fs;
+use std::sync::Arc;
 
 use jonquil_node::{Home, load_home, write_json_file};
+use jonquil_storage::{FileSystemDisk, VoteLog};
 use jonquil_types::Height;
 use serde_json::Value;
 
 use crate::support::{Workspace, wait_until};
 use crate::{
-    EXPECTED_FILE_NAME, ExpectedContent, GENESIS_FILE_NAMES, create_homes, get_fixture_directory,
-    read_index_tables, replace_directory, run_query, wait_for_height,
+    CURRENT_FIXTURE_NAME, EXPECTED_FILE_NAME, ExpectedContent, GENESIS_FILE_NAMES, create_homes,
+    get_fixture_directory, read_index_tables, replace_directory, run_query, wait_for_height,
 };
 
 const STATE_QUERIES: [&str; 7] = [
@@ -39,7 +41,7 @@ fn get_height(answer: &Value) -> Height {
 #[test]
 #[ignore = "rewrites the fixture, in about a minute"]
 fn regenerate_fixture() {
-    let (fixture, mut workspace) = (get_fixture_directory(), Workspace::new());
+    let (fixture, mut workspace) = (get_fixture_directory(CURRENT_FIXTURE_NAME), Workspace::new());
     let mut localnet = create_homes(&mut workspace);
     let (home, data) = (localnet.get_home(0), localnet.get_home(0).join("data"));
     localnet.start_all().unwrap();
@@ -71,18 +73,20 @@ fn regenerate_fixture() {
     let queries = queries.chain(STATE_QUERIES.map(String::from));
     let answers = queries.map(|query| (query.clone(), run_query(&workspace, &query))).collect();
     let min_height = get_height(confirmations.last().unwrap());
-    wait_for_height(&workspace, min_height + 5);
-    localnet.kill_node(0).unwrap();
-    replace_directory(&data, &fixture.join("data"));
-
-    // The index reaches the disk only every 2,000 blocks, so it is taken later than the logs. A node uses such an
-    // index up to the end of its block log.
-    localnet.start_node(0).unwrap();
+    // The index reaches the disk only every 2,000 blocks, and is used only if the block log has its last one.
     wait_for_height(&workspace, Height(1000));
     wait_for_height(&workspace, Height(2100));
     wait_until("the index is on the disk", || !read_index_tables(&data).is_empty());
-    tokio::runtime::Runtime::new().unwrap().block_on(localnet.stop_all()).unwrap();
-    replace_directory(&data.join("index"), &fixture.join("data/index"));
+    // A restart shortens the vote log. Between a commit and the next vote, it has no vote.
+    wait_until("the vote log of the stopped node has a vote", || {
+        localnet.restart_node(0).unwrap();
+        wait_for_height(&workspace, Height(1));
+        wait_for_height(&workspace, get_height(&workspace.run_json("query block")) + 5);
+        localnet.kill_node(0).unwrap();
+        let (_, content) = VoteLog::read_log(Arc::new(FileSystemDisk::new(&data))).unwrap();
+        !content.into_signing_state().unwrap().votes.is_empty()
+    });
+    replace_directory(&data, &fixture.join("data"));
     for name in GENESIS_FILE_NAMES {
         fs::copy(home.join(name), fixture.join(name)).unwrap();
     }

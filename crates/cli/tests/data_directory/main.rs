@@ -1,5 +1,6 @@
-//! Opens a data directory that was committed in `fixture/`. A failure means that this build cannot run on the
-//! files of an earlier one: raise the version in `docs/versions.md` before you regenerate the fixture with
+//! Opens committed data directories: `fixture/` has earlier formats, and `current_fixture/` those that this build
+//! writes. A failure means that this build cannot run on the files of an earlier one: raise the version in
+//! `docs/versions.md` before you regenerate `current_fixture/` with
 //!
 //! ```text
 //! cargo test -p jonquil --test data_directory -- --ignored
@@ -25,6 +26,7 @@ use serde_json::{Map, Value, json};
 use crate::support::{Workspace, wait_until};
 
 const GENESIS_FILE_NAMES: [&str; 2] = ["genesis.json", "genesis.state"];
+const CURRENT_FIXTURE_NAME: &str = "current_fixture";
 const EXPECTED_FILE_NAME: &str = "expected.json";
 
 /// What the node reported when it wrote the fixture.
@@ -37,8 +39,8 @@ struct ExpectedContent {
     answers: Map<String, Value>,
 }
 
-fn get_fixture_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data_directory/fixture")
+fn get_fixture_directory(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data_directory").join(name)
 }
 
 /// Returns the paths of all files below `directory`, relative to it.
@@ -68,7 +70,10 @@ fn read_index_tables(data_directory: &Path) -> Vec<Vec<u8>> {
     let files = list_files(data_directory).into_iter();
     // Keyspace 0 is the database's own metadata.
     files
-        .filter(|file| file.parent().unwrap().ends_with("tables") && !file.starts_with("index/keyspaces/0"))
+        .filter(|file| {
+            file.parent().unwrap().ends_with("tables")
+                && !file.parent().unwrap().ends_with("keyspaces/0/tables")
+        })
         .map(|file| std::fs::read(data_directory.join(file)).unwrap())
         .collect()
 }
@@ -110,7 +115,7 @@ fn check_recovery(home_directory: &Path, expected: &ExpectedContent) {
     read_genesis_state(&home.get_genesis_state_path(), home.genesis.state_root).unwrap();
     let parameters = BootParameters {
         restores_snapshots: true,
-        disk: Arc::new(FileSystemDisk::new(home.get_data_directory())),
+        disk: Arc::new(FileSystemDisk::open_exclusive(home.get_data_directory()).unwrap()),
         genesis: &home.genesis,
         storage: &home.config.storage,
         mempool: &home.config.engine.mempool,
@@ -133,7 +138,26 @@ fn check_recovery(home_directory: &Path, expected: &ExpectedContent) {
 
 #[test]
 fn committed_data_directory_opens_whole_and_its_chain_continues() {
-    let (fixture, mut workspace) = (get_fixture_directory(), Workspace::new());
+    check_fixture(&get_fixture_directory(CURRENT_FIXTURE_NAME), true);
+}
+
+#[test]
+fn data_directory_of_earlier_formats_opens_whole_and_its_chain_continues() {
+    check_fixture(&get_fixture_directory("fixture"), false);
+}
+
+/// Fails at once on any error but that of an index that is being rebuilt.
+fn wait_for_index(workspace: &Workspace, arguments: &str) {
+    wait_until("the index is rebuilt", || {
+        let output = workspace.run_command(arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || message.contains("NodeBehind"), "{arguments}: {message}");
+        output.status.success()
+    });
+}
+
+fn check_fixture(fixture: &Path, is_current: bool) {
+    let mut workspace = Workspace::new();
     let expected: ExpectedContent = read_json_file(&fixture.join(EXPECTED_FILE_NAME)).unwrap();
     let mut localnet = create_homes(&mut workspace);
     let home = localnet.get_home(0);
@@ -143,24 +167,36 @@ fn committed_data_directory_opens_whole_and_its_chain_continues() {
     fs::copy(fixture.join("genesis.json"), localnet.get_genesis_path()).unwrap();
 
     // Recovery rewrites files, so each part starts from a new copy.
-    replace_directory(&fixture.join("data"), &home.join("data"));
+    let copy_data = || {
+        replace_directory(&fixture.join("data"), &home.join("data"));
+        // The earlier vote log has no marker that would reveal the copy.
+        if is_current {
+            workspace.run_json("recover adopt-vote-log --home net/validator-0");
+        }
+    };
+    copy_data();
     check_recovery(&home, &expected);
     let [stored, recovered] =
-        [&fixture, &home].map(|directory| fs::read(directory.join("data/chain.id")).unwrap());
+        [fixture, &home].map(|directory| fs::read(directory.join("data/chain.id")).unwrap());
     assert_eq!(stored, recovered, "recovery replaces a chain marker that it cannot read");
-    replace_directory(&fixture.join("data"), &home.join("data"));
+    copy_data();
     assert_eq!(workspace.run_json("check --home net/validator-0")["violations"], json!([]));
 
-    replace_directory(&fixture.join("data"), &home.join("data"));
+    copy_data();
     localnet.start_node(0).unwrap();
     wait_for_height(&workspace, expected.min_height);
     for (arguments, answer) in &expected.answers {
-        wait_until("the index is rebuilt", || workspace.run_command(arguments).status.success());
+        if !is_current {
+            wait_for_index(&workspace, arguments);
+        }
         assert_eq!(&run_query(&workspace, arguments), answer, "{arguments}");
     }
-    // An index of version 3 may claim blocks that it lacks, so the answers must come from a new one.
-    assert!(!read_index_tables(&fixture.join("data")).is_empty());
-    assert!(!home.join("data/index/keyspaces").exists() && read_index_tables(&home.join("data")).is_empty());
+    // An index that the node cannot read is deleted and rebuilt, with the same answers. One of version 3 may claim
+    // blocks that it lacks, so it must be.
+    let (tables, used_tables) =
+        (read_index_tables(&fixture.join("data")), read_index_tables(&home.join("data")));
+    assert!(!tables.is_empty() && !home.join("data/index/keyspaces").exists());
+    assert!(used_tables == if is_current { tables } else { Vec::new() });
     let sale =
         workspace.run_json("tx place --account 6 --market 0 --order-id 9 --side buy --price 10 --quantity 9");
     assert_eq!(sale["receipt"]["fills"][0]["quantity"], "3", "the fixture's order has 3 of 5 left");

@@ -25,8 +25,8 @@ fn create_home(workspace: &Workspace, index: u16, records: &[BlockRecord]) -> Ar
     jonquil_node::write_config(&home, &Default::default()).unwrap();
     write_json_file(&home.join(GENESIS_FILE_NAME), &build_test_genesis()).unwrap();
     write_key_file(&home.join(KEY_FILE_NAME), &derive_validator_key(0, ValidatorIndex(index))).unwrap();
-    // The directory is not locked: a process that another test spawns would hold the lock until its `exec`.
-    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(home.join(DATA_DIRECTORY_NAME)));
+    let disk: Arc<dyn Disk> =
+        Arc::new(FileSystemDisk::open_exclusive(home.join(DATA_DIRECTORY_NAME)).unwrap());
     let mut log = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
     records.iter().for_each(|record| log.append_record(record).unwrap());
     log.sync_records().unwrap();
@@ -218,6 +218,42 @@ fn commands_that_only_read_a_backup_of_hard_links_leave_the_original_vote_log_in
     workspace.assert_failure("recover vote-log --home v9 --from v9.votes", "is left unchanged");
     let disk = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
     assert_eq!(VoteLog::open_log(disk).unwrap().1.into_signing_state(), Some(state));
+}
+
+/// The set of epoch 0 has signed height 1, which no stored header names.
+#[test]
+fn import_takes_no_block_of_a_retired_set_on_its_certificate_alone() {
+    let (workspace, mut history) = (Workspace::new(), ValidatorHistory::from_genesis(&build_test_genesis()));
+    let old_committee = history.get_latest().clone();
+    let forged = certify_empty_block(0, &old_committee, Height(1), None);
+    let removed = Vec::from_iter(old_committee.validators.as_slice()[..2].iter().map(|it| it.public_key));
+    let added = [4, 5].map(|index| build_added_validator(0, index, format!("a:{index}"))).into();
+    let change = ValidatorChange::new(&old_committee, removed, added);
+    let change = certify_empty_block(0, &old_committee, Height(3), Some(change));
+    history.add_block(&change).unwrap();
+    let last = certify_empty_block(0, history.get_latest(), Height(5), None);
+    create_home(&workspace, 0, &[BlockRecord::Commit { certified: last, output: None }]);
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(workspace.get_path("v0/data")));
+    create_home(&workspace, 1, &[BlockRecord::Commit { certified: forged, output: None }]);
+    let import_forged_block = || {
+        workspace.run_json("recover blocks --home v0 --from v1/data");
+        let log = BlockLog::open_log(disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
+        log.get_reader().read_block(Height(1)).unwrap()
+    };
+    let setting = "[follower]\nupstreams = ['127.0.0.1:1']\ntrusted_checkpoint = 'checkpoint.json'\n";
+    fs::write(workspace.get_path("v0/config.toml"), setting).unwrap();
+
+    write_json_file(&workspace.get_path("v0/checkpoint.json"), &**history.get_latest()).unwrap();
+    // Only the checkpoint shows that the set is retired, as after the loss of `validators.dat`.
+    assert_eq!(import_forged_block(), None);
+
+    ChangeProofStore::open_store(disk.clone(), &build_test_genesis()).unwrap().insert_block(&change).unwrap();
+    let other_committee = build_set_change(&old_committee).build_next_committee(&old_committee, Height(2));
+    fs::remove_file(workspace.get_path("v0/checkpoint.json")).unwrap();
+    write_json_file(&workspace.get_path("v0/checkpoint.json"), &other_committee.unwrap()).unwrap();
+    workspace.assert_failure("recover blocks --home v0 --from v1/data", "conflicts with it");
+    fs::write(workspace.get_path("v0/config.toml"), "").unwrap();
+    assert_eq!(import_forged_block(), None);
 }
 
 #[test]

@@ -7,7 +7,8 @@ use std::path::Path;
 use jonquil_storage::{FileSystemDisk, VoteLog};
 
 use crate::network::{Network, Operator, VALIDATOR_COUNT, get_text};
-use crate::support::wait_until;
+use crate::support::{parse_output, wait_until};
+use crate::validator_changes::sign_change;
 
 const SNAPSHOT_SETTINGS: &str =
     "[storage]\ncheckpoint_interval = 32\n[engine.sync]\nsnapshot_threshold = 32\n";
@@ -92,6 +93,48 @@ fn chain_resumes_after_one_and_after_two_lost_disks() {
     }
 }
 
+/// Validator 0 is removed, so every other has a new index, and the replaced disks know only the genesis set.
+#[test]
+fn chain_resumes_after_two_lost_disks_of_a_changed_set() {
+    let mut network = start_network();
+    network.send_payment();
+    network.operators.push(Operator::create_home(&network.workspace, "v4"));
+    network.workspace.run_json("genesis install --home v4 --from net");
+    network.start_nodes([4]);
+    let arguments = "--remove v0 --add v4/validator.json";
+    let set = network.workspace.run_json(&sign_change(
+        &network.workspace,
+        "rotate",
+        arguments,
+        &["v1", "v2", "v3"],
+    ));
+    for operator in &network.operators[1..] {
+        operator.wait_for_metric("last_vote_height", set["firstHeight"].as_f64().unwrap());
+    }
+    network.send_payment();
+
+    [1, 4].into_iter().for_each(|index| replace_disk(&mut network, index));
+    [0, 2, 3].into_iter().for_each(|index| network.operators[index].stop_node());
+    let workspace = &network.workspace;
+    for home in ["v0", "v2", "v3"] {
+        let export = parse_output(workspace.run_command(&format!("recover export-votes --home {home}")));
+        fs::write(workspace.get_path(&format!("{home}.votes")), export.to_string()).unwrap();
+    }
+    workspace.assert_failure("recover vote-log --home v1 --from v0.votes v2.votes", "of epoch 1, found 1");
+    for home in ["v1", "v4"] {
+        workspace.run_json(&format!("recover vote-log --home {home} --from v2.votes v3.votes"));
+    }
+    network.start_nodes(1..=4);
+    network.operators[1..].iter().for_each(|operator| operator.wait_for_readiness("ok"));
+    // The quorum now needs both rebuilt logs.
+    network.operators[2].stop_node();
+    network.send_payment();
+    for index in [1, 3, 4] {
+        assert_eq!(network.read_balance(index), "997");
+        assert_eq!(network.operators[index].read_metric("equivocations_total"), Some(0.0));
+    }
+}
+
 /// Replaces the data directory of a stopped validator with a copy of itself.
 fn move_data_directory(network: &Network, index: usize) {
     let mut command = std::process::Command::new("sh");
@@ -144,8 +187,8 @@ fn rollback_alert_fires_while_the_handshake_has_no_quorum() {
     let mut network = Network::create_homes();
     fs::remove_file(network.workspace.get_path("v0/data/votes.log")).unwrap();
     network.start_nodes([0, 1]);
-    network.operators[..2].iter().for_each(|operator| operator.wait_for_readiness("recovering"));
     network.operators[0].wait_for_metric("vote_log_rolled_back", 1.0);
+    network.operators[1].wait_for_metric("vote_log_rolled_back", 0.0);
     assert_eq!(network.operators[1].read_metric("vote_log_rolled_back"), Some(0.0));
     network.start_nodes([2, 3]);
     network.operators[0].wait_for_metric("rollbacks_detected_total", 1.0);

@@ -14,7 +14,7 @@ fn create_joining_home(workspace: &Workspace, name: &str) -> Operator {
 }
 
 /// Proposes `arguments` as `NAME.json`, and returns the command that submits it with approvals of `homes`.
-fn sign_change(workspace: &Workspace, name: &str, arguments: &str, homes: &[&str]) -> String {
+pub fn sign_change(workspace: &Workspace, name: &str, arguments: &str, homes: &[&str]) -> String {
     workspace.run_json(&format!("validators propose {arguments} --output {name}.json"));
     let sign_as = |home: &&str| {
         let path = format!("{home}/{name}.approval");
