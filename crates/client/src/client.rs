@@ -78,7 +78,7 @@ fn get_chain_cache(trusted: Committee) -> Arc<ChainCache> {
     let entry = caches.entry((std::process::id(), hash_value("committee", &trusted))).or_default();
     entry.upgrade().unwrap_or_else(|| {
         let cache = Arc::new(ChainCache {
-            verifier: Verifier::from_checkpoint(trusted),
+            verifier: Verifier::from_checkpoint(trusted).with_links(),
             id_lists: IdListCache::default(),
             markets: Mutex::default(),
         });

@@ -11,7 +11,7 @@ use jonquil_api::{
 use jonquil_types::{Height, Transaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Context;
@@ -30,6 +30,7 @@ pub(crate) struct EndpointState {
     connector: Connector,
     pauses: MethodPauses,
     read_permits: Semaphore,
+    pub linking_lock: Mutex<()>,
 }
 
 /// A handle, which keeps the connections of its client open.
@@ -42,12 +43,17 @@ pub(crate) struct Endpoint {
 impl EndpointState {
     pub fn new(name: &str) -> Result<Self, ClientError> {
         let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
-        Ok(Self { connector: Connector::new(name)?, pauses: MethodPauses::default(), read_permits })
+        Ok(Self {
+            connector: Connector::new(name)?,
+            pauses: MethodPauses::default(),
+            read_permits,
+            linking_lock: Mutex::default(),
+        })
     }
 }
 
 impl Endpoint {
-    fn get_state(&self) -> &EndpointState {
+    pub fn get_state(&self) -> &EndpointState {
         &self.context.endpoints[self.index]
     }
 

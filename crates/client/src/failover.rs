@@ -64,7 +64,7 @@ impl ReadAttempts<'_> {
 impl Client {
     /// Asks one node after another until `verify` accepts an answer. `Ok(None)` from `verify` means that the answer is
     /// valid, but that another node may have a better one. A failover starts the next call without ending the last.
-    pub(crate) async fn try_endpoints<R: DeserializeOwned, T>(
+    pub(crate) async fn try_endpoints<R: Clone + DeserializeOwned, T>(
         &self,
         method: &str,
         parameters: impl Serialize + Send + Sync,
@@ -75,7 +75,7 @@ impl Client {
 
     /// [`Self::try_endpoints`] for a read with a minimum height, which `build_parameters` takes. Each call requires
     /// what the client has verified by its start, which after a failover may be more than at the start of the read.
-    pub(crate) async fn try_current_endpoints<P: Serialize + Send + Sync, R: DeserializeOwned, T>(
+    pub(crate) async fn try_current_endpoints<P: Serialize + Send + Sync, R: Clone + DeserializeOwned, T>(
         &self,
         method: &str,
         build_parameters: impl Fn(Height) -> P,
@@ -112,7 +112,7 @@ impl Client {
         }
     }
 
-    async fn ask_endpoint<P: Serialize + Send + Sync, R: DeserializeOwned, T>(
+    async fn ask_endpoint<P: Serialize + Send + Sync, R: Clone + DeserializeOwned, T>(
         &self,
         index: EndpointIndex,
         method: &str,
@@ -120,14 +120,19 @@ impl Client {
         verify: &impl Fn(Height, R) -> Result<T, VerificationError>,
     ) -> Result<T, ClientError> {
         let endpoint = self.context.get_endpoint(index);
-        loop {
-            let (epoch, min_height) = (self.get_verifier().get_epoch(), self.get_min_height());
+        let ask = async || {
+            let min_height = self.get_min_height();
             let result = endpoint.call_method(self.purpose, method, build_parameters(min_height)).await?;
-            let error = match verify(min_height, result) {
-                Ok(value) => return Ok(value),
-                Err(error) => error,
-            };
-            endpoint.follow_changes(epoch, error).await?;
+            Ok::<(_, R), ClientError>((min_height, result))
+        };
+        let epoch = self.get_verifier().get_epoch();
+        let (min_height, result) = ask().await?;
+        match verify(min_height, result) {
+            Ok(value) => return Ok(value),
+            Err(error) => endpoint.follow_changes(epoch, Instant::now(), error).await?,
         }
+        // Only this rare path copies the answer, each of whose blocks may need links.
+        let (min_height, result) = ask().await?;
+        endpoint.verify_answer(|_| verify(min_height, result.clone())).await
     }
 }

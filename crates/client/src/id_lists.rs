@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use jonquil_api::BlockDetail;
 use jonquil_api::locks::Mutex;
+use jonquil_api::{BlockDetail, GetBlockParameters, methods};
 use jonquil_types::{Epoch, Height, Timestamp, TransactionId, ValidityWindow};
 
 use crate::{Client, ClientError};
@@ -96,8 +96,33 @@ impl Client {
         if let Some(list) = cache.get_list(key) {
             return Ok((height, list));
         }
-        let block = self.get_block(Some(height), BlockDetail::TransactionIds).await?;
-        Ok((height, cache.insert_list(key, &block.transaction_ids.expect("verify_block requires the IDs"))))
+        let (_, ids) = self.fetch_listing(height, BlockDetail::TransactionIds).await?;
+        Ok((height, cache.insert_list(key, &ids)))
+    }
+
+    /// Returns the time of a block, and its IDs if `detail` has them. No certificate of retired keys counts, at any height.
+    async fn fetch_listing(
+        &self,
+        height: Height,
+        detail: BlockDetail,
+    ) -> Result<(Timestamp, Vec<TransactionId>), ClientError> {
+        let verifier = self.get_verifier();
+        if height <= verifier.get_retired_height() {
+            let parameters = GetBlockParameters {
+                height: Some(height),
+                detail,
+                min_height: height,
+                known_heights: Vec::new(),
+            };
+            let verify = |result| verifier.verify_retired_block(height, detail, result).map(Some);
+            let client = self.with_min_height(height).with_block_detail(detail);
+            return client.try_endpoints(methods::GET_BLOCK, parameters, verify).await;
+        }
+        if let Some(cached) = verifier.get_cached_header(height).filter(|_| detail == BlockDetail::Header) {
+            return Ok((cached.header.time, Vec::new()));
+        }
+        let block = self.get_block(Some(height), detail).await?;
+        Ok((block.header.header.time, block.transaction_ids.unwrap_or_default()))
     }
 
     /// Returns the first height below `upper` whose block time is at least `time`, or else `upper`. The steps
@@ -110,12 +135,8 @@ impl Client {
             let height = upper - step.min((upper.0 - lower.0) / 2);
             // A header below a trusted checkpoint fails verification, which would suspend each endpoint.
             let height = height.max(first_height.min(upper - 1));
-            let header = match self.get_verifier().get_cached_header(height) {
-                Some(header) => Ok(header),
-                None => self.get_block(Some(height), BlockDetail::Header).await.map(|block| block.header),
-            };
-            match header {
-                Ok(header) if header.header.time >= time => (upper, step) = (height, step.saturating_mul(2)),
+            match self.fetch_listing(height, BlockDetail::Header).await {
+                Ok((block_time, _)) if block_time >= time => (upper, step) = (height, step.saturating_mul(2)),
                 Ok(_) => (lower, lower_error) = (height, None),
                 Err(error @ ClientError::Rpc { .. }) => (lower, lower_error) = (height, Some(error)),
                 Err(error) => return Err(error),

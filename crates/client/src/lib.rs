@@ -3,6 +3,7 @@
 //! [`verification`] checks certificates and proofs, and [`routing`] decides on failover and resends, both without
 //! I/O. [`Client`] adds the connections.
 
+mod ancestry;
 mod book;
 pub mod changes;
 mod client;
@@ -17,6 +18,7 @@ mod expiry;
 mod failover;
 mod history;
 mod id_lists;
+mod linking;
 mod links;
 mod markets;
 mod method_pauses;
@@ -32,6 +34,7 @@ mod unsent;
 mod validators;
 pub mod verification;
 
+pub use ancestry::UnlinkedBlock;
 pub use book::{BookStream, BookUpdate};
 pub use client::Client;
 pub use config::ClientConfig;

@@ -204,7 +204,7 @@ impl Client {
         Ok(block)
     }
 
-    fn with_block_detail(&self, detail: BlockDetail) -> Self {
+    pub(crate) fn with_block_detail(&self, detail: BlockDetail) -> Self {
         self.with_purpose(if detail == BlockDetail::Header { Purpose::Interactive } else { Purpose::Bulk })
     }
 

@@ -327,7 +327,14 @@ impl<T> Stream<T> {
             }
         };
         let epoch = self.client.get_verifier().get_epoch();
-        match self.verify_notification(&notification) {
+        let mut result = self.verify_notification(&notification);
+        if let Err(VerificationError::Unlinked(_)) = result {
+            // After a cancellation, the next call subscribes again.
+            let source = self.source.take();
+            result = Ok(endpoint.verify_answer(|_| self.verify_notification(&notification)).await?);
+            self.source = source;
+        }
+        match result {
             Ok(update) => {
                 let (block_time, max_delay) = (update.header.header.time, timeout * MAX_DELAY_TIMEOUT_COUNT);
                 let is_lagging = self.client.is_lagging(&update.header);
@@ -342,7 +349,7 @@ impl<T> Stream<T> {
             Err(error) => {
                 // The next call subscribes again, so a cancellation during the fetch loses no update.
                 self.source = None;
-                endpoint.follow_changes(epoch, error).await.map(|()| None)
+                endpoint.follow_changes(epoch, Instant::now(), error).await.map(|()| None)
             }
         }
     }

@@ -21,6 +21,8 @@ use crate::{Client, ClientError, VerificationError, Verified, Verifier};
 
 /// A change is sent again at this interval until it is committed, since validators do not store it.
 const CHANGE_RESEND_INTERVAL: Duration = Duration::from_millis(200);
+/// The links for one answer may take this many times `request_timeout`.
+const LINKING_TIMEOUT_FACTOR: u32 = 16;
 
 fn add_proofs(verifier: &Verifier, result: &ValidatorChangesResult) -> Result<(), VerificationError> {
     result.proofs.iter().try_for_each(|proof| verifier.add_change_proof(&proof.decode_value()?))
@@ -52,12 +54,17 @@ impl Endpoint {
         Box::pin(fetch_pages(verifier, fetch_page))
     }
 
-    /// Handles `error` of a verification that began in `old_epoch`. `Ok` means that it is worth repeating.
+    /// Handles `error` of a verification that began in `old_epoch`, and first at `started_at`. `Ok` means that it is worth repeating.
     pub async fn follow_changes(
         &self,
         old_epoch: Epoch,
+        started_at: Instant,
         error: VerificationError,
     ) -> Result<(), ClientError> {
+        if let VerificationError::Unlinked(block) = error {
+            let duration = self.context.config.request_timeout.saturating_mul(LINKING_TIMEOUT_FACTOR);
+            return self.link_block(block, duration.saturating_sub(started_at.elapsed())).await;
+        }
         let has_advanced = || self.context.chain.verifier.get_epoch() > old_epoch;
         if !matches!(error, VerificationError::Certificate(_) | VerificationError::InvalidEvidence) {
             return Err(self.reject_answer(error));
@@ -77,12 +84,14 @@ impl Endpoint {
         &self,
         verify: impl Fn(&Verifier) -> Result<T, VerificationError>,
     ) -> Result<T, ClientError> {
-        let verifier = &self.context.chain.verifier;
+        let (verifier, mut started_at) = (&self.context.chain.verifier, None);
         loop {
             let epoch = verifier.get_epoch();
             match verify(verifier) {
                 Ok(value) => return Ok(value),
-                Err(error) => self.follow_changes(epoch, error).await?,
+                Err(error) => {
+                    self.follow_changes(epoch, *started_at.get_or_insert_with(Instant::now), error).await?
+                }
             }
         }
     }

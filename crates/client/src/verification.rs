@@ -13,9 +13,11 @@ use jonquil_exchange::{Position, Query, QueryError, Receipt};
 use jonquil_types::limits::FRAGMENT_TRANSACTIONS;
 use jonquil_types::{
     Block, BlockId, CertificateError, CertifiedHeader, ChainId, ChangeError, ChangeProof, Committee, Epoch,
-    Evidence, ExecutionResult, Genesis, Header, Height, Receipts, SignedVote, TransactionId,
+    Evidence, ExecutionResult, Genesis, Hash, Header, Height, Receipts, SignedVote, Timestamp, TransactionId,
     ValidatorHistory, hash_fragment, hash_fragment_list, hash_receipt, merkle,
 };
+
+use crate::ancestry::{Ancestry, UnlinkedBlock};
 
 /// The lowest height is evicted first.
 const MAX_CACHED_HEADERS: usize = 4096;
@@ -33,6 +35,10 @@ pub struct Verifier {
     /// Read-locked while a header is verified and cached, so that a change evicts all that it must.
     history: RwLock<Arc<ValidatorHistory>>,
     headers: RwLock<HeaderMap>,
+    /// Whether its owner fetches links after [`VerificationError::Unlinked`].
+    requires_links: bool,
+    /// `None` while no epoch is retired. No other lock is taken while it is held.
+    pub(crate) ancestry: RwLock<Option<Ancestry>>,
     /// Selected by height, so that the second caller waits for the result of the first.
     verification_locks: [Mutex<()>; VERIFICATION_LOCK_COUNT],
 }
@@ -121,6 +127,8 @@ pub enum VerificationError {
     InvalidEvidence,
     #[error("two different blocks are certified at height {0}: a third or more of the validators are faulty")]
     ConflictingCertificates(Height),
+    #[error("retired keys have certified height {}, and no headers link it to their successors", .0.height)]
+    Unlinked(UnlinkedBlock),
 }
 
 impl VerifiedHeader {
@@ -201,8 +209,14 @@ impl Verifier {
             chain_id: trusted.chain_id,
             history: RwLock::new(Arc::new(ValidatorHistory::from_committee(trusted))),
             headers: RwLock::default(),
+            requires_links: false,
+            ancestry: RwLock::default(),
             verification_locks: Default::default(),
         }
+    }
+
+    pub(crate) fn with_links(self) -> Self {
+        Self { requires_links: true, ..self }
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -222,10 +236,17 @@ impl Verifier {
     pub fn add_change_proof(&self, proof: &ChangeProof) -> Result<(), VerificationError> {
         let (mut history, height) = (self.history.write(), proof.header.height);
         match Arc::make_mut(&mut history).add_proof(proof) {
-            Ok(true) => self.headers.write().retain(|_, cached| {
-                cached.get_height() <= height
-                    && history.check_epoch_end(&cached.header, cached.result.compute_hash()).is_ok()
-            }),
+            Ok(true) => {
+                self.headers.write().retain(|_, cached| {
+                    cached.get_height() <= height
+                        && history.check_epoch_end(&cached.header, cached.result.compute_hash()).is_ok()
+                });
+                let last = history.find_retired_proof().filter(|_| self.requires_links).map(|it| &it.header);
+                let mut ancestry = self.ancestry.write();
+                if ancestry.as_ref().map(Ancestry::get_last_height) != last.map(|header| header.height) {
+                    *ancestry = last.map(Ancestry::new);
+                }
+            }
             Ok(false) => {}
             Err(ChangeError::ConflictingProofs(_)) => {
                 return Err(VerificationError::ConflictingCertificates(height));
@@ -236,7 +257,53 @@ impl Verifier {
     }
 
     pub fn get_cached_header(&self, height: Height) -> Option<Arc<VerifiedHeader>> {
+        self.get_unlinked_header(height)
+            .filter(|cached| self.check_links(&cached.header, &cached.result).is_ok())
+    }
+
+    /// Its epoch may have been retired since its verification.
+    fn get_unlinked_header(&self, height: Height) -> Option<Arc<VerifiedHeader>> {
         self.headers.read().get(&height).cloned()
+    }
+
+    pub(crate) fn get_highest_height(&self) -> Height {
+        self.headers.read().keys().next_back().copied().unwrap_or_default()
+    }
+
+    /// Returns the last height of the newest retired epoch, or 0.
+    pub(crate) fn get_retired_height(&self) -> Height {
+        self.ancestry.read().as_ref().map_or(Height(0), Ancestry::get_last_height)
+    }
+
+    fn check_links(&self, header: &Header, result: &ExecutionResult) -> Result<(), VerificationError> {
+        if !self.ancestry.read().as_ref().is_some_and(|ancestry| ancestry.covers_header(header)) {
+            return Ok(());
+        }
+        self.check_ancestry(header, Some(result.compute_hash()))
+    }
+
+    fn check_ancestry(&self, header: &Header, result_hash: Option<Hash>) -> Result<(), VerificationError> {
+        let highest_height = self.get_highest_height();
+        match self.ancestry.read().as_ref().filter(|it| header.height <= it.get_last_height()) {
+            Some(it) => it.check_block(header, result_hash, highest_height > it.get_last_height()),
+            None => Err(CertificateError::ContradictsProof(header.height).into()),
+        }
+    }
+
+    /// Checks the header and the IDs, if any, of a `height` up to [`Self::get_retired_height`] by its links alone.
+    pub(crate) fn verify_retired_block(
+        &self,
+        height: Height,
+        detail: BlockDetail,
+        result: BlockResult,
+    ) -> Result<(Timestamp, Vec<TransactionId>), VerificationError> {
+        let CertifiedHeader { header, .. } = decode_header(height, &result.certified_header)?;
+        self.check_ancestry(&header, None)?;
+        let ids = result.transaction_ids.unwrap_or_default();
+        if detail == BlockDetail::TransactionIds {
+            check_transaction_ids(&header, &ids)?;
+        }
+        Ok((header.time, ids))
     }
 
     pub fn get_highest_header(&self) -> Option<Arc<VerifiedHeader>> {
@@ -245,7 +312,8 @@ impl Verifier {
 
     /// Returns the `knownHeights` of a read of the latest state.
     pub fn get_known_heights(&self) -> Vec<Height> {
-        self.headers.read().keys().rev().take(KNOWN_HEIGHT_COUNT).copied().collect()
+        let lowest_height = self.get_retired_height() + 1;
+        self.headers.read().range(lowest_height..).rev().take(KNOWN_HEIGHT_COUNT).map(|it| *it.0).collect()
     }
 
     /// Verifies the signatures of `certified` unless the same header and result are cached.
@@ -263,8 +331,11 @@ impl Verifier {
             return Ok(cached.clone());
         }
         history.verify_header(&certified)?;
-        if cached.is_some() {
-            return Err(VerificationError::ConflictingCertificates(height));
+        match self.check_links(&certified.header, &certified.result) {
+            Ok(()) | Err(VerificationError::Unlinked(_)) if cached.is_some() => {
+                return Err(VerificationError::ConflictingCertificates(height));
+            }
+            result => result?,
         }
         let CertifiedHeader { header, result, .. } = certified;
         let verified = Arc::new(VerifiedHeader { block_id: header.compute_id(), header, result });
@@ -282,7 +353,13 @@ impl Verifier {
         height: Height,
         encoded: &OptionalHeader,
     ) -> Result<Arc<VerifiedHeader>, VerificationError> {
-        self.get_cached_header(height).map_or_else(|| self.verify_encoded_header(height, encoded), Ok)
+        let Some(cached) = self.get_unlinked_header(height) else {
+            return self.verify_encoded_header(height, encoded);
+        };
+        match self.check_links(&cached.header, &cached.result) {
+            Err(_) if encoded.is_some() => self.verify_encoded_header(height, encoded),
+            result => result.map(|()| cached),
+        }
     }
 
     fn verify_encoded_header(
@@ -290,12 +367,7 @@ impl Verifier {
         height: Height,
         encoded: &OptionalHeader,
     ) -> Result<Arc<VerifiedHeader>, VerificationError> {
-        let certified =
-            encoded.as_ref().ok_or(VerificationError::MissingMember("certifiedHeader"))?.decode_value()?;
-        if certified.header.height != height {
-            return Err(VerificationError::WrongHeight { expected: height, found: certified.header.height });
-        }
-        self.verify_header(certified)
+        self.verify_header(decode_header(height, encoded)?)
     }
 
     pub fn verify_confirmations(
@@ -404,6 +476,18 @@ impl Verifier {
             && first.vote != second.vote;
         if is_conflict && is_signed(second) { Ok(evidence) } else { Err(VerificationError::InvalidEvidence) }
     }
+}
+
+pub(crate) fn decode_header(
+    height: Height,
+    encoded: &OptionalHeader,
+) -> Result<CertifiedHeader, VerificationError> {
+    let certified =
+        encoded.as_ref().ok_or(VerificationError::MissingMember("certifiedHeader"))?.decode_value()?;
+    if certified.header.height != height {
+        return Err(VerificationError::WrongHeight { expected: height, found: certified.header.height });
+    }
+    Ok(certified)
 }
 
 pub(crate) fn prove_batch(

@@ -31,6 +31,7 @@ pub struct Chain {
     pub limits: Mutex<RpcLimits>,
     /// Applies to the blocks that are committed later.
     pub rules_version: Mutex<RulesVersion>,
+    pub includes_certificates: AtomicBool,
     pub seed: u64,
     genesis_state: State,
     ledger: Mutex<Ledger>,
@@ -163,6 +164,7 @@ impl Chain {
             has_account_index: true.into(),
             limits: Mutex::default(),
             rules_version: RulesVersion::LATEST.into(),
+            includes_certificates: false.into(),
             seed,
             genesis_state,
             ledger: Mutex::default(),
@@ -223,7 +225,10 @@ impl Chain {
         let mut transactions: Vec<_> = ledger.pending.drain(..).chain(extra).collect();
         transactions.retain(|item| item.get_window().contains_time(position.time));
         ledger.used_nonces.extend(transactions.iter().map(Transaction::get_nonce_key));
+        let included = ledger.blocks.iter().nth_back(self.genesis.get_height_window() as usize - 1);
+        let included = included.filter(|_| self.includes_certificates.load(Ordering::Relaxed));
         let metadata = BlockMetadata {
+            certificate: included.map(|it| it.certificate.clone()),
             validator_change: ledger.pending_change.take(),
             rules_version: *self.rules_version.lock(),
             ..Default::default()

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jonquil_client::{Client, ClientConfig, Outcome};
+use jonquil_client::{
+    BlockDetail, Client, ClientConfig, ClientError, Outcome, TransactionLookup, VerificationError,
+};
 use jonquil_rpc::Backend;
-use jonquil_types::testing::certify_vote;
+use jonquil_types::testing::{approve_change, build_added_validator, certify_vote};
 use jonquil_types::*;
 use serde_json::{Value, json};
 
 use crate::mock_chain::*;
-use crate::proxy::start_proxy;
+use crate::proxy::{RawConnection, start_proxy};
 use crate::validator_changes::sign_rotation;
 
 /// Commits a change, and returns its proof.
@@ -126,5 +128,146 @@ async fn retired_set_cannot_confirm_a_later_transaction() {
     assert!(
         matches!(&outcome, Outcome::Unknown(error) if error.to_string().contains("window")),
         "{outcome:?}"
+    );
+}
+
+/// A chain whose block 2 has `payment`, and whose keys of epoch 0 are all removed at `last_height`.
+struct RetiredChain {
+    chain: Arc<Chain>,
+    node: Node,
+    payment: Transaction,
+    proof: ChangeProof,
+}
+
+impl RetiredChain {
+    /// The blocks are 1 s apart, and the window of `payment` has the first four.
+    async fn new(last_height: u64) -> Self {
+        let chain = Chain::new(4);
+        chain.includes_certificates.store(true, std::sync::atomic::Ordering::Relaxed);
+        let start_time = Timestamp::read_system_clock() - Duration::from_secs(last_height + 1);
+        let payment = chain.sign_expiring_transfer(1, start_time + Duration::from_secs(5));
+        let commit_block = |height| {
+            chain.set_block_time(Some(start_time + Duration::from_secs(height)));
+            chain.commit_block(Vec::from_iter((height == 2).then(|| payment.clone())));
+        };
+        (1..last_height).for_each(commit_block);
+        let (node, committee) = (chain.start_node().await, chain.genesis.to_committee());
+        let removed = committee.validators.as_slice().iter().map(|it| it.public_key).collect();
+        let added = (4..8).map(|index| build_added_validator(chain.seed, index, "localhost:1".into()));
+        let change = ValidatorChange::new(&committee, removed, added.collect());
+        node.backend.submit_validator_change(Arc::new(approve_change(chain.seed, &committee, change)));
+        (last_height..=last_height + 1).for_each(commit_block);
+        let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+        let parameters = json!({"id": payment.get_id(), "minHeight": last_height + 1});
+        wait_until(async || {
+            let response = connection.call_method("getTransaction", parameters.clone()).await;
+            response["result"]["status"] == "confirmed"
+        })
+        .await;
+        let proof = ChangeProof::clone(&chain.history.lock().get_proofs()[0]);
+        Self { chain, node, payment, proof }
+    }
+
+    /// Returns a client with the proof. Its endpoint 0 shows `forged`, and 1 is honest.
+    async fn build_client(&self, forged: CertifiedHeader, confirmed_id: TransactionId) -> Client {
+        let (height, header) =
+            (json!(forged.header.height), json!(jonquil_api::Encoded::from_value(&forged)));
+        let confirmation = json!({
+            "height": height,
+            "certifiedHeader": header,
+            "transactions": [{"index": 0, "id": confirmed_id, "receipt": ""}],
+            "proof": jonquil_api::Encoded::from_value(&Vec::<Hash>::new()),
+        });
+        let replace_block = move |result: &mut Value| {
+            let result = if result.get("block").is_some() { &mut result["block"] } else { result };
+            if result.get("status").is_some() {
+                (result["status"], result["confirmation"]) = (json!("confirmed"), confirmation.clone());
+            } else if result.get("blockId").is_some() && result["height"] == height {
+                (result["certifiedHeader"], result["transactionIds"]) = (header.clone(), json!([]));
+            }
+        };
+        let liar = start_proxy(self.node.get_endpoint(), |_| (), replace_block).await;
+        let endpoints = [liar, self.node.get_endpoint()];
+        // A loaded machine needs long for thousands of headers.
+        let config = ClientConfig { expiry_timeout: Duration::from_secs(300), ..ClientConfig::default() };
+        let client = Client::new(&self.chain.genesis, &endpoints, config).unwrap();
+        client.get_verifier().add_change_proof(&self.proof).unwrap();
+        client
+    }
+
+    /// Returns the block at `height` with other `transactions`.
+    fn forge_block(&self, height: u64, transactions: Vec<Transaction>) -> Block {
+        let position = self.chain.get_block(Height(height)).block.get_header().get_position();
+        Block::new(position, Default::default(), transactions)
+    }
+}
+
+#[tokio::test]
+async fn retired_quorum_cannot_hide_a_payment_of_its_own_epoch_at_any_distance() {
+    for last_height in [10, 4200] {
+        let retired = RetiredChain::new(last_height).await;
+        let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
+        let client = retired.build_client(forged, retired.payment.get_id()).await;
+        assert_eq!(
+            expect_confirmed(client.resolve_transaction(&retired.payment).await).get_height(),
+            Height(2)
+        );
+        let unsent = retired.chain.sign_expiring_transfer(2, retired.payment.get_window().expires_at);
+        assert_eq!(client.resolve_transaction(&unsent).await, Outcome::Expired);
+    }
+}
+
+#[tokio::test]
+async fn retired_quorum_cannot_confirm_with_a_false_block_or_result() {
+    // No block includes the result of height 9.
+    for (height, has_true_header) in [(2, false), (2, true), (9, false), (9, true)] {
+        let retired = RetiredChain::new(10).await;
+        let (chain, unsent) = (&retired.chain, retired.chain.sign_transfer(2));
+        let mut forged = forge_header(chain, &retired.forge_block(height, vec![unsent.clone()]));
+        if has_true_header {
+            forged.header = chain.get_block(Height(height)).block.get_header().clone();
+            let decision =
+                Decision { block_id: forged.header.compute_id(), result_hash: forged.result.compute_hash() };
+            let vote = Vote { ballot: Ballot::Precommit(Some(decision)), ..forged.certificate.vote };
+            forged.certificate = chain.sign_vote(vote);
+        }
+        let client = retired.build_client(forged, unsent.get_id()).await;
+        let lookup = client.with_endpoint_order(&[0]).get_transaction(unsent.get_id()).await;
+        assert!(lookup.is_err(), "{lookup:?}");
+        let block = client.get_block(Some(Height(height)), BlockDetail::Header).await.unwrap();
+        assert_eq!(block.header.result, chain.get_block(Height(height)).output.result);
+        let lookup = client.get_transaction(retired.payment.get_id()).await;
+        assert!(matches!(lookup, Ok(TransactionLookup::Confirmed(it)) if !it.receipt_bytes.is_empty()));
+    }
+}
+
+#[tokio::test]
+async fn stream_takes_only_the_true_blocks_of_a_retired_quorum() {
+    let retired = RetiredChain::new(10).await;
+    let forged = forge_header(&retired.chain, &retired.forge_block(2, Vec::new()));
+    let client = retired.build_client(forged, retired.payment.get_id()).await;
+    let mut stream = client.subscribe_blocks(Some(Height(1))).await.unwrap();
+    for height in (1..=11).map(Height) {
+        let block_id = stream.receive_update().await.unwrap().header.block_id;
+        assert_eq!(block_id, retired.chain.get_block(height).block.get_id());
+    }
+}
+
+#[tokio::test]
+async fn forged_last_block_of_a_retired_quorum_conflicts_with_its_successor() {
+    let mut retired = RetiredChain::new(10).await;
+    let last = retired.chain.get_block(Height(10)).block;
+    let unsent = vec![retired.chain.sign_transfer(2)];
+    let block = Block::new(last.get_header().get_position(), last.get_metadata().clone(), unsent);
+    let forged = forge_header(&retired.chain, &block);
+    let certified = CertifiedBlock { block: Arc::new(block), certificate: forged.certificate.clone() };
+    retired.proof = ChangeProof::from_block(&certified).unwrap();
+    let client = retired.build_client(forged, retired.payment.get_id()).await;
+    client.get_block(Some(Height(11)), BlockDetail::Header).await.unwrap();
+    let result = client.get_block(Some(Height(10)), BlockDetail::Header).await;
+    let conflict = VerificationError::ConflictingCertificates(Height(10));
+    assert!(
+        matches!(&result, Err(ClientError::Verification { error, .. }) if *error == conflict),
+        "{result:?}"
     );
 }

@@ -1,0 +1,127 @@
+//! The blocks of retired epochs that parent IDs prove. No clock, socket or thread.
+//!
+//! Retired keys can certify any block and result of their own epoch. But the first block of their successors names
+//! their last one, each header names its parent, and a block includes the result of the block one window below it.
+//! That costs a header for each height in between, so only a proof of absence requires it at any distance.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jonquil_types::{BlockId, CertificateError, Hash, Header, Height, Timestamp};
+
+use crate::VerificationError;
+
+/// A block needs links if its height or its time is this close to the last retired block.
+const LINKED_HEIGHT_COUNT: u64 = 4096;
+const LINKED_DURATION: Duration = Duration::from_secs(300);
+/// 40 MB. A proof of absence from further down fails.
+pub(crate) const MAX_LINK_COUNT: u64 = 1 << 20;
+
+/// A block of a retired epoch whose links have yet to be fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnlinkedBlock {
+    pub(crate) height: Height,
+    pub(crate) time: Timestamp,
+    /// `None` if only the header matters.
+    pub(crate) result_hash: Option<Hash>,
+}
+
+pub(crate) struct Ancestry {
+    last_height: Height,
+    /// The ID and the time of each block from `last_height` down. Never empty.
+    links: Vec<(BlockId, Timestamp)>,
+    /// The parent of the lowest link.
+    parent_id: BlockId,
+    /// The first link is from a change proof, which the retired keys could have forged. Their successors have named it.
+    pub is_confirmed: bool,
+    results: BTreeMap<Height, LinkedResult>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum LinkedResult {
+    /// A linked block includes it.
+    Included(Hash),
+    /// No block includes it. Its receipts are those of the linked block's transactions, but may be false.
+    Consistent(Hash),
+}
+
+impl Ancestry {
+    pub fn new(last: &Header) -> Self {
+        Self {
+            last_height: last.height,
+            links: vec![(last.compute_id(), last.time)],
+            parent_id: last.parent_id,
+            is_confirmed: false,
+            results: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_last_height(&self) -> Height {
+        self.last_height
+    }
+
+    pub fn get_block_id(&self, height: Height) -> Option<BlockId> {
+        self.links.get(self.last_height.0.checked_sub(height.0)? as usize).map(|link| link.0)
+    }
+
+    /// Whether a read of the block with `header` needs links.
+    pub fn covers_header(&self, header: &Header) -> bool {
+        header.height <= self.last_height
+            && (header.height + LINKED_HEIGHT_COUNT > self.last_height
+                || self.links[0].1 - header.time <= LINKED_DURATION)
+    }
+
+    /// Returns the height of the next link, unless the links prove or refute `block`.
+    pub fn find_missing_height(&self, block: UnlinkedBlock) -> Option<Height> {
+        let height = self.last_height - self.links.len() as u64;
+        let is_too_late = self.links.last().is_some_and(|(_, time)| *time < block.time);
+        (height >= block.height && !is_too_late).then_some(height)
+    }
+
+    /// Ignores a header that is not the next link, since several endpoints may deliver the same.
+    pub fn add_link(&mut self, header: &Header) -> Result<(), VerificationError> {
+        if header.height + self.links.len() as u64 != self.last_height {
+            return Ok(());
+        } else if header.compute_id() != self.parent_id {
+            return Err(CertificateError::ContradictsProof(header.height).into());
+        }
+        self.links.push((std::mem::replace(&mut self.parent_id, header.parent_id), header.time));
+        Ok(())
+    }
+
+    pub fn add_result(&mut self, height: Height, result: LinkedResult) {
+        if !matches!(self.results.get(&height), Some(LinkedResult::Included(_))) {
+            self.results.insert(height, result);
+        }
+    }
+
+    /// Whether the results prove or refute that of `block`.
+    pub fn has_result(&self, block: UnlinkedBlock) -> bool {
+        block.result_hash.is_none_or(|expected| match self.results.get(&block.height) {
+            Some(LinkedResult::Included(_)) => true,
+            Some(LinkedResult::Consistent(hash)) => *hash == expected,
+            None => false,
+        })
+    }
+
+    /// `header` must be at most at the last height. `has_successor` says that a later block is known.
+    pub fn check_block(
+        &self,
+        header: &Header,
+        result_hash: Option<Hash>,
+        has_successor: bool,
+    ) -> Result<(), VerificationError> {
+        let block = UnlinkedBlock { height: header.height, time: header.time, result_hash };
+        if has_successor && !self.is_confirmed || self.find_missing_height(block).is_some() {
+            return Err(VerificationError::Unlinked(block));
+        }
+        let has_false_result = matches!(
+            (self.results.get(&block.height), result_hash),
+            (Some(LinkedResult::Included(included)), Some(hash)) if *included != hash
+        );
+        if has_false_result || self.get_block_id(block.height) != Some(header.compute_id()) {
+            return Err(CertificateError::ContradictsProof(block.height).into());
+        }
+        if self.has_result(block) { Ok(()) } else { Err(VerificationError::Unlinked(block)) }
+    }
+}
