@@ -47,7 +47,7 @@ class Cancel:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class CancelAll:
-    """Cancels the open orders in `market`, or in all markets, whose ID or alias is at least `from_order_id`."""
+    """Cancels the orders in `market`, or in all markets, whose ID or alias is at least `from_order_id`."""
 
     market: int | None = None
     from_order_id: int = 0
