@@ -14,7 +14,10 @@ receives both the gossip and the blocks, sheds the gossip until it is at the tip
 **Test:** `block_sync_ends_on_a_link_that_is_a_quarter_faster_than_the_chain` and `restore_ends_if_each_transfer_takes_longer_than_the_request_timeout`
 in `crates/engine/tests/sync`, and `small_lag_that_persists_sheds_work` in `crates/engine/tests/catch_up.rs`.
 
-**Still open:** The script passed three times with this fix. After the later changes to gossip it failed in two of three runs: the link stays full, and the lag stays at 13 blocks.
-The cause is not traced. Begin with what a node that sheds gossip still receives, pulls and repairs.
+**Second cause:** The script then still failed in about half of its runs, at a lag of 13 blocks. From there the votes of the others name blocks of the node's window, which it pulled and
+repaired although it had shed their gossip. Each repair timed out on the full link and went to every peer, and block sync fetched the block once more.
 
-**Cost:** After a timeout the window takes a few round trips to grow again.
+**Second fix:** A node that sheds work sends no announcement or repair request, nor for 1 s and a block interval after it has caught up, because it missed the gossip of those blocks too.
+`node_that_sheds_work_reconstructs_no_block_until_it_resumes` in `crates/engine/tests/catch_up.rs` shows it.
+
+**Cost:** After a timeout the window takes a few round trips to grow again. A validator that has just caught up votes only for the blocks that it can rebuild without a request, for that second.

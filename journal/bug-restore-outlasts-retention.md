@@ -8,4 +8,10 @@ while the upstream kept sending, and no second restore ended within 200 s. With 
 **Cause:** The blocks after the checkpoint are fetched only [after the restore](bug-restore-with-retention.md), and nothing keeps the peers from
 deleting them.
 
-**Possible fix, not tried:** Store those blocks during the restore, or let a peer keep them while it serves the snapshot, up to a size limit.
+**Fix:** A node that serves a chunk keeps the blocks after that checkpoint, and one that serves a block keeps the later ones, until 60 s after the last such request.
+It keeps at most twice the size of a checkpoint in this way. That suffices for any peer that can catch up: it downloads faster than the chain grows, so the blocks of the time of
+its restore are smaller than the checkpoint. Storing them on the restoring node instead would have needed as much memory, or a way to execute blocks from the log.
+
+**Test:** `blocks_after_a_checkpoint_stay_while_a_peer_reads_it_and_them` and `peer_that_never_finishes_holds_blocks_of_twice_the_size_of_a_checkpoint` in `crates/workers/tests`.
+
+**Cost:** Any peer can make a pruning node keep those blocks, with their receipts. A restart of the serving node ends the leases.

@@ -7,7 +7,7 @@
 **Cause:** The history was fetched after the chunks, when its first blocks were gone, and the abort discarded all chunks.
 
 **Fix:** The history is fetched first, from its oldest block, so it stays ahead of the retention on any link that is faster than the chain. The peers
-must still have the blocks after the checkpoint when the restore ends, which `retained_blocks` decides for one that takes over 120 s.
+[keep the blocks after the checkpoint](bug-restore-outlasts-retention.md) meanwhile.
 
 **Test:** `history_is_fetched_before_retention_deletes_it` in `crates/engine/tests/sync`.
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jonquil_types::{
-    Certificate, ChangeProof, Committee, Epoch, Genesis, Height, Now, PublicKey, Topology, ValidatorHistory,
-    ValidatorIndex, compute_height_window,
+    Certificate, ChangeProof, Committee, Epoch, Genesis, Height, MonotonicTime, Now, PublicKey, Topology,
+    ValidatorHistory, ValidatorIndex, compute_height_window,
 };
 
 use crate::metrics::EngineMetrics;
@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub(crate) checkpoint_height: Height,
     /// Whether the peers have been sent `Message::CatchingUp`.
     pub(crate) is_shedding: bool,
+    /// Until then the node lacks the gossip of the new blocks, which it missed while it was shedding.
+    pub(crate) gossip_gap_ends_at: MonotonicTime,
     retired_height: Height,
     seed: u64,
     genesis_interval: Duration,
@@ -81,6 +83,7 @@ impl Context {
             metrics: EngineMetrics::default(),
             checkpoint_height: Height(0),
             is_shedding: false,
+            gossip_gap_ends_at: MonotonicTime(0),
             retired_height: peer_table.get_history().find_retired_height(),
             seed,
             topology: Arc::new(Topology::new(&peer_table.get_committee().validators)),
@@ -140,6 +143,11 @@ impl Context {
             Role::Validator => self.get_committee().validators.get_fault_tolerance(),
             Role::Follower | Role::Archive => self.peers.get_member_count() - 1,
         }
+    }
+
+    /// Whether a repair would fetch whole blocks, which block sync does with fewer bytes.
+    pub(crate) fn lacks_gossip(&self) -> bool {
+        self.is_shedding || self.now.monotonic < self.gossip_gap_ends_at
     }
 
     /// Whether keys that are no longer trusted can forge a certificate of `height`.

@@ -92,15 +92,21 @@ mod tests {
             list_slow(|index| if index < 67 { 20_000 } else { index * 1000 }),
             Vec::from_iter(80..100)
         );
+        // If 33 of the 60 low reports are false, the other 40 validators are the honest majority.
+        assert!(list_slow(|index| if index < 60 { 20_000 } else { index * 1000 }).is_empty());
         assert!(list_slow(|index| 500_000 + index * 1000).is_empty());
         assert!(list_slow(|index| index * 100).is_empty());
     }
 
     #[test]
     fn false_reports_of_a_third_make_no_other_validator_slow() {
-        for micros in [0, u32::MAX] {
+        for (micros, (first_micros, step_micros)) in
+            [0, u32::MAX].into_iter().flat_map(|micros| [(micros, (23_300, 100)), (micros, (20_000, 500))])
+        {
             let slow_indexes =
-                list_slow(|index| if index < 33 { micros } else { 20_000 + (index - 33) * 500 });
+                list_slow(
+                    |index| if index < 33 { micros } else { first_micros + (index - 33) * step_micros },
+                );
             assert!(slow_indexes.iter().all(|index| *index < 33));
         }
     }

@@ -371,7 +371,7 @@ fn run_serving(
             default(queue.get_delay(Instant::now())) => {
                 let started_at = Instant::now();
                 let Some((to, request)) = queue.pop_request(started_at) else { continue };
-                let response = response_filter(worker.handle_request(request));
+                let response = response_filter(worker.handle_peer_request(to.0.into(), request));
                 let sent_bytes = queue_message(&mut frame_sender, vec![to], &Message::SyncResponse(response));
                 queue.charge_bytes(to, worker.take_cost_bytes(sent_bytes), started_at);
                 frame_sender.flush_frames();

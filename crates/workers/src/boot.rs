@@ -24,6 +24,7 @@ use jonquil_types::{
 };
 
 use crate::checkpoint::CheckpointSchedule;
+use crate::retention::Retention;
 use crate::state_file::load_state;
 use crate::{
     BackfillWorker, BlockLogWorker, CheckpointWorker, CommittedState, ExecutionWorker, FeeWorker,
@@ -224,6 +225,8 @@ pub fn boot_workers<A: Application>(
     let committed_state = execution.get_shared_state().clone();
     mempool.set_fee(A::get_fee(&committed_state.read_committed().state));
     let headers = HeaderArchive::new(disk.clone());
+    let retention = Retention::new(block_reader.clone(), headers.clone());
+    let needed_height = retention.get_needed_height().clone();
     let workers = Workers {
         vote_log: VoteLogWorker(vote_log),
         backfill: BackfillWorker::new(&block_log, change_proofs.clone(), config, parameters.seed)
@@ -233,16 +236,17 @@ pub fn boot_workers<A: Application>(
         fees: FeeWorker::new(committed_state.clone()),
         serving: ServingWorker::new(
             block_reader.clone(),
-            headers.clone(),
+            headers,
             checkpoints.clone(),
             change_proofs,
+            needed_height,
         ),
         checkpoint: CheckpointWorker::new(
             config.clone(),
             committed_state.clone(),
             checkpoints,
             block_reader.clone(),
-            headers,
+            retention,
             history_start,
         ),
         evidence,

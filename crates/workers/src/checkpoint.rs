@@ -7,8 +7,8 @@ use std::time::Duration;
 use jonquil_engine::Event;
 use jonquil_state::{Snapshot, SnapshotError};
 use jonquil_storage::{
-    BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, HeaderArchive,
-    StorageResult, skip_file_fault,
+    BlockReader, ChangeProofStore, CheckpointMetadata, CheckpointStore, CheckpointWriter, StorageResult,
+    skip_file_fault,
 };
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_VALIDITY_WINDOW};
 use jonquil_types::{CertifiedHeader, Header, Height, encode_value};
@@ -48,6 +48,7 @@ struct ActiveCheckpoint {
     job: CheckpointJob,
     writer: CheckpointWriter,
     next_index: u32,
+    chunk_bytes: u64,
 }
 
 pub struct CheckpointWorker {
@@ -68,10 +69,9 @@ impl CheckpointWorker {
         committed: SharedState,
         checkpoints: CheckpointStore,
         blocks: BlockReader,
-        headers: HeaderArchive,
+        retention: Retention,
         history_start: Height,
     ) -> Self {
-        let retention = Retention::new(blocks.clone(), headers);
         Self { config, committed, checkpoints, blocks, retention, history_start, active: None, event: None }
     }
 
@@ -89,7 +89,7 @@ impl CheckpointWorker {
         }
         if self.active.is_none() {
             let writer = self.checkpoints.create_checkpoint(job.certified.header.height)?;
-            self.active = Some(ActiveCheckpoint { job, writer, next_index: 0 });
+            self.active = Some(ActiveCheckpoint { job, writer, next_index: 0, chunk_bytes: 0 });
         }
         Ok(())
     }
@@ -114,7 +114,9 @@ impl CheckpointWorker {
                 return Ok(None);
             }
             active.next_index += 1;
-            let has_synced = active.writer.append_chunk(&encode_value(&chunk?))?;
+            let payload = encode_value(&chunk?);
+            active.chunk_bytes += payload.len() as u64;
+            let has_synced = active.writer.append_chunk(&payload)?;
             // Until its checkpoint is complete, a restored node would lose the restore in a crash.
             let is_paced = has_synced && active.job.restored_history_start.is_none();
             if is_paced { self.config.checkpoint_pause } else { Duration::ZERO }
@@ -138,6 +140,7 @@ impl CheckpointWorker {
         let certified = CertifiedHeader::clone(&active.job.certified);
         let height = certified.header.height;
         self.history_start = self.find_history_start(&certified.header)?;
+        self.retention.update_leases(certified.header.time, active.chunk_bytes);
         let metadata = CheckpointMetadata { certified: Some(certified), history_start: self.history_start };
         self.checkpoints.finish_checkpoint(active.writer, &metadata)?;
         self.event = active.job.restored_history_start.map(|_| Event::RestoreSynced(height));

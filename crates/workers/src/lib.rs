@@ -13,6 +13,7 @@ mod fees;
 mod import;
 mod included_results;
 mod logs;
+mod open_checkpoints;
 mod page;
 mod retention;
 mod scrubber;

@@ -1,6 +1,6 @@
 //! The worker for `Action::Serve`. What it cannot read intact, it reports as unavailable.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jonquil_engine::{SnapshotManifest, SyncRequest, SyncResponse};
@@ -9,11 +9,9 @@ use jonquil_storage::{
 };
 use jonquil_types::{HeaderChain, Height};
 
+use crate::open_checkpoints::OpenCheckpoints;
 use crate::page::{PageKind, PageServer};
-
-/// One more than the store keeps, so that a slow peer can finish a checkpoint after its deletion.
-/// Beyond it the lowest is closed, except the one from which a chunk was last read.
-const MAX_OPEN_CHECKPOINTS: usize = 3;
+use crate::retention::NeededHeight;
 
 pub struct ServingWorker {
     blocks: BlockReader,
@@ -21,8 +19,8 @@ pub struct ServingWorker {
     checkpoints: CheckpointStore,
     change_proofs: ChangeProofStore,
     pages: PageServer,
-    open_checkpoints: BTreeMap<Height, Checkpoint>,
-    last_chunk_height: Height,
+    open_checkpoints: OpenCheckpoints,
+    needed_height: NeededHeight,
     /// Stored checkpoints with a damaged or unreadable chunk, which are no longer offered.
     damaged_heights: BTreeSet<Height>,
 }
@@ -37,6 +35,7 @@ impl ServingWorker {
         headers: HeaderArchive,
         checkpoints: CheckpointStore,
         change_proofs: ChangeProofStore,
+        needed_height: NeededHeight,
     ) -> Self {
         Self {
             pages: PageServer::new(blocks.clone()),
@@ -44,8 +43,8 @@ impl ServingWorker {
             headers,
             checkpoints,
             change_proofs,
-            open_checkpoints: BTreeMap::new(),
-            last_chunk_height: Height(0),
+            open_checkpoints: OpenCheckpoints::default(),
+            needed_height,
             damaged_heights: BTreeSet::new(),
         }
     }
@@ -57,6 +56,7 @@ impl ServingWorker {
             self.headers.clone(),
             self.checkpoints.clone(),
             self.change_proofs.clone(),
+            self.needed_height.clone(),
         )
     }
 
@@ -66,11 +66,19 @@ impl ServingWorker {
         response_bytes.max(self.pages.take_verified_bytes())
     }
 
-    /// Returns the content of the `Message::SyncResponse` for the requester.
+    /// Like `handle_peer_request`, for a caller that does not distinguish its peers.
     pub fn handle_request(&mut self, request: SyncRequest) -> SyncResponse {
+        self.handle_peer_request(0, request)
+    }
+
+    /// Returns the content of the `Message::SyncResponse` for the requester, which `peer_id` identifies.
+    pub fn handle_peer_request(&mut self, peer_id: u64, request: SyncRequest) -> SyncResponse {
         match request {
             SyncRequest::Block(height) => match log_error(self.blocks.read_block(height)).flatten() {
-                Some(certified) => SyncResponse::Block(certified),
+                Some(certified) => {
+                    self.needed_height.record_height(height);
+                    SyncResponse::Block(certified)
+                }
                 None => {
                     let earliest_height = self.blocks.get_earliest_height().unwrap_or(Height(1));
                     SyncResponse::BlockUnavailable { height, earliest_height }
@@ -94,7 +102,7 @@ impl ServingWorker {
                 SyncResponse::Headers { height, chain: self.read_headers(height) }
             }
             SyncRequest::Chunk { height, index } => {
-                SyncResponse::Chunk { height, index, bytes: self.read_chunk(height, index) }
+                SyncResponse::Chunk { height, index, bytes: self.read_chunk(peer_id, height, index) }
             }
         }
     }
@@ -109,14 +117,7 @@ impl ServingWorker {
     }
 
     fn open_checkpoint(&mut self, height: Height) -> Option<&Checkpoint> {
-        if !self.open_checkpoints.contains_key(&height) && self.checkpoints.list_heights().contains(&height) {
-            let checkpoint = log_error(self.checkpoints.open_checkpoint(height))?;
-            if self.open_checkpoints.len() == MAX_OPEN_CHECKPOINTS {
-                self.open_checkpoints.extract_if(.., |other, _| *other != self.last_chunk_height).next();
-            }
-            self.open_checkpoints.insert(height, checkpoint);
-        }
-        self.open_checkpoints.get(&height)
+        log_error(self.open_checkpoints.open_checkpoint(height, &self.checkpoints))?
     }
 
     fn build_manifest(&mut self, height: Height) -> Option<SnapshotManifest> {
@@ -134,9 +135,11 @@ impl ServingWorker {
         })
     }
 
-    fn read_chunk(&mut self, height: Height, index: u32) -> Option<Vec<u8>> {
+    fn read_chunk(&mut self, peer_id: u64, height: Height, index: u32) -> Option<Vec<u8>> {
         let result = self.open_checkpoint(height)?.read_chunk(index as usize);
-        self.last_chunk_height = height;
+        self.needed_height.record_height(height + 1);
+        let tip = self.blocks.get_last_height().and_then(|last| log_error(self.blocks.read_commit(last))?);
+        tip.inspect(|tip| self.open_checkpoints.renew_lease(peer_id, height, tip.header.time));
         if result.as_ref().is_err_and(StorageError::is_file_fault)
             && self.checkpoints.list_heights().contains(&height)
         {

@@ -50,7 +50,7 @@ impl BlockPipeline {
                 message:
                     PropagationMessage::AnnouncementRequest { .. } | PropagationMessage::RepairRequest { .. },
                 ..
-            } if context.is_shedding => {}
+            } if context.lacks_gossip() => {}
             PropagationAction::Send { to, message } => {
                 context.send_message(to, Message::Propagation(message))
             }

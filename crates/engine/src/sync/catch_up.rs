@@ -19,6 +19,8 @@ const ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that lags this long without shedding may lack the bandwidth for both gossip and blocks. It then sheds work
 /// until it lacks no proven block.
 const MAX_UNSHED_LAG_DURATION: Duration = Duration::from_secs(3);
+/// The time until the peers send gossip again, and the answers that are queued on a slow link have arrived.
+const GOSSIP_RESUMPTION_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -70,6 +72,10 @@ impl CatchUp {
         let is_shedding = is_advancing && (is_behind || is_lag_persistent);
         let has_changed = std::mem::replace(&mut context.is_shedding, is_shedding) != is_shedding;
         if has_changed {
+            // A node that is stuck may be needed for a quorum.
+            let gap =
+                if is_advancing { context.block_interval + GOSSIP_RESUMPTION_DELAY } else { Duration::ZERO };
+            context.gossip_gap_ends_at = context.now.monotonic + gap;
             context.push_action(Action::Execute(ExecutionJob::DeferCheckpoints(is_shedding)));
         }
         has_changed

@@ -29,6 +29,8 @@ const MAX_QUEUED_REQUESTS: usize = 256;
 const MAX_BATCH_TRANSACTIONS: usize = 2048;
 /// Charged to the sync limit on top of each response, so that the limit also bounds the disk reads.
 const RESPONSE_OVERHEAD_BYTES: usize = 8 << 10;
+/// At a low limit the overhead shrinks to allow this many small responses, which outpaces the shortest block interval.
+const MIN_RESPONSES_PER_SECOND: u64 = 4000;
 /// Sync responses are sent without a pause until they are this far ahead of the limit.
 const SYNC_BURST: Duration = Duration::from_millis(50);
 /// Requests that are read from one connection per second, after a burst of one second's worth.
@@ -51,6 +53,8 @@ pub struct FeedServer {
     connection_permits: Arc<Semaphore>,
     refused_connection_count: AtomicU64,
     sent_bytes: AtomicU64,
+    /// Tells `worker` the connections apart.
+    next_peer_id: AtomicU64,
 }
 
 /// A batch that the backend is deciding.
@@ -72,6 +76,7 @@ impl FeedServer {
             worker: worker.into(),
             refused_connection_count: 0.into(),
             sent_bytes: 0.into(),
+            next_peer_id: 0.into(),
         }
     }
 
@@ -158,22 +163,23 @@ impl FeedServer {
         mut requests: mpsc::Receiver<SyncRequest>,
         frames: mpsc::Sender<Bytes>,
     ) -> Result<()> {
+        let peer_id = self.next_peer_id.fetch_add(1, Relaxed);
+        let rate = self.config.sync_bytes_per_second.get();
         while let Some(request) = requests.recv().await {
             // Reserved first, so that a follower that does not read never holds the budget.
             let slot = frames.reserve().await?;
             let server = self.clone();
             let encode_response = move || {
-                let frame = server.encode_response(request);
+                let frame = server.encode_response(peer_id, request);
                 let cost_bytes = server.worker.lock().take_cost_bytes(frame.len());
-                (frame, cost_bytes + RESPONSE_OVERHEAD_BYTES)
+                (frame, cost_bytes + compute_overhead_bytes(rate))
             };
-            let rate = self.config.sync_bytes_per_second.get();
             slot.send(run_charged_read(&self.sync_budget, rate, encode_response).await?);
         }
         Ok(())
     }
 
-    fn encode_response(&self, request: SyncRequest) -> Bytes {
+    fn encode_response(&self, peer_id: u64, request: SyncRequest) -> Bytes {
         // The disk receives a block, and the change in it, only after the block is published.
         let from_memory = match request {
             SyncRequest::Block(height) => self.publisher.find_block(height).map(SyncResponse::Block),
@@ -186,7 +192,8 @@ impl FeedServer {
             | SyncRequest::Page { .. }
             | SyncRequest::BlockPage { .. } => None,
         };
-        let response = from_memory.unwrap_or_else(|| self.worker.lock().handle_request(request));
+        let response =
+            from_memory.unwrap_or_else(|| self.worker.lock().handle_peer_request(peer_id, request));
         encode_value(&Reply::Sync(response)).into()
     }
 
@@ -225,6 +232,10 @@ impl FeedServer {
             writer.write_frame(frame).await?;
         }
     }
+}
+
+fn compute_overhead_bytes(rate: u64) -> usize {
+    (RESPONSE_OVERHEAD_BYTES as u64).min(rate.div_ceil(MIN_RESPONSES_PER_SECOND)) as usize
 }
 
 /// Runs `read`, which may block and also returns its cost in bytes, within the `rate` of `budget`. Once it has
@@ -327,6 +338,13 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn low_sync_limit_is_spent_on_the_bytes_of_small_blocks() {
+        let (rate, block_bytes) = (140_000, 900);
+        assert!(rate as usize / (block_bytes + compute_overhead_bytes(rate)) > 140);
+        assert_eq!(compute_overhead_bytes(FeedConfig::default().sync_bytes_per_second.get()), 8 << 10);
+    }
 
     #[tokio::test]
     async fn an_abandoned_read_holds_and_charges_the_budget() {

@@ -1,4 +1,5 @@
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use jonquil_engine::{Event, Message, SyncRequest, SyncResponse, Verifier};
 use jonquil_storage::{HeaderArchive, SimulatedDisk};
@@ -45,7 +46,7 @@ fn first_retention_of_a_long_chain_archives_every_header_in_files_that_expire() 
     let file_height_count = MAX_CHAINED_HEADERS as u64;
     let mut chain = Chain::new(1200, 3);
     (chain.config.checkpoint_interval, chain.config.segment_bytes) = (NonZeroU64::new(50), 20_000);
-    let disk: SimulatedDisk = chain.build_disk(1150);
+    let disk = chain.build_disk(1150);
     chain.config.retained_blocks = Some(1);
     let mut node = chain.boot_node(&disk);
     node.advance_to(1200).unwrap();
@@ -54,4 +55,58 @@ fn first_retention_of_a_long_chain_archives_every_header_in_files_that_expire() 
 
     HeaderArchive::new(disk.to_shared()).remove_headers_below(Height(file_height_count + 1)).unwrap();
     assert_eq!(list_missing_headers(&chain, &mut node, 1200), Vec::from_iter(1..file_height_count));
+}
+
+/// Returns a chain with a block every second, and the disk of its node at height 200.
+fn build_pruning_disk(entry_count: u32) -> (Chain, SimulatedDisk) {
+    let mut chain = Chain::with_spacing(600, entry_count, Duration::from_secs(1));
+    chain.config.retained_blocks = Some(1);
+    let disk = chain.build_disk(200);
+    (chain, disk)
+}
+
+#[test]
+fn blocks_after_a_checkpoint_stay_while_a_peer_reads_it_and_them() {
+    let (chain, disk) = build_pruning_disk(1500);
+    let mut node = chain.boot_node(&disk);
+    for height in (200..=400).step_by(20) {
+        node.advance_to(height).unwrap();
+        assert!(node.request_chunk(200, 0).is_some(), "height {height}");
+    }
+    // The peer reads twice as fast as the chain grows.
+    for height in 201..=400 {
+        node.advance_to(300 + height / 2).unwrap();
+        assert!(node.request_block(height).is_ok(), "height {height}");
+    }
+    node.advance_to(600).unwrap();
+    assert!(node.request_block(460).is_err());
+}
+
+#[test]
+fn peer_that_never_finishes_holds_blocks_of_twice_the_size_of_a_checkpoint() {
+    let (chain, disk) = build_pruning_disk(100);
+    let mut node = chain.boot_node(&disk);
+    for height in (200..=600).step_by(20) {
+        node.advance_to(height).unwrap();
+        assert!(node.request_chunk(200, 0).is_some(), "height {height}");
+    }
+    // The history starts at height 475, and 40 blocks are over twice as large as the state.
+    assert!(node.request_block(435).is_err());
+}
+
+#[test]
+fn peer_that_reads_each_new_checkpoint_closes_none_of_another() {
+    let chain = Chain::with_spacing(150, 3, Duration::from_secs(1));
+    let mut node = chain.boot_node(&chain.build_disk(5));
+    let has_chunk = |node: &mut Node, peer_id, height| {
+        let request = SyncRequest::Chunk { height: Height(height), index: 0 };
+        let response = node.workers.serving.handle_peer_request(peer_id, request);
+        matches!(response, SyncResponse::Chunk { bytes: Some(_), .. })
+    };
+    for height in (5..=150).step_by(5) {
+        node.advance_to(height).unwrap();
+        assert!(has_chunk(&mut node, 1, height));
+        assert!(height > 50 || height % 20 != 5 || has_chunk(&mut node, 2, 5), "height {height}");
+    }
+    assert!(!has_chunk(&mut node, 2, 5), "the lease has not expired");
 }
