@@ -382,9 +382,10 @@ impl Sync {
             .or(first_chunk_request);
         let Some(awaited_request) = awaited_request else { return };
         self.downloader.set_awaited_request(awaited_request);
-        for request in block_requests.into_iter().chain(chunk_requests) {
-            self.downloader.send_request(request, context);
-        }
+        let mut requests = [block_requests, chunk_requests].concat();
+        // The others could take every slot, so that it would never be sent and never fail.
+        requests.sort_by_key(|request| *request != awaited_request);
+        requests.into_iter().for_each(|request| self.downloader.send_request(request, context));
         if self.downloader.has_failed_everywhere(awaited_request, context) {
             self.snapshot.abort_stalled_restore(extra_delay, context);
         }

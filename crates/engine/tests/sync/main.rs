@@ -55,6 +55,24 @@ fn blocks_are_executed_after_a_restore_is_aborted_within_its_history() {
 }
 
 #[test]
+fn restore_is_aborted_if_its_history_is_deleted_and_its_block_requests_fill_every_slot() {
+    let genesis = build_genesis(0, 4, Duration::from_millis(20), Default::default());
+    let mut chain = Chain::from_genesis(genesis, 399, 0);
+    chain.append_change();
+    let mut network = Network::new(&chain, 0, 20);
+    for _ in 0..75 {
+        let is_aborted = network.abort_count > 0;
+        network.run_interval(chain.get_block(400), |_, request| {
+            Some(match request {
+                SyncRequest::Block(height) if height.0 < 260 => deny_request(request, 260),
+                _ => chain.answer_request(request, if is_aborted { 400 } else { 300 }, 4),
+            })
+        });
+    }
+    assert_eq!((network.abort_count, network.count_restores(), network.get_height()), (1, 1, 400));
+}
+
+#[test]
 fn snapshot_of_a_conflicting_chain_halts_the_node() {
     for checkpoint_height in [100, 180] {
         let (own_chain, other_chain) = (Chain::new(4, 2, 0), Chain::new(4, 200, 1));
