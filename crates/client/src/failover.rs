@@ -25,7 +25,7 @@ struct ReadAttempts<'a> {
 
 impl ReadAttempts<'_> {
     /// Faulty nodes end a read only after `request_timeout`, by when the router has probed all endpoints, and only if
-    /// the next one is not known to have the required height.
+    /// no other is known to have the required height.
     fn select_endpoint(&mut self) -> Option<EndpointIndex> {
         let (client, config) = (self.client, &self.client.context.config);
         let max_count = client.max_read_attempt_count.max(1);
@@ -36,8 +36,15 @@ impl ReadAttempts<'_> {
             && self.started_at.elapsed() >= config.request_timeout;
         let required_height = is_late.then(|| client.get_min_height());
         let index = client.context.driver.query_router(|router| {
-            let index = router.select_endpoint(client.route.id, &self.tried)?;
-            required_height.is_none_or(|height| router.can_serve_height(index, height)).then_some(index)
+            let Some(height) = required_height else {
+                return router.select_endpoint(client.route.id, &self.tried);
+            };
+            let is_excluded =
+                |index: &_| self.tried.contains(index) || !router.can_serve_height(*index, height);
+            router.select_endpoint(
+                client.route.id,
+                &Vec::from_iter(client.route.order.iter().copied().filter(is_excluded)),
+            )
         });
         client
             .first_endpoint

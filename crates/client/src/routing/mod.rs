@@ -190,9 +190,9 @@ impl<C> Router<C> {
         self.routes.select_endpoint(route, tried)
     }
 
-    /// Whether `endpoint` is not suspended, and has shown a certificate of at least `height`.
+    /// Whether `endpoint` answers, and has shown a certificate of at least `height`. No suspension ends in a stall.
     pub fn can_serve_height(&self, endpoint: EndpointIndex, height: Height) -> bool {
-        self.routes.is_available(endpoint) && self.routes.get_height(endpoint) >= height.max(Height(1))
+        self.routes.is_responsive(endpoint) && self.routes.get_height(endpoint) >= height.max(Height(1))
     }
 
     /// Returns the highest height that an available endpoint of `route` has shown.

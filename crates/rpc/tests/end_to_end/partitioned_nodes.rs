@@ -115,3 +115,19 @@ async fn expired_transactions_share_their_scan() {
     assert!(outcomes.iter().all(|outcome| *outcome == Outcome::Expired));
     assert!(answer_count.load(Relaxed) < 60, "{answer_count:?} answers");
 }
+
+#[tokio::test]
+async fn current_endpoint_serves_reads_while_it_is_suspended_for_a_stall() {
+    let chain = Chain::new(4);
+    chain.commit_block(Vec::new());
+    let outdated = chain.start_node().await;
+    outdated.backend.behavior.lock().is_partitioned = true;
+    let (tip, current) = (chain.commit_block(Vec::new()), chain.start_node().await);
+    let endpoints = [vec![outdated.get_endpoint(); 6], vec![current.get_endpoint()]].concat();
+    let client = Client::new(&chain.genesis, &endpoints, ClientConfig::default()).unwrap();
+    let view = client.with_endpoint_order(&[6]);
+    view.subscribe_blocks(Some(tip)).await.unwrap().receive_update().await.unwrap();
+    current.backend.behavior.lock().phase = NodePhase::Stalled;
+    assert!(matches!(view.submit_transaction(chain.sign_transfer(1)).await, Outcome::Refused(_)));
+    assert_eq!(client.get_account(get_address(1)).await.unwrap().get_height(), tip);
+}

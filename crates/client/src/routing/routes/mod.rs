@@ -132,6 +132,15 @@ impl Routes {
         self.endpoints[endpoint].suspension.is_none()
     }
 
+    /// Whether `endpoint` is available, is suspended for a stall, or has answered a probe since its last fault.
+    pub fn is_responsive(&self, endpoint: EndpointIndex) -> bool {
+        let health = &self.endpoints[endpoint];
+        health.suspension.is_none_or(|suspension| {
+            suspension.fault == Fault::Stalled
+                || health.answered_probe.is_some_and(|probe| probe.answered_at > suspension.failed_at)
+        })
+    }
+
     pub fn is_overloaded(&self, route: RouteId, now: MonotonicTime) -> bool {
         now < self.routes[route.0].overloaded_until
     }
