@@ -13,6 +13,7 @@ use jonquil_exchange::{
     ChainParametersQuery, ListHeads, ListHeadsQuery, MarketId, OpenOrders, OpenOrdersQuery, OrderBook,
     OrderBookQuery, Parameters, ParametersQuery, Query, TradeKeys, TradeKeysQuery, has_market,
 };
+use jonquil_state::SnapshotError;
 use jonquil_types::{Address, Height};
 
 use crate::Backend;
@@ -24,6 +25,10 @@ pub struct StateReader {
     tip: Arc<ChainTip>,
     shedder: ReadShedder,
     genesis_interval: Duration,
+}
+
+fn build_missing_state_error() -> RpcError {
+    ErrorKind::NodeBehind.with_message("this node has no certified state")
 }
 
 impl StateReader {
@@ -80,8 +85,7 @@ impl StateReader {
                 (!proof_only).then(|| query.read_state(state)),
             ));
         });
-        let (height, certified, proofs, value) =
-            answer.ok_or_else(|| ErrorKind::NodeBehind.with_message("this node has no certified state"))?;
+        let (height, certified, proofs, value) = answer.ok_or_else(build_missing_state_error)?;
         Ok(StateResult {
             height,
             value: value.transpose().map_err(|error| ErrorKind::InternalError.with_message(error))?,
@@ -102,7 +106,7 @@ impl StateReader {
                     "market {market} does not exist: expected a market below {market_count} that is listed"
                 )))
             }
-            None => Err(ErrorKind::NodeBehind.with_message("this node has no certified state")),
+            None => Err(build_missing_state_error()),
         }
     }
 
@@ -167,8 +171,42 @@ impl StateReader {
             return self.answer_query(query, min_height, &known_heights, proof_only).await;
         }
         self.tip.wait_for_height(min_height).await?;
-        let answer = self.answer_query(AllOpenOrdersQuery(query), min_height, &known_heights, proof_only);
+        let answer = async {
+            self.begin_read(min_height, &known_heights).await?;
+            self.tip.check_recency()?;
+            self.prove_all_orders(AllOpenOrdersQuery(query), &known_heights, proof_only)
+        };
         self.shedder.run_unbounded_read(answer).await
+    }
+
+    /// As [`Self::prove_query`], but takes the state lock once for each part, so that commits pass between them.
+    fn prove_all_orders(
+        &self,
+        query: AllOpenOrdersQuery,
+        known_heights: &[Height],
+        proof_only: bool,
+    ) -> Result<StateResult<OpenOrders>, RpcError> {
+        let (mut start, range) = (None, query.get_ranges().remove(0).range);
+        self.backend.visit_state(&mut |state, certified| {
+            start = Some((state.begin_range_proof(range.clone()), certified.clone()));
+        });
+        let (mut prover, certified) = start.ok_or_else(build_missing_state_error)?;
+        let prove_part = move || {
+            let mut part = Err(SnapshotError::ForeignState);
+            self.backend.visit_state(&mut |state, _| part = prover.prove_next_part(state));
+            part.transpose()
+        };
+        let proofs = std::iter::from_fn(prove_part).collect::<Result<Vec<_>, _>>().map_err(|_| {
+            ErrorKind::NodeBehind.with_message("this node has restored a snapshot during the read")
+        })?;
+        let value = (!proof_only).then(|| query.verify_answer(certified.result.state_root, &proofs));
+        let height = certified.header.height;
+        Ok(StateResult {
+            height,
+            value: value.transpose().map_err(|error| ErrorKind::InternalError.with_message(error))?,
+            certified_header: (!known_heights.contains(&height)).then(|| Encoded::from_value(&certified)),
+            proof: Encoded::from_value(&proofs),
+        })
     }
 
     /// Returns the heads of `address` in the committed state, and their proof. It is never shed, and accepts an old

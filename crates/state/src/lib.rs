@@ -19,6 +19,7 @@ mod overlay_tree;
 mod pages;
 mod parallel;
 mod proof;
+mod range_prover;
 mod record;
 mod restorer;
 mod samples;
@@ -33,6 +34,7 @@ pub use execution::{Application, CommittedOutput, Overlay, ParentMismatch, execu
 pub use overlay_tree::{OverlayTree, PreparedCommit};
 pub use parallel::start_helper_threads;
 pub use proof::{KeyRange, MAX_RANGE_ENTRIES, ProofError, RangeProof, VerifiedRange, verify_range_proof};
+pub use range_prover::RangeProver;
 pub use record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 pub use restorer::SnapshotRestorer;
 pub use snapshot::{MAX_CHUNK_BYTES, Snapshot, SnapshotChunk, SnapshotError};

@@ -68,7 +68,7 @@ impl KeyRange {
 /// Follows the key list from `first_slot` through the first `limit` entries of `range`, passes each
 /// to `visit_entry`, and returns whether they are all. Returns `None` if `first_slot` is not the
 /// floor of the range's start or a record is missing. The prover and the verifier share it.
-fn traverse_range<'a>(
+pub(crate) fn traverse_range<'a>(
     range: &KeyRange,
     limit: usize,
     first_slot: Slot,
@@ -104,26 +104,37 @@ impl State {
     /// Proves the first `limit` entries of `range`, and whether it has more.
     pub fn prove_range(&self, range: &KeyRange, limit: usize) -> RangeProof {
         let first_slot = self.find_slot(&range.start).unwrap_or_else(|| self.find_predecessor(&range.start));
-        let mut leaf_indexes = Vec::new();
+        let mut slots = Vec::new();
         let get_record = |slot| {
-            leaf_indexes.push(slot / LEAF_SLOTS);
+            slots.push(slot);
             Some(self.records.get_record(slot))
         };
         traverse_range(range, limit, first_slot, get_record, |_| ());
-        leaf_indexes.sort_unstable();
-        leaf_indexes.dedup();
-        let copy_leaf =
-            |index| self.records.get_encoded_run(self.layout.get_slots(index, LEAF_SLOTS)).to_vec();
-        RangeProof {
-            layout: self.layout,
-            first_slot,
-            leaves: leaf_indexes.iter().map(|&index| (index, copy_leaf(index))).collect(),
-            siblings: self.tree.collect_siblings(self.layout, 0, &leaf_indexes),
-        }
+        let get_leaf = |index| self.records.get_encoded_run(self.layout.get_slots(index, LEAF_SLOTS));
+        RangeProof::from_slots(self.layout, slots, get_leaf, |level, index| self.tree.get_node(level, index))
     }
 }
 
 impl RangeProof {
+    /// `slots` are those that `traverse_range` has visited, in order.
+    pub(crate) fn from_slots<'a>(
+        layout: Layout,
+        slots: Vec<Slot>,
+        get_leaf: impl Fn(u32) -> &'a [u8],
+        get_node: impl Fn(usize, u32) -> Hash,
+    ) -> Self {
+        let first_slot = slots[0];
+        let mut leaf_indexes: Vec<_> = slots.into_iter().map(|slot| slot / LEAF_SLOTS).collect();
+        leaf_indexes.sort_unstable();
+        leaf_indexes.dedup();
+        Self {
+            layout,
+            first_slot,
+            leaves: leaf_indexes.iter().map(|&index| (index, get_leaf(index).to_vec())).collect(),
+            siblings: layout.collect_siblings(0, &leaf_indexes, get_node),
+        }
+    }
+
     fn get_record(&self, slot: Slot) -> Option<Record<'_>> {
         let position = self.leaves.binary_search_by_key(&(slot / LEAF_SLOTS), |leaf| leaf.0).ok()?;
         let mut bytes = self.leaves[position].1.as_slice();

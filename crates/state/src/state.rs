@@ -12,6 +12,7 @@ use crate::index::{KeyIndex, hash_key};
 use crate::leaves::LeafBatch;
 use crate::pages::{PREFETCH_BATCH_LENGTH, RecordArray, iter_with_lookahead};
 use crate::parallel::{run_both, set_work_size};
+use crate::range_prover::ProverRegistry;
 use crate::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record, SENTINEL, Slot, is_within_limits};
 use crate::slot_table::SlotTable;
 use crate::snapshot::SnapshotRegistry;
@@ -29,6 +30,7 @@ pub struct State {
     pub(crate) index: KeyIndex,
     pub(crate) tree: Tree,
     pub(crate) snapshots: SnapshotRegistry,
+    pub(crate) provers: ProverRegistry,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -105,7 +107,17 @@ impl State {
             return None;
         }
         let (root, snapshots) = (tree.compute_root(layout), SnapshotRegistry::default());
-        Some(Self { height, block_id: None, root, layout, records, index, tree, snapshots })
+        Some(Self {
+            height,
+            block_id: None,
+            root,
+            layout,
+            records,
+            index,
+            tree,
+            snapshots,
+            provers: ProverRegistry::default(),
+        })
     }
 
     pub fn get_height(&self) -> Height {
@@ -213,6 +225,7 @@ impl State {
     }
 
     fn write_delta(&mut self, delta: &Delta) {
+        self.provers.save_nodes(&delta.nodes, &self.records, &self.tree);
         let Self { records, index: KeyIndex { tables, samples, previous_slots }, tree, snapshots, .. } = self;
         let write_records = || {
             samples.remove_keys(records, &delta.deleted_keys);

@@ -117,6 +117,26 @@ impl Layout {
         Some(ancestors)
     }
 
+    /// As `Tree::collect_siblings`, with the nodes of `get_node(level, index)`.
+    pub fn collect_siblings(
+        self,
+        level: usize,
+        indexes: &[u32],
+        get_node: impl Fn(usize, u32) -> Hash,
+    ) -> Vec<Hash> {
+        let mut siblings = Vec::new();
+        let mut nodes: Vec<Node> = indexes.iter().map(|&index| (index, Hash::default())).collect();
+        for level in level..self.get_top_level() {
+            let record_sibling = |level, index| {
+                siblings.push(get_node(level, index));
+                Some(Hash::default())
+            };
+            let families = self.gather_children(level, &nodes, record_sibling).into_iter().flatten();
+            nodes = families.map(|(index, _)| (index, Hash::default())).collect();
+        }
+        siblings
+    }
+
     /// Whether `siblings` prove `nodes`, which are at `level`, under `root`.
     pub fn verify_nodes(self, root: Hash, level: usize, nodes: Vec<Node>, siblings: &[Hash]) -> bool {
         let mut siblings = siblings.iter().copied();
@@ -151,7 +171,7 @@ impl Tree {
         self.levels.get(level)?.get_element(parent)
     }
 
-    fn get_node(&self, level: usize, index: u32) -> Hash {
+    pub fn get_node(&self, level: usize, index: u32) -> Hash {
         let children = self.get_children(level, index / ARITY).expect("the node is in range");
         Hash(children.0[(index % ARITY) as usize])
     }
@@ -228,16 +248,6 @@ impl Tree {
 
     /// Returns the siblings that `Layout::verify_nodes` needs for the ascending `indexes` at `level`.
     pub fn collect_siblings(&self, layout: Layout, level: usize, indexes: &[u32]) -> Vec<Hash> {
-        let mut siblings = Vec::new();
-        let mut nodes: Vec<Node> = indexes.iter().map(|&index| (index, Hash::default())).collect();
-        for level in level..layout.get_top_level() {
-            let record_sibling = |level, index| {
-                siblings.push(self.get_node(level, index));
-                Some(Hash::default())
-            };
-            let families = layout.gather_children(level, &nodes, record_sibling).into_iter().flatten();
-            nodes = families.map(|(index, _)| (index, Hash::default())).collect();
-        }
-        siblings
+        layout.collect_siblings(level, indexes, |level, index| self.get_node(level, index))
     }
 }

@@ -3,7 +3,8 @@
 mod support;
 
 use jonquil_state::{
-    MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, SnapshotChunk, SnapshotError, SnapshotRestorer,
+    KeyRange, MAX_CHUNK_BYTES, MAX_KEY_BYTES, MAX_RANGE_ENTRIES, MAX_VALUE_BYTES, SnapshotChunk,
+    SnapshotError, SnapshotRestorer, verify_range_proof,
 };
 use jonquil_types::{Height, encode_value};
 use parking_lot::RwLock;
@@ -152,4 +153,32 @@ fn chunks_of_the_largest_entries_are_within_the_limit() {
         assert!(encode_value(&chunk).len() <= MAX_CHUNK_BYTES);
         assert_eq!(chunk.verify_proof(state.get_root()), Ok(3));
     }
+}
+
+#[test]
+fn a_range_prover_keeps_its_height_while_the_entries_and_the_depth_change() {
+    let mut chain = build_large_chain();
+    let range = KeyRange { start: vec![0, 0, 0, 1], end: None };
+    // The second part then starts at a key that exists.
+    let successor_key = [&(2 * MAX_RANGE_ENTRIES as u32).to_be_bytes()[..], &[0]].concat();
+    chain.commit_operations(&[Operation::Put(successor_key, Vec::new())]);
+    let (pinned, mut prover) = (chain.state.clone(), chain.state.begin_range_proof(range.clone()));
+    let mut rest = Some(range.clone());
+    for block_index in 0.. {
+        chain.commit_operations(&build_scattered_operations(block_index));
+        let actual = prover.prove_next_part(&chain.state).unwrap();
+        assert!(
+            actual == rest.as_ref().map(|rest| pinned.prove_range(rest, usize::MAX)),
+            "part {block_index}"
+        );
+        let (Some(proof), Some(part)) = (actual, rest) else { break };
+        let verified = verify_range_proof(pinned.get_root(), &part, usize::MAX, &proof).unwrap();
+        let start = [&verified.entries.last().unwrap().0[..], &[0]].concat();
+        rest = (!verified.is_complete).then_some(KeyRange { start, end: None });
+    }
+    assert_eq!(chain.state.get_height(), Height(9));
+    assert_eq!(
+        pinned.begin_range_proof(range).prove_next_part(&chain.state),
+        Err(SnapshotError::ForeignState)
+    );
 }

@@ -61,8 +61,11 @@ pub struct MockBackend {
     pub behavior: Mutex<Behavior>,
     pub submitted_ids: Mutex<Vec<TransactionId>>,
     pub block_read_count: AtomicUsize,
+    pub read_heights: Mutex<Vec<Height>>,
     /// Reads of a header from the block log wait while this is set.
     pub is_disk_blocked: AtomicBool,
+    /// A block commits whenever this thread releases the state lock.
+    pub committing_thread: Mutex<Option<std::thread::ThreadId>>,
 }
 
 #[derive(Default)]
@@ -322,7 +325,9 @@ impl Chain {
             behavior: Mutex::new(Behavior { phase: NodePhase::Active, ..Behavior::default() }),
             submitted_ids: Mutex::default(),
             block_read_count: AtomicUsize::new(0),
+            read_heights: Mutex::default(),
             is_disk_blocked: false.into(),
+            committing_thread: Mutex::default(),
         });
         self.ledger
             .lock()
@@ -438,6 +443,9 @@ impl Backend for MockBackend {
         if let (state, Some(header)) = &*self.state.read() {
             visit(state, header);
         }
+        if *self.committing_thread.lock() == Some(std::thread::current().id()) {
+            self.chain.commit_block(vec![self.chain.sign_transfer(1)]);
+        }
     }
 
     fn get_phase(&self) -> NodePhase {
@@ -480,6 +488,7 @@ impl Backend for MockBackend {
 
     fn read_block(&self, height: Height) -> Result<Option<StoredBlock>, BackendError> {
         self.block_read_count.fetch_add(1, Ordering::Relaxed);
+        self.read_heights.lock().push(height);
         if self.chain.ledger.lock().damaged_heights.as_ref().is_some_and(|heights| heights.contains(&height))
         {
             return Err(std::io::Error::other("the block is damaged").into());

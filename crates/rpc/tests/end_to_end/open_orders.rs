@@ -1,9 +1,11 @@
 //! The open orders of an account with several pages of them.
 
 use jonquil_exchange::{Operation, Side};
+use jonquil_rpc::Backend;
+use serde_json::json;
 
 use crate::mock_chain::*;
-use crate::proxy::start_proxy;
+use crate::proxy::{RawConnection, start_proxy};
 use crate::streams::sign_order;
 
 #[tokio::test]
@@ -35,4 +37,19 @@ async fn list_is_of_one_height_although_each_answer_is_followed_by_a_replacement
         assert!(height > 1 && ids.eq(height..height + expected_count));
         assert_eq!(answer.value.has_more, expected_count < ORDER_COUNT);
     }
+}
+
+#[tokio::test]
+async fn blocks_commit_between_the_parts_of_a_long_list() {
+    const ORDER_COUNT: u64 = 35_000;
+    let chain = Chain::new(1);
+    chain.commit_block((1..=ORDER_COUNT).map(|id| sign_order(&chain, 0, id, Side::Sell, 100)).collect());
+    let node = chain.start_node().await;
+    let mut connection = RawConnection::connect_to(&node.get_endpoint()).await;
+    *node.backend.committing_thread.lock() = Some(std::thread::current().id());
+    let parameters = json!({"address": get_address(0), "all": true});
+    let result = connection.call_method("getOpenOrders", parameters).await["result"].take();
+    assert_eq!(result["value"]["orders"].as_array().unwrap().len() as u64, ORDER_COUNT);
+    let commit_count = node.backend.get_status().height.0 - result["height"].as_u64().unwrap();
+    assert!(commit_count >= 4, "{commit_count} blocks committed during the read of 4 parts");
 }
