@@ -1,12 +1,17 @@
-# An account stream cannot cross a long idle range without the index
+# An account stream could not cross a long idle range without the index
 
-**Found by:** A model developer of the scripts for open bugs, from a reading of the code and the journal. `idle-range-replay-times-out` reproduces it.
+**Found by:** A model developer of the scripts for open bugs, from a reading of the code and the journal.
 
 **Symptom:** With 2,000 idle blocks, 2,000 active ones after them and 10 ms per disk read, `watch account` failed after 34 s on a validator that
-stored every block. With `rpc.account_index`, the first entry took 0.2 s.
+stored every block.
 
-**Cause:** No proof exists for the heights between two entries, so the stream is silent during its search. The library times out, and each new
-subscription starts the search again.
+**Cause:** No proof exists for the heights between two entries, so the stream is silent during its search. That search followed one link at a time,
+and each new subscription started it again.
 
-**Possible fix, not tried:** Keep the progress of a search across subscriptions, or build the account index on every node. An unproven progress
-message would let a faulty node hold a stream.
+**Fix:** The search also bisects the range below its lowest known entry, since any entry that it hits skips all higher ones. The node remembers how
+far each long search has come, and a repeated subscription continues there. An account with rare entries on a long chain can still need several
+subscriptions; `rpc.account_index` avoids that.
+
+**Test:** `a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_repeated` in `crates/rpc/tests/end_to_end/account_streams.rs`.
+
+**Cost:** After 16 steps, each step of a search reads three blocks instead of two. A table of up to 4,096 searches.

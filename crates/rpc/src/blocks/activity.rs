@@ -2,42 +2,57 @@
 //!
 //! No proof exists for the idle heights between two entries, so the stream is silent until it has passed them.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use jonquil_api::RpcError;
 use jonquil_exchange::{AccountList, Position};
 use jonquil_types::{Address, Height};
+use parking_lot::Mutex;
 
 use super::{BlockStore, report_disk_error, wait_for_block_log};
 
 /// Past this, the highest are dropped and later found again.
 const MAX_FOUND_HEIGHTS: usize = 4096;
+/// A search that has taken this many steps also probes, and shares its progress.
+const LONG_SEARCH_STEP_COUNT: u32 = 16;
+/// Past this, all are forgotten.
+const MAX_SHARED_SEARCHES: usize = 4096;
 /// The stream of an account with more active blocks after a pruned height ends, so that its client soon asks another node.
 const MAX_LINKS_TO_PRUNED_HEIGHT: usize = 256;
 
 /// Without the account index, it follows one link backward from the head for each idle block that the stream
-/// loads. So a gap costs at most twice the lesser of its length and the number of active blocks after it.
+/// loads. A long search also probes one block per step below the lowest known entry, since any entry has a link
+/// and so skips all higher ones. A gap thus costs about the logarithm of the later range, divided by the share of its
+/// blocks that have an entry, and never more than three times the lesser of its length and their number.
 /// The index also lists blocks that only name the account, as a failed transfer or the other list does. Each of
 /// those counts as an idle block, so that they cannot make a replay cost more than it does without the index.
 pub struct ActivitySearch {
     address: Address,
     list: AccountList,
-    /// Consecutive heights with entries, in ascending order.
-    found_heights: VecDeque<Height>,
-    /// The newest entry below them.
-    previous: Position,
+    /// Heights with entries, each with the height of the newest entry below it.
+    links: BTreeMap<Height, Height>,
+    /// The steps in the present gap.
+    step_count: u32,
+    /// The last probe of the present bisection that has found no entry.
+    missed_height: Height,
     /// The last result of the index.
     candidate_height: Option<Height>,
 }
+
+/// The lowest link of each long search, from which a subscription that is repeated after a timeout continues.
+#[derive(Default)]
+pub struct SearchProgress(Mutex<HashMap<(Address, bool), (Height, Height)>>);
 
 impl ActivitySearch {
     pub fn new(address: Address, list: AccountList) -> Self {
         Self {
             address,
             list,
-            found_heights: VecDeque::new(),
-            previous: Position::default(),
+            links: BTreeMap::new(),
+            step_count: 0,
+            missed_height: Height(0),
             candidate_height: None,
         }
     }
@@ -61,18 +76,61 @@ impl ActivitySearch {
                 return Ok(height);
             }
         }
-        self.found_heights.drain(..self.found_heights.partition_point(|found| *found < height));
-        if self.found_heights.is_empty() {
-            self.previous = head;
-        }
-        if self.previous.height >= height {
-            let found = self.previous.height;
+        self.links = self.links.split_off(&height);
+        let found = self.links.first_key_value().map_or(head.height, |(_, previous)| *previous);
+        if found >= height {
             let read = move |blocks: &BlockStore| blocks.read_predecessor(address, list, found);
-            self.previous = wait_for_block_log(|| blocks.read_replay(read)).await?;
-            self.found_heights.truncate(MAX_FOUND_HEIGHTS - 1);
-            self.found_heights.push_front(found);
+            self.links.insert(found, wait_for_block_log(|| blocks.read_replay(read)).await?.height);
+            self.step_count += 1;
+            if self.step_count >= LONG_SEARCH_STEP_COUNT {
+                self.probe_block(blocks, height).await;
+                self.share_progress(&blocks.search_progress, height);
+            }
+            while self.links.len() > MAX_FOUND_HEIGHTS {
+                self.links.pop_last();
+            }
         }
-        Ok(if self.previous.height < height { self.found_heights[0] } else { height })
+        let (found, previous) = self.get_lowest_link();
+        if previous >= height {
+            return Ok(height);
+        }
+        self.step_count = 0;
+        Ok(found)
+    }
+
+    fn get_lowest_link(&self) -> (Height, Height) {
+        let (found, previous) = self.links.first_key_value().expect("a step has added a link");
+        (*found, *previous)
+    }
+
+    /// Every other probe is in the middle of the unsearched range above `height`. The rest bisect that range again and
+    /// again, because the entries may fill only its top.
+    async fn probe_block(&mut self, blocks: &Arc<BlockStore>, height: Height) {
+        let (address, list, (_, previous)) = (self.address, self.list, self.get_lowest_link());
+        let is_bisecting = self.step_count % 2 == 1;
+        if self.missed_height < height || self.missed_height + 1 >= previous {
+            self.missed_height = height;
+        }
+        let low_height = if is_bisecting { self.missed_height } else { height };
+        if low_height + 1 >= previous {
+            return;
+        }
+        let probed_height = Height(low_height.0.midpoint(previous.0));
+        // The search may not need this block, so a failed read does not end it.
+        match blocks.read_replay(move |blocks| blocks.read_first_link(address, list, probed_height)).await {
+            Ok(Some(previous)) => _ = self.links.insert(probed_height, previous.height),
+            _ if is_bisecting => self.missed_height = probed_height,
+            _ => {}
+        }
+    }
+
+    fn share_progress(&mut self, progress: &SearchProgress, height: Height) {
+        let (key, mut links) = ((self.address, self.list == AccountList::Fills), progress.0.lock());
+        self.links.extend(links.remove(&key).filter(|(found, _)| *found >= height));
+        if links.len() >= MAX_SHARED_SEARCHES {
+            links.clear();
+        }
+        links.insert(key, self.get_lowest_link());
     }
 }
 
@@ -111,6 +169,18 @@ impl BlockStore {
         list: AccountList,
         height: Height,
     ) -> Result<Position, RpcError> {
+        let build_error =
+            || report_disk_error(format!("height {height} lacks a linked entry of {address}").into());
+        self.read_first_link(address, list, height)?.ok_or_else(build_error)
+    }
+
+    /// As [`Self::read_predecessor`], but returns `None` if the list has no entry at `height`.
+    fn read_first_link(
+        &self,
+        address: Address,
+        list: AccountList,
+        height: Height,
+    ) -> Result<Option<Position>, RpcError> {
         let first_link = match list {
             AccountList::History => {
                 self.load_block(height)?.list_history_entries(address).first().map(|entry| entry.1)
@@ -119,8 +189,6 @@ impl BlockStore {
                 self.load_events(height)?.list_fill_entries(address).first().map(|entry| entry.1)
             }
         };
-        let build_error =
-            || report_disk_error(format!("height {height} lacks a linked entry of {address}").into());
-        Ok(first_link.ok_or_else(build_error)?.previous)
+        Ok(first_link.map(|link| link.previous))
     }
 }

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub use self::activity::ActivitySearch;
+use self::activity::SearchProgress;
 use self::cache::BlockCache;
 use self::coverage::HistoryStart;
 pub use self::lookup::Inclusion;
@@ -39,6 +40,7 @@ pub struct BlockStore {
     /// The queues are indexed by [`Priority`], so that no scan of old blocks delays the lookups of a submission.
     disk_queues: [DiskQueue; 2],
     replay_lock: tokio::sync::Mutex<()>,
+    search_progress: SearchProgress,
 }
 
 struct DiskQueue {
@@ -79,6 +81,7 @@ impl BlockStore {
                 running_reads: Arc::new(Semaphore::new(MAX_RUNNING_DISK_READS)),
             }),
             replay_lock: tokio::sync::Mutex::default(),
+            search_progress: SearchProgress::default(),
         }
     }
 

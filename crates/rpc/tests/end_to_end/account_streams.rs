@@ -189,6 +189,31 @@ async fn a_replay_skips_the_blocks_that_name_an_account_without_giving_it_an_ent
 }
 
 #[tokio::test]
+async fn a_long_idle_range_before_many_entries_takes_few_reads_and_fewer_when_repeated() {
+    const RANGE_BLOCK_COUNT: u64 = 2000;
+    let (chain, mut random) = (Chain::new(1), ChaCha8Rng::seed_from_u64(1));
+    for height in 1..=2 * RANGE_BLOCK_COUNT {
+        let is_active = height == RANGE_BLOCK_COUNT || height > RANGE_BLOCK_COUNT && random.random_bool(0.5);
+        chain.commit_block(Vec::from_iter(is_active.then(|| chain.sign_transfer(1))));
+    }
+    chain.has_account_index.store(false, Ordering::Relaxed);
+    let node = chain.start_node().await;
+    let client = chain.build_client(&[node.get_endpoint()]);
+    wait_until(async || client.get_transaction(Default::default()).await.is_ok()).await;
+    // The idle blocks of the second subscription are not cached.
+    for (from_height, max_read_count) in [(1, 300), (1000, 20)] {
+        node.backend.read_heights.lock().clear();
+        let mut stream =
+            client.subscribe_confirmations(get_address(1), Some(Height(from_height))).await.unwrap();
+        assert_eq!(stream.receive_update().await.unwrap().get_height(), Height(RANGE_BLOCK_COUNT));
+        // The stream reads on after that entry, so only the idle blocks are counted.
+        let read_count =
+            node.backend.read_heights.lock().iter().filter(|it| it.0 < RANGE_BLOCK_COUNT).count();
+        assert!(read_count <= max_read_count, "{read_count} idle blocks were read from height {from_height}");
+    }
+}
+
+#[tokio::test]
 async fn an_idle_account_stream_reports_its_progress() {
     let chain = build_chain();
     let node = chain.start_node().await;
