@@ -29,7 +29,9 @@ const INITIAL_JSON_CAPACITY: usize = 2048;
 pub struct MemoryPool {
     total: ByteLimit,
     accounts: Mutex<Vec<Weak<MemoryAccount>>>,
-    /// A committed block can exceed any sensible limit, so one huge value at a time is exempt from the limits.
+    /// A result above this size does not fit into the limits of a client, and is huge.
+    max_result_bytes: usize,
+    /// A block of rules version 1 can exceed any sensible limit, so one huge value at a time is exempt from the limits.
     /// This is the time at which the present one was encoded.
     huge_value_time: Mutex<Option<Instant>>,
     eviction_count: AtomicU64,
@@ -64,12 +66,17 @@ pub struct Charge {
 
 /// An encoded value that counts toward the total until its last clone is dropped.
 #[derive(Clone)]
-pub struct Json(Bytes);
+pub struct Json {
+    bytes: Bytes,
+    is_huge: bool,
+}
 
 struct JsonBuffer {
     pool: Arc<MemoryPool>,
     bytes: Vec<u8>,
     charged_bytes: usize,
+    /// A larger value is huge.
+    max_bytes: usize,
     is_huge: bool,
 }
 
@@ -86,8 +93,9 @@ impl ByteLimit {
 }
 
 impl MemoryPool {
-    pub fn new(max_bytes: usize) -> Arc<Self> {
+    pub fn new(max_bytes: usize, client_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
+            max_result_bytes: (client_bytes / 4 * 3).min(max_bytes / 2),
             total: ByteLimit::new(max_bytes),
             accounts: Mutex::default(),
             huge_value_time: Mutex::default(),
@@ -127,20 +135,34 @@ impl MemoryPool {
 
     /// Fails with `RateLimited` if `value` is huge and another huge value exists.
     pub fn encode_json(self: &Arc<Self>, value: &impl Serialize) -> Result<Json, RpcError> {
+        self.encode_with_limit(value, self.max_result_bytes)
+    }
+
+    /// As [`Self::encode_json`], but `value` is also huge if it exceeds both `max_bytes` and `HUGE_VALUE_BYTES`.
+    pub fn encode_with_limit(
+        self: &Arc<Self>,
+        value: &impl Serialize,
+        max_bytes: usize,
+    ) -> Result<Json, RpcError> {
         let bytes = Vec::with_capacity(INITIAL_JSON_CAPACITY);
-        let mut buffer = JsonBuffer { pool: self.clone(), bytes, charged_bytes: 0, is_huge: false };
+        let max_bytes = max_bytes.min(self.max_result_bytes).max(HUGE_VALUE_BYTES);
+        let mut buffer =
+            JsonBuffer { pool: self.clone(), bytes, charged_bytes: 0, max_bytes, is_huge: false };
         serde_json::to_writer(&mut buffer, value).map_err(|error| {
             ErrorKind::RateLimited.with_message(error).with_retry_after(HUGE_VALUE_RETRY_DELAY)
         })?;
+        if buffer.bytes.len() > HUGE_VALUE_BYTES {
+            buffer.bytes.shrink_to_fit();
+        }
         if !buffer.is_huge {
             buffer.charged_bytes = buffer.bytes.capacity();
             self.total.used_bytes.fetch_add(buffer.charged_bytes, Relaxed);
         }
-        Ok(Json(Bytes::from_owner(buffer)))
+        Ok(Json { is_huge: buffer.is_huge, bytes: Bytes::from_owner(buffer) })
     }
 
     #[cold]
-    fn admit_huge_value(&self) -> io::Result<()> {
+    fn admit_huge_value(&self, max_bytes: usize) -> io::Result<()> {
         let mut huge_value_time = self.huge_value_time.lock();
         let Some(time) = *huge_value_time else {
             *huge_value_time = Some(Instant::now());
@@ -151,7 +173,7 @@ impl MemoryPool {
             let holders = accounts.iter().filter_map(Weak::upgrade);
             holders.filter(|it| it.is_too_slow(time.elapsed())).for_each(|it| it.evict_connection());
         }
-        Err(io::Error::other(format!("another message of over {HUGE_VALUE_BYTES} bytes is being sent")))
+        Err(io::Error::other(format!("another message of over {max_bytes} bytes is being sent")))
     }
 
     /// Closes connections, of `client` or else of all clients, that together hold `excess_bytes`.
@@ -270,19 +292,20 @@ impl Drop for Charge {
 impl Json {
     /// Returns a bound on the capacity of its buffer, which is what counts toward the total.
     pub fn get_max_charge(&self) -> usize {
-        INITIAL_JSON_CAPACITY.max(2 * self.get_size())
+        let size = self.get_size();
+        if size > HUGE_VALUE_BYTES { size } else { INITIAL_JSON_CAPACITY.max(2 * size) }
     }
 
     pub fn get_size(&self) -> usize {
-        self.0.len()
+        self.bytes.len()
     }
 
     pub fn is_huge(&self) -> bool {
-        self.get_size() > HUGE_VALUE_BYTES
+        self.is_huge
     }
 
     pub fn into_bytes(self) -> Bytes {
-        self.0
+        self.bytes
     }
 }
 
@@ -293,8 +316,8 @@ impl io::Write for JsonBuffer {
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.bytes.len() + bytes.len() > HUGE_VALUE_BYTES && !self.is_huge {
-            self.pool.admit_huge_value()?;
+        if self.bytes.len() + bytes.len() > self.max_bytes && !self.is_huge {
+            self.pool.admit_huge_value(self.max_bytes)?;
             self.is_huge = true;
         }
         self.bytes.extend_from_slice(bytes);
@@ -337,7 +360,7 @@ mod tests {
 
     #[test]
     fn the_total_limit_closes_the_largest_connection_of_the_largest_client() {
-        let pool = MemoryPool::new(1600);
+        let pool = MemoryPool::new(1600, 1600);
         let [many, single, new] = [(); 3].map(|()| Arc::new(ByteLimit::new(1600)));
         let charges = [(&many, 300), (&many, 400), (&many, 300), (&single, 550), (&new, 100), (&new, 10)]
             .map(|(client, byte_count)| charge_connection(&pool, client, byte_count));
@@ -348,7 +371,7 @@ mod tests {
 
     #[test]
     fn the_client_limit_closes_no_connection_of_another_client() {
-        let pool = MemoryPool::new(1600);
+        let pool = MemoryPool::new(1600, 1600);
         let [large, small] = [1000, 160].map(|max_bytes| Arc::new(ByteLimit::new(max_bytes)));
         let charges = [(&large, 900), (&small, 100), (&small, 70)]
             .map(|(client, byte_count)| charge_connection(&pool, client, byte_count));
@@ -357,7 +380,7 @@ mod tests {
 
     #[test]
     fn a_shared_value_counts_once_toward_the_total() {
-        let pool = MemoryPool::new(10_000);
+        let pool = MemoryPool::new(10_000, 10_000);
         let json = pool.encode_json(&"a".repeat(1000)).unwrap();
         let mut charges = [(); 100].map(|()| charge_connection(&pool, &Arc::new(ByteLimit::new(2000)), 0));
         charges.iter_mut().for_each(|charge| charge.add_json(&json));
@@ -366,9 +389,27 @@ mod tests {
         assert!(is_closed(&charges[0]));
     }
 
+    #[test]
+    fn large_results_that_fit_the_limits_are_charged_and_exclude_no_other() {
+        let limits = crate::RpcLimits::default();
+        let client_bytes = limits.client_buffered_bytes.get();
+        let (pool, text) =
+            (MemoryPool::new(limits.max_buffered_bytes.get(), client_bytes), "a".repeat(70 << 20));
+        let send_result = || {
+            let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(client_bytes)), 0);
+            let json = pool.encode_json(&text).unwrap();
+            charge.add_json(&json);
+            (charge, json)
+        };
+        let results = [(); 3].map(|()| send_result());
+        assert!(!results.iter().any(|(charge, _)| is_closed(charge)));
+        let _fourth_result = send_result();
+        assert!(pool.eviction_count.load(Relaxed) > 0);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn the_holder_of_a_huge_value_is_closed_once_it_is_too_slow_to_finish() {
-        let (pool, text) = (MemoryPool::new(1600), "a".repeat(HUGE_VALUE_BYTES));
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(HUGE_VALUE_BYTES));
         let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
         let json = pool.encode_json(&text).unwrap();
         charge.add_json(&json);
@@ -382,7 +423,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_huge_value_exists_at_a_time_and_its_holder_times_out() {
-        let (pool, text) = (MemoryPool::new(1600), "a".repeat(HUGE_VALUE_BYTES));
+        let (pool, text) = (MemoryPool::new(1600, 1600), "a".repeat(HUGE_VALUE_BYTES));
         let mut charge = charge_connection(&pool, &Arc::new(ByteLimit::new(160)), 0);
         let json = pool.encode_json(&text).unwrap();
         charge.add_json(&json);

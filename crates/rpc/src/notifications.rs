@@ -79,7 +79,9 @@ impl NotificationSource {
         notification: Option<Notification>,
     ) -> Result<Option<Json>, RpcError> {
         let Some(notification) = notification else { return Ok(None) };
-        let json = self.memory.encode_json(&notification)?;
+        // Subscribers share only what the cache can hold, and must otherwise take turns.
+        let max_bytes = self.cache.lock().max_bytes;
+        let json = self.memory.encode_with_limit(&notification, max_bytes)?;
         // A huge value must end with its delivery, because it excludes all others.
         if !json.is_huge() {
             self.cache.lock().insert_notification(topic, height, json.clone());

@@ -43,7 +43,10 @@ impl Service {
         index: Arc<TransactionIndex>,
     ) -> Self {
         let blocks = Arc::new(BlockStore::new(backend.clone(), index));
-        let memory = MemoryPool::new(config.limits.max_buffered_bytes.get());
+        let memory = MemoryPool::new(
+            config.limits.max_buffered_bytes.get(),
+            config.limits.client_buffered_bytes.get(),
+        );
         Self {
             state: StateReader::new(backend.clone(), tip.clone(), config.block_interval),
             submissions: Submissions::new(backend.clone(), tip.clone(), blocks.clone()),
