@@ -1,12 +1,15 @@
-# A stall is noticed late at a long block interval
+# A stall was noticed late at a long block interval
 
-**Found by:** A model developer of the scripts for open bugs, from a reading of the code and the journal. `stall-noticed-late-at-long-interval`
-reproduces it.
+**Found by:** A model developer of the scripts for open bugs, from a reading of the code and the journal.
 
-**Symptom:** At an interval of 3 s, two of four validators halted but stayed connected. A validator and its follower accepted payments for 12 s; the
-guarantees say about 3 s. A partition of the validators was noticed in 0.6 s, and a paused upstream in 4.8 s.
+**Symptom:** At an interval of 3 s, two of four validators halted but stayed connected. A validator and its follower accepted payments for 12 s.
 
-**Cause:** While a quorum is reachable, only `compute_stall_timeout` detects a stall, and it is four intervals.
+**Cause:** While a quorum was reachable, only `compute_stall_timeout` detected a stall, and it was four intervals.
 
-**Possible fix, not tried:** Count from the time at which the next block is due, and let heartbeats say that a validator has halted. No timeout can be
-below one interval.
+**Fix:** That timeout ends at most 2 s after the next block is due. Heartbeats say that a validator has halted, and such a peer counts toward no
+quorum once a block is due. Before that time, no node can tell a silent stall from a wait for the interval.
+
+**Test:** `crates/engine/tests/signing_guard/stalls.rs`.
+
+**Cost:** At intervals above 667 ms, a block that is more than 2 s late makes nodes refuse submissions until it commits, as at short intervals. One
+more byte in each heartbeat.

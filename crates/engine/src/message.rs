@@ -55,7 +55,7 @@ pub enum Message {
     },
 }
 
-/// An unproven claim about the sender. It only selects the peers to ask for certificates.
+/// An unproven claim about the sender. It only selects the peers to ask for certificates, and reveals a stall.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
     pub epoch: Epoch,
@@ -64,6 +64,8 @@ pub struct Progress {
     pub round: Round,
     /// Round of the highest prevote certificate at `height`.
     pub valid_round: Option<Round>,
+    /// Whether `height` is above the sender's halt height, so that it votes no more.
+    pub is_halted: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -174,6 +174,12 @@ impl Peers {
         self.reachable_count
     }
 
+    /// Counts the reachable validators that claim to have reached their halt height.
+    pub(crate) fn count_halted(&self) -> usize {
+        let peers = self.get_reachable().iter().zip(&self.peers);
+        peers.filter(|(is_reachable, peer)| **is_reachable && peer.progress.is_halted).count()
+    }
+
     /// `count` is at least the number of validators.
     pub(crate) fn set_sync_peer_count(&mut self, count: usize) {
         self.sync_peer_count = count;

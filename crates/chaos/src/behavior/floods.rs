@@ -112,7 +112,13 @@ impl LyingEngine {
         let validator_count = self.topology.get_validator_count();
         let height = Height(self.choose_boundary(self.get_next_height().0));
         let (round, index) = (Round(self.choose_boundary(1) as u32), self.choose_boundary(1) as u32);
-        let progress = Progress { epoch: self.committee.epoch, height, round, valid_round: Some(round) };
+        let progress = Progress {
+            epoch: self.committee.epoch,
+            height,
+            round,
+            valid_round: Some(round),
+            is_halted: false,
+        };
         let vote = Vote { height, round, ballot: Ballot::Precommit(None) };
         let signed = vote.sign_as(self.choose_boundary_validator(), &self.key, self.committee.epoch_id);
         let signatures = vec![(signed.signer, signed.signature); self.choose_length(validator_count)];

@@ -103,6 +103,7 @@ impl LyingEngine {
             height,
             round: Round(u32::MAX),
             valid_round: Some(Round(u32::MAX)),
+            is_halted: false,
         })
     }
 

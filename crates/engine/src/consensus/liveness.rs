@@ -82,11 +82,17 @@ impl Consensus {
             self.iter_heights().take_while(|state| state.machine.get_commit_certificate().is_some()).count();
         let height = (self.current.height + decided_count as u64).max(context.get_proven_height() + 1);
         let epoch = context.get_committee().epoch;
-        let machine = &self.current.machine;
+        let (machine, is_halted) = (&self.current.machine, context.config.is_above_halt_height(height));
         if height == self.current.height {
-            Progress { epoch, height, round: machine.get_round(), valid_round: machine.get_valid_round() }
+            Progress {
+                epoch,
+                height,
+                round: machine.get_round(),
+                valid_round: machine.get_valid_round(),
+                is_halted,
+            }
         } else {
-            Progress { epoch, height, ..Progress::default() }
+            Progress { epoch, height, is_halted, ..Progress::default() }
         }
     }
 

@@ -21,9 +21,10 @@ pub fn compute_max_active_lag(block_interval: Duration) -> u64 {
     scale_block_count(MAX_ACTIVE_LAG, block_interval)
 }
 
-/// Returns the time without a commit after which the chain is stalled.
+/// Returns the time without a commit after which the chain is stalled. No block is then overdue by more than
+/// `MIN_STALL_TIMEOUT`.
 pub fn compute_stall_timeout(block_interval: Duration) -> Duration {
-    MIN_STALL_TIMEOUT.max(block_interval * STALL_INTERVAL_COUNT)
+    (block_interval * STALL_INTERVAL_COUNT).clamp(MIN_STALL_TIMEOUT, block_interval + MIN_STALL_TIMEOUT)
 }
 
 /// The rest of the window is room for bursts. In a saturated chain it would be a standing queue, which the slowest
@@ -37,16 +38,19 @@ impl Engine {
         let Self { context, pipeline, sync, .. } = self;
         let (height, stall_timeout) =
             (pipeline.get_executed_height(), compute_stall_timeout(context.block_interval));
-        let has_recent_commit =
-            pipeline.get_last_commit_time().is_some_and(|time| context.now.monotonic - time < stall_timeout);
+        let commit_gap = pipeline.get_last_commit_time().map(|time| context.now.monotonic - time);
+        let is_block_due = commit_gap > Some(context.block_interval);
+        let count_voters = || {
+            context.peers.get_reachable_count() - if is_block_due { context.peers.count_halted() } else { 0 }
+        };
         if !sync.has_recovered(pipeline, context) {
             NodePhase::Recovering
         } else if context.config.is_above_halt_height(height + 1) {
             NodePhase::Halted
         } else if is_syncing(pipeline, context) {
             NodePhase::Syncing
-        } else if has_recent_commit
-            && context.peers.get_reachable_count() >= context.get_committee().validators.get_quorum()
+        } else if commit_gap.is_some_and(|gap| gap < stall_timeout)
+            && count_voters() >= context.get_committee().validators.get_quorum()
         {
             NodePhase::Active
         } else {

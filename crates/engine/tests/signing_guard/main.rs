@@ -3,6 +3,7 @@
 mod node;
 mod read_probes;
 mod rules_versions;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
