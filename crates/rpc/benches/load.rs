@@ -111,7 +111,10 @@ fn measure_index(transaction_count: u64) {
     print_percentiles("insert a block", insert_times);
     let time_lookup = |number| {
         let start = Instant::now();
-        assert_eq!(index.find_location(&build_id(number), Height(0)).0.is_some(), number < transaction_count);
+        assert_eq!(
+            index.find_location(&build_id(number), &(Height(0)..=Height(0))).0.is_some(),
+            number < transaction_count
+        );
         start.elapsed()
     };
     print_percentiles(

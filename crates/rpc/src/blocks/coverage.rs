@@ -6,6 +6,7 @@ use jonquil_api::{ErrorKind, RpcError};
 use jonquil_types::{Height, Timestamp};
 
 use super::{BlockStore, report_disk_error};
+use crate::index::build_unreadable_error;
 use crate::outbox::Priority;
 
 /// The first block from which lookups have no gap.
@@ -13,12 +14,16 @@ use crate::outbox::Priority;
 pub struct HistoryStart {
     height: Height,
     time: Timestamp,
+    /// Whether the block below is stored, but cannot be read.
+    follows_damage: bool,
 }
 
 impl HistoryStart {
     /// Fails if an earlier block may include a transaction whose validity window starts at `valid_from`.
     pub fn check_window(self, valid_from: Timestamp) -> Result<(), RpcError> {
-        if self.time <= valid_from {
+        if self.follows_damage && self.time >= valid_from {
+            return Err(build_unreadable_error(self.height - 1));
+        } else if self.time <= valid_from {
             return Ok(());
         }
         let message = format!(
@@ -38,7 +43,7 @@ impl BlockStore {
     /// Returns the `earliest_height` of a lookup up to `height` that starts now. An incomplete index has none, because
     /// it may still find a gap, and fill that before the lookup is qualified.
     pub fn begin_lookup(&self, height: Height) -> Result<Height, RpcError> {
-        self.index.check_complete(height).map(|()| self.get_earliest_height())
+        Ok(self.index.get_first_readable_height(height)?.max(self.get_earliest_height()))
     }
 
     /// Call it after the lookup that it qualifies, with the result of [`Self::begin_lookup`]. In
@@ -52,15 +57,19 @@ impl BlockStore {
         if height <= Height(1) {
             return Ok(HistoryStart::default());
         }
-        let cached = *self.history_start.lock();
+        let (cached, follows_damage) = (*self.history_start.lock(), self.index.is_unreadable(height - 1));
         if cached.height == height {
-            return Ok(cached);
+            return Ok(HistoryStart { follows_damage, ..cached });
         }
         let read_time = move |blocks: &Self| {
             let stored = blocks.backend.read_block(height).map_err(report_disk_error)?;
             Ok(stored.ok_or_else(|| blocks.explain_missing_block(height))?.block.get_header().time)
         };
-        let start = HistoryStart { height, time: self.read_with_priority(priority, read_time).await? };
+        let start = HistoryStart {
+            height,
+            time: self.read_with_priority(priority, read_time).await?,
+            follows_damage,
+        };
         *self.history_start.lock() = start;
         Ok(start)
     }

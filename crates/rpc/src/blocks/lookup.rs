@@ -1,5 +1,6 @@
 //! Finds committed transactions by their IDs.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use jonquil_api::{ErrorKind, RpcError};
@@ -24,11 +25,11 @@ impl BlockStore {
         self.index.search_window(id, valid_from)
     }
 
-    /// Looks for each of `ids` in the stored blocks. `None` means that none up to `height` has it.
+    /// Looks for each of `ids` in the stored blocks. `None` means that none of `heights` has it.
     pub async fn find_inclusions(
         self: &Arc<Self>,
         ids: Vec<TransactionId>,
-        height: Height,
+        heights: RangeInclusive<Height>,
         priority: Priority,
     ) -> Vec<Result<Option<Inclusion>, RpcError>> {
         let find_in_memory = |id| {
@@ -41,7 +42,7 @@ impl BlockStore {
         let id_count = ids.len();
         let read = move |blocks: &Self| {
             let mut load_count = 0;
-            Ok(ids.iter().map(|id| blocks.find_inclusion(id, height, &mut load_count)).collect())
+            Ok(ids.iter().map(|id| blocks.find_inclusion(id, &heights, &mut load_count)).collect())
         };
         self.read_with_priority(priority, read).await.unwrap_or_else(|error| vec![Err(error); id_count])
     }
@@ -49,10 +50,10 @@ impl BlockStore {
     fn find_inclusion(
         &self,
         id: &TransactionId,
-        height: Height,
+        heights: &RangeInclusive<Height>,
         load_count: &mut usize,
     ) -> Result<Option<Inclusion>, RpcError> {
-        let (location, completeness) = self.index.find_location(id, height);
+        let (location, completeness) = self.index.find_location(id, heights);
         let Some(location) = location else { return completeness.map(|()| None) };
         let block = match self.get_cached_block(location.height) {
             Some(block) => block,

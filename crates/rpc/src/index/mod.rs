@@ -15,7 +15,7 @@ mod tree;
 mod writer;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -98,6 +98,11 @@ fn build_rebuild_error(indexed_height: Height) -> RpcError {
     ErrorKind::NodeBehind.with_message(message)
 }
 
+pub fn build_unreadable_error(height: Height) -> RpcError {
+    let message = format!("this node cannot read height {height}, which may have the transaction");
+    ErrorKind::InternalError.with_message(message)
+}
+
 impl Memory {
     fn insert_ids(
         &mut self,
@@ -122,14 +127,17 @@ impl Memory {
 
     /// Fails unless every stored block up to `height` is indexed.
     fn check_complete(&self, height: Height) -> Result<(), RpcError> {
+        self.check_heights(Height(0), height)
+    }
+
+    /// As `check_complete`, but accepts unreadable blocks below `first_height`.
+    fn check_heights(&self, first_height: Height, height: Height) -> Result<(), RpcError> {
         if self.indexed_height < height {
             return Err(build_rebuild_error(self.indexed_height));
         }
         // Below a gap the index claims nothing, and the backfill may never replace a damaged block.
-        self.unreadable_heights.range(self.gaps.get_block_height()..).next().map_or(Ok(()), |height| {
-            let message = format!("this node cannot read height {height}, which may have the transaction");
-            Err(ErrorKind::InternalError.with_message(message))
-        })
+        let mut heights = self.unreadable_heights.range(first_height.max(self.gaps.get_block_height())..);
+        heights.next().map_or(Ok(()), |height| Err(build_unreadable_error(*height)))
     }
 
     fn advance_height(&mut self, height: Height) {
@@ -176,9 +184,16 @@ impl TransactionIndex {
         self.memory.read().indexed_height
     }
 
-    /// Fails unless every stored block up to `height` is indexed.
-    pub fn check_complete(&self, height: Height) -> Result<(), RpcError> {
-        self.memory.read().check_complete(height)
+    /// Returns the height above the highest unreadable block. Fails unless every other stored block up to `height` is
+    /// indexed.
+    pub fn get_first_readable_height(&self, height: Height) -> Result<Height, RpcError> {
+        let memory = self.memory.read();
+        let first_height = memory.unreadable_heights.last().map_or(Height(1), |height| *height + 1);
+        memory.check_heights(first_height, height).map(|()| first_height)
+    }
+
+    pub fn is_unreadable(&self, height: Height) -> bool {
+        self.memory.read().unreadable_heights.contains(&height)
     }
 
     /// Returns the height from which the index has every transaction and every account.
@@ -195,13 +210,14 @@ impl TransactionIndex {
         self.memory.read().find_location(get_key(id))
     }
 
-    /// Returns the location of `id`, and whether the search covered every stored block up to `height`. May block.
+    /// Returns the location of `id`, and whether the search covered every stored block of `heights`. May block.
     pub fn find_location(
         &self,
         id: &TransactionId,
-        height: Height,
+        heights: &RangeInclusive<Height>,
     ) -> (Option<Location>, Result<(), RpcError>) {
-        self.search_id(id, |memory| memory.check_complete(height)).unwrap_or_else(|error| (None, Err(error)))
+        self.search_id(id, |memory| memory.check_heights(*heights.start(), *heights.end()))
+            .unwrap_or_else(|error| (None, Err(error)))
     }
 
     /// Searches the blocks from the time `valid_from` on, which a rebuild indexes first. May block.

@@ -102,7 +102,8 @@ impl Submissions {
             self.blocks.begin_lookup(height)
         };
         let ids = subjects.iter().map(Subject::get_id).collect();
-        let inclusions = self.blocks.find_inclusions(ids, height, priority).await;
+        let heights = earliest_height.clone().unwrap_or_default()..=height;
+        let inclusions = self.blocks.find_inclusions(ids, heights, priority).await;
         let history_start = self.blocks.read_history_start(earliest_height, priority).await;
         let decide_verdict = |(subject, inclusion): (&Subject, Result<_, RpcError>)| {
             if let Some(inclusion) = inclusion? {

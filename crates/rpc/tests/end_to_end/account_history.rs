@@ -153,10 +153,10 @@ async fn the_index_drops_the_entries_of_pruned_blocks() {
         heights.by_ref().take(200).for_each(|height| {
             index.insert_block(Height(height), Default::default(), &[build_id(height)], vec![account_key])
         });
-        index.find_location(&build_id(9), Height(0)).0.is_none()
+        index.find_location(&build_id(9), &(Height(0)..=Height(0))).0.is_none()
     })
     .await;
-    assert_eq!(index.find_location(&build_id(10), Height(0)).0.unwrap().height, Height(10));
+    assert_eq!(index.find_location(&build_id(10), &(Height(0)..=Height(0))).0.unwrap().height, Height(10));
     assert_eq!(
         [9, 10].map(|height| index.find_account_height(address, Height(height))),
         [None, Some(Height(10))]

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use jonquil_rpc::{CommittedBlock, StoredBlock};
-use jonquil_types::{Height, Transaction};
+use jonquil_types::{Height, Timestamp, Transaction};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -151,4 +151,19 @@ async fn a_repaired_segment_is_indexed_without_a_pause_after_each_block() {
     chain.set_damaged_heights(None);
     // A pause of one poll interval for each block would take 210 s, which exceeds the timeout of this wait.
     wait_for_confirmation(&node, &payment).await;
+}
+
+#[tokio::test]
+async fn an_unreadable_block_fails_only_the_lookups_whose_windows_it_may_be_in() {
+    let chain = Chain::new(1);
+    for time in [100, 200, 300] {
+        chain.set_block_time(Some(Timestamp(time)));
+        chain.commit_block(Vec::new());
+    }
+    chain.set_damaged_height(Some(Height(2)));
+    let (node, id) = (chain.start_node().await, chain.sign_transfer(1).get_id());
+    for (valid_from, expected) in [(0, "InternalError"), (200, "InternalError"), (301, "unknown")] {
+        let parameters = json!({"id": id, "validFrom": valid_from});
+        assert_eq!(fetch_verdict(&node, "getTransaction", parameters).await, expected, "{valid_from}");
+    }
 }
