@@ -44,12 +44,15 @@ pub enum Request {
     Heartbeat,
     /// Whether to send `Reply::Body`. Certificates are always sent.
     PushBodies(bool),
-    /// Answered by `Reply::Sync`, in order.
+    /// Answered by `Reply::Sync`, in order. The requests for which `is_page_request` holds have their own order, and
+    /// their replies come in `Reply::PageFragment`s.
     Sync(SyncRequest),
     /// Answered by `Reply::Admission`, in order.
     Submit(Vec<OrderedTransaction>),
     /// Answered by `Reply::ReadProof` in any order, or not at all.
     ReadProbe(ReadProbe),
+    /// The number of `Reply::PageFragment`s that have arrived on this connection.
+    AcknowledgeFragments(u64),
 }
 
 /// A message from an upstream to a follower.
@@ -63,6 +66,18 @@ pub enum Reply {
     Sync(SyncResponse),
     Admission(Admission),
     ReadProof(ReadProof),
+    /// A part of an encoded `Reply::Sync`.
+    PageFragment {
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
+    /// The random IDs of the followers from the sender to an active validator, for the heartbeats that follow. It is
+    /// empty at first, and always for a validator.
+    Route(Vec<u64>),
+}
+
+pub(crate) fn is_page_request(request: &SyncRequest) -> bool {
+    matches!(request, SyncRequest::Page { .. } | SyncRequest::BlockPage { .. })
 }
 
 pub struct FrameReader<Stream = OwnedReadHalf>(FramedRead<Stream, LengthDelimitedCodec>);

@@ -50,6 +50,7 @@ impl Node {
             home.genesis.block_interval,
             &handle,
         );
+        base.follower_feed.server.set_upstreams(upstreams.clone());
         let transaction_verifier = CachingVerifier::new(chain_id, home.config.transaction_verifier);
         let forwarder =
             Forwarder::new(upstreams.clone(), transaction_verifier, base.follower_feed.publisher.clone());

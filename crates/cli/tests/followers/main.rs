@@ -8,6 +8,7 @@ mod fees;
 mod parameters;
 mod proxy;
 mod read_barrier;
+mod routes;
 #[path = "../support/mod.rs"]
 mod support;
 

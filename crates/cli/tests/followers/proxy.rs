@@ -8,7 +8,7 @@ use jonquil_engine::{SnapshotManifest, SyncResponse};
 use jonquil_follower::wire::{MAX_REQUEST_BYTES, Reply, Request, open_connection};
 use jonquil_rpc::{Admission, Refusal};
 use jonquil_types::limits::MAX_MESSAGE_BYTES;
-use jonquil_types::{Block, BlockPosition, ChainId, Height, Timestamp};
+use jonquil_types::{Block, BlockPosition, ChainId, Height, NodePhase, Timestamp};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
@@ -24,6 +24,8 @@ pub enum Behavior {
     ForgedChunkCount,
     /// Heartbeats only, once `is_triggered` is set.
     Stall,
+    /// Every block, but the phase `stalled` once `is_triggered` is set.
+    StalledPhase,
     DroppedSubmissions,
     RefusedSubmissions,
 }
@@ -121,6 +123,9 @@ impl Proxy {
                     chunk_count: manifest.chunk_count + 1,
                     ..(**manifest).clone()
                 });
+            }
+            (Behavior::StalledPhase, Reply::Heartbeat(phase)) if self.is_triggered.load(SeqCst) => {
+                *phase = NodePhase::Stalled;
             }
             (Behavior::Stall, Reply::Heartbeat(_)) => return Some(reply),
             (Behavior::Stall, _) if self.is_triggered.load(SeqCst) => {

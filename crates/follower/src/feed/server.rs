@@ -1,8 +1,8 @@
 //! Serves followers. Each connection has bounded queues, and one that is full stops only its own socket.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,18 +10,19 @@ use bytes::Bytes;
 use jonquil_engine::{SyncRequest, SyncResponse, Verifier};
 use jonquil_rpc::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
 use jonquil_types::metrics::FeedMetrics;
-use jonquil_types::{Counters, TokenBucket, Transaction, encode_value};
+use jonquil_types::{Counters, NodePhase, TokenBucket, Transaction, encode_value};
 use jonquil_workers::ServingWorker;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, interval, sleep};
 
+use super::pages::send_page_fragments;
 use super::{Publisher, Subject};
 use crate::wire::{
     FrameReader, FrameWriter, HEARTBEAT_INTERVAL, MAX_REQUEST_BYTES, OrderedTransaction, Reply, Request,
-    open_connection,
+    is_page_request, open_connection,
 };
-use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof};
+use crate::{FeedConfig, ReadBarrier, ReadProbe, ReadProof, Upstreams};
 
 /// Unanswered requests of each kind on one connection. The socket is then not read.
 const MAX_QUEUED_REQUESTS: usize = 256;
@@ -47,6 +48,8 @@ pub struct FeedServer {
     config: FeedConfig,
     verifier: Arc<Verifier>,
     publisher: Publisher,
+    /// Set on a follower.
+    upstreams: OnceLock<Arc<Upstreams>>,
     /// The lock is fair, and a connection has one request at it, so followers take turns.
     sync_budget: Arc<Mutex<TokenBucket<Instant>>>,
     worker: parking_lot::Mutex<ServingWorker>,
@@ -60,6 +63,14 @@ pub struct FeedServer {
 /// A batch that the backend is deciding.
 type PendingAdmission = oneshot::Receiver<Admission>;
 
+/// Where the requests of one connection for stored data go.
+struct SyncQueues {
+    requests: mpsc::Sender<SyncRequest>,
+    /// Separate, so that no block that the follower needs now waits for a page.
+    page_requests: mpsc::Sender<SyncRequest>,
+    received_counts: watch::Sender<u64>,
+}
+
 impl FeedServer {
     pub fn new(
         config: FeedConfig,
@@ -72,12 +83,18 @@ impl FeedServer {
             config,
             verifier,
             publisher,
+            upstreams: OnceLock::new(),
             sync_budget: Mutex::new(TokenBucket::new(Instant::now())).into(),
             worker: worker.into(),
             refused_connection_count: 0.into(),
             sent_bytes: 0.into(),
             next_peer_id: 0.into(),
         }
+    }
+
+    /// A follower calls it before it listens.
+    pub fn set_upstreams(&self, upstreams: Arc<Upstreams>) {
+        _ = self.upstreams.set(upstreams);
     }
 
     /// Listens on the configured address, if there is one, until the current Tokio runtime ends.
@@ -144,15 +161,24 @@ impl FeedServer {
         let chain_id = self.verifier.get_history().get_latest().chain_id;
         let (reader, writer) = open_connection(stream, chain_id, MAX_REQUEST_BYTES).await?;
         let (sync_sender, sync_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (page_request_sender, page_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let ((page_sender, pages), (count_sender, counts)) = (mpsc::channel(1), watch::channel(0));
+        let sync_queues = SyncQueues {
+            requests: sync_sender,
+            page_requests: page_request_sender,
+            received_counts: count_sender,
+        };
         let (admission_sender, admissions) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (proof_sender, proofs) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let request_proof = |probe| barrier.request_proof(probe, &proof_sender);
         let (frame_sender, frames) = mpsc::channel(1);
         let pushes_bodies = AtomicBool::new(false);
         tokio::select! {
-            result = read_requests(reader, backend, &pushes_bodies, sync_sender, admission_sender, request_proof) => result,
+            result = read_requests(reader, backend, &pushes_bodies, sync_queues, admission_sender, request_proof) => result,
             result = answer_read_probes(proofs, frame_sender.clone()) => result,
             result = self.answer_sync_requests(sync_requests, frame_sender.clone()) => result,
+            result = self.answer_sync_requests(page_requests, page_sender) => result,
+            result = send_page_fragments(pages, counts, frame_sender.clone()) => result,
             result = answer_submissions(admissions, frame_sender) => result,
             result = self.write_replies(writer, backend, &pushes_bodies, frames) => result,
         }
@@ -208,7 +234,7 @@ impl FeedServer {
         if let Some(tip) = tip {
             writer.write_message(&Reply::Commit(tip.certificate)).await?;
         }
-        let mut heartbeats = interval(HEARTBEAT_INTERVAL);
+        let (mut heartbeats, mut sent_route) = (interval(HEARTBEAT_INTERVAL), Vec::new());
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let frame = tokio::select! {
@@ -226,7 +252,19 @@ impl FeedServer {
                     }
                 },
                 Some(frame) = frames.recv() => frame,
-                _ = heartbeats.tick() => encode_value(&Reply::Heartbeat(backend.get_phase())).into(),
+                _ = heartbeats.tick() => {
+                    let mut phase = backend.get_phase();
+                    match self.upstreams.get().map(|upstreams| upstreams.find_route()) {
+                        // The phase of a follower trails that of its upstreams.
+                        Some(None) if phase == NodePhase::Active => phase = NodePhase::Stalled,
+                        Some(Some(route)) if route != sent_route => {
+                            writer.write_message(&Reply::Route(route.clone())).await?;
+                            sent_route = route;
+                        }
+                        _ => {}
+                    }
+                    encode_value(&Reply::Heartbeat(phase)).into()
+                }
             };
             self.sent_bytes.fetch_add(frame.len() as u64, Relaxed);
             writer.write_frame(frame).await?;
@@ -261,7 +299,7 @@ async fn read_requests(
     mut reader: FrameReader,
     backend: &dyn Backend,
     pushes_bodies: &AtomicBool,
-    sync_requests: mpsc::Sender<SyncRequest>,
+    sync_queues: SyncQueues,
     admissions: mpsc::Sender<PendingAdmission>,
     request_proof: impl Fn(ReadProbe),
 ) -> Result<()> {
@@ -274,7 +312,11 @@ async fn read_requests(
                 budget.add_cost(READ_PROBE_COST, Instant::now());
                 request_proof(probe);
             }
-            Request::Sync(request) => sync_requests.send(request).await?,
+            Request::Sync(request) if is_page_request(&request) => {
+                sync_queues.page_requests.send(request).await?
+            }
+            Request::Sync(request) => sync_queues.requests.send(request).await?,
+            Request::AcknowledgeFragments(count) => _ = sync_queues.received_counts.send_replace(count),
             Request::Submit(transactions) => {
                 let byte_count = transactions.iter().map(|item| item.0.get_size()).sum();
                 budget.add_bytes(byte_count, MAX_SUBMITTED_BYTES_PER_SECOND, Instant::now());

@@ -3,6 +3,7 @@
 mod pushes;
 mod read_proofs;
 mod requests;
+mod routes;
 mod session;
 mod verification;
 
@@ -37,6 +38,8 @@ pub struct Upstreams {
     verifier: Arc<Verifier>,
     genesis_interval: Duration,
     events: mpsc::Sender<FollowerEvent>,
+    /// Identifies this process in the routes of its upstreams.
+    follower_id: u64,
     read_barrier: Arc<ReadBarrier>,
     committed_height: watch::Sender<Height>,
     invalid_message_count: AtomicU64,
@@ -52,8 +55,10 @@ struct Upstream {
 struct UpstreamState {
     /// `None` while there is no connection.
     commands: Option<mpsc::Sender<Command>>,
-    /// The phase that the upstream claims.
+    /// The phase that the upstream claims, unless it is active only through this node.
     phase: NodePhase,
+    /// The route that came with `phase`.
+    route: Vec<u64>,
     /// Height of the highest verified certificate that the upstream has sent in this session.
     height: Height,
     /// Epoch of the validators that signed that certificate.
@@ -99,6 +104,7 @@ impl Upstreams {
             verifier,
             genesis_interval,
             events,
+            follower_id: rand::random(),
             read_barrier: Arc::default(),
             committed_height: watch::Sender::default(),
             invalid_message_count: 0.into(),

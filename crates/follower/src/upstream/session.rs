@@ -12,14 +12,17 @@ use jonquil_rpc::Admission;
 use jonquil_types::ValidatorIndex;
 use jonquil_types::limits::{MAX_HEIGHT_WINDOW, MAX_MESSAGE_BYTES};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::sleep;
 
 use super::pushes::{Push, PushQueue};
 use super::read_proofs::{MAX_QUEUED_PROOFS, queue_read_proof};
+use super::routes::MAX_ROUTE_LENGTH;
 use super::{Command, UpstreamState, Upstreams};
 use crate::ReadProof;
-use crate::wire::{FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, open_connection};
+use crate::wire::{
+    FrameReader, FrameWriter, HEARTBEAT_INTERVAL, Reply, Request, is_page_request, open_connection,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(250);
@@ -40,6 +43,9 @@ struct Rejection;
 #[derive(Default)]
 struct OpenRequests {
     sync: VecDeque<(SyncRequest, oneshot::Sender<SyncResponse>)>,
+    pages: VecDeque<(SyncRequest, oneshot::Sender<SyncResponse>)>,
+    /// The fragments of the reply to the first of `pages`.
+    page_bytes: Vec<u8>,
     /// Each submission is stored with its number of transactions.
     submissions: VecDeque<(usize, oneshot::Sender<Admission>)>,
 }
@@ -94,10 +100,10 @@ impl Upstreams {
         member.state.lock().commands = Some(command_sender);
         tracing::info!(upstream = member.address, "connected to an upstream");
         self.send_event(Event::PeerConnected(ValidatorIndex(index as u16))).await;
-        let open_requests = Mutex::default();
+        let (open_requests, fragment_count) = (Mutex::default(), watch::Sender::new(0));
         tokio::select! {
-            result = write_requests(writer, commands, &open_requests) => result,
-            result = self.read_replies(index, reader, &open_requests, &pushes, &proof_sender) => result,
+            result = write_requests(writer, commands, &open_requests, fragment_count.subscribe()) => result,
+            result = self.read_replies(index, reader, &open_requests, &pushes, &proof_sender, &fragment_count) => result,
             result = self.verify_read_proofs(proofs) => result.context(Rejection),
             result = self.verify_pushes(index, &pushes) => result.context(Rejection),
         }
@@ -111,13 +117,22 @@ impl Upstreams {
         open_requests: &Mutex<OpenRequests>,
         pushes: &PushQueue,
         proofs: &mpsc::Sender<ReadProof>,
+        fragment_count: &watch::Sender<u64>,
     ) -> Result<()> {
         let build_error = |reason: &'static str| anyhow!(reason).context(Rejection);
+        let mut route = Vec::new();
         loop {
             match reader.read_message().await? {
                 Reply::Heartbeat(phase) => {
-                    self.members[index].state.lock().phase = phase;
+                    let (phase, mut state) =
+                        (self.check_phase(phase, &route), self.members[index].state.lock());
+                    (state.phase, state.route) = (phase, route.clone());
                     _ = self.events.try_send(FollowerEvent::Heartbeat(ValidatorIndex(index as u16), phase));
+                }
+                Reply::Route(ids) => route = ids.into_iter().take(MAX_ROUTE_LENGTH).collect(),
+                Reply::PageFragment { bytes, is_last } => {
+                    open_requests.lock().insert_fragment(&bytes, is_last).context(Rejection)?;
+                    fragment_count.send_modify(|count| *count += 1);
                 }
                 Reply::Body(block) => pushes.insert_push(Push::Body(block)),
                 Reply::Commit(certificate) => pushes.insert_push(Push::Commit(certificate)),
@@ -171,12 +186,16 @@ async fn write_requests(
     mut writer: FrameWriter,
     mut commands: mpsc::Receiver<Command>,
     open_requests: &Mutex<OpenRequests>,
+    mut fragment_count: watch::Receiver<u64>,
 ) -> Result<()> {
     loop {
-        let request = match timeout(HEARTBEAT_INTERVAL, commands.recv()).await {
-            Ok(Some(command)) => open_requests.lock().register_command(command)?,
-            Ok(None) => return Ok(()),
-            Err(_) => Request::Heartbeat,
+        let request = tokio::select! {
+            command = commands.recv() => match command {
+                Some(command) => open_requests.lock().register_command(command)?,
+                None => return Ok(()),
+            },
+            Ok(()) = fragment_count.changed() => Request::AcknowledgeFragments(*fragment_count.borrow()),
+            () = sleep(HEARTBEAT_INTERVAL) => Request::Heartbeat,
         };
         writer.write_message(&request).await?;
     }
@@ -190,18 +209,35 @@ impl OpenRequests {
         request: SyncRequest,
         waiter: oneshot::Sender<SyncResponse>,
     ) -> Request {
+        let queue = if is_page_request(&request) { &mut self.pages } else { &mut self.sync };
         if !matches!(request, SyncRequest::ChangeProofs(_))
-            && let Some(open) = self.sync.iter_mut().find(|open| open.0 == request)
+            && let Some(open) = queue.iter_mut().find(|open| open.0 == request)
         {
             open.1 = waiter;
             return Request::Heartbeat;
         }
-        self.sync.push_back((request, waiter));
+        queue.push_back((request, waiter));
         Request::Sync(request)
     }
 
+    fn insert_fragment(&mut self, bytes: &[u8], is_last: bool) -> Result<()> {
+        ensure!(!self.pages.is_empty(), "a page fragment that answers no request");
+        ensure!(
+            self.page_bytes.len() + bytes.len() <= MAX_MESSAGE_BYTES,
+            "a page exceeds {MAX_MESSAGE_BYTES} bytes"
+        );
+        self.page_bytes.extend_from_slice(bytes);
+        if let Some((_, waiter)) = self.pages.pop_front_if(|_| is_last) {
+            let Reply::Sync(response) = borsh::from_slice(&std::mem::take(&mut self.page_bytes))? else {
+                bail!("the fragments of a page are not a sync response");
+            };
+            _ = waiter.send(response);
+        }
+        Ok(())
+    }
+
     fn register_command(&mut self, command: Command) -> Result<Request, Error> {
-        let open_count = self.sync.len() + self.submissions.len();
+        let open_count = self.sync.len() + self.pages.len() + self.submissions.len();
         ensure!(open_count < MAX_OPEN_REQUESTS, "{open_count} requests are unanswered");
         Ok(match command {
             Command::PushBodies(is_enabled) => Request::PushBodies(is_enabled),
