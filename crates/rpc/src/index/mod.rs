@@ -184,12 +184,12 @@ impl TransactionIndex {
         self.memory.read().indexed_height
     }
 
-    /// Returns the height above the highest unreadable block. Fails unless every other stored block up to `height` is
-    /// indexed.
+    /// Returns the height above the highest unreadable block. Fails unless `height`, and every readable block below it,
+    /// is indexed.
     pub fn get_first_readable_height(&self, height: Height) -> Result<Height, RpcError> {
         let memory = self.memory.read();
         let first_height = memory.unreadable_heights.last().map_or(Height(1), |height| *height + 1);
-        memory.check_heights(first_height, height).map(|()| first_height)
+        memory.check_heights(first_height.min(height), height).map(|()| first_height)
     }
 
     pub fn is_unreadable(&self, height: Height) -> bool {
