@@ -9,6 +9,7 @@ became ready without a confirmed payment.
 those heights until its next pass.
 
 **Fix:** The read that finds the damage rebuilds the index, on any thread. If that fails, the heights are unreadable, which a peer counts as a failure and no denial.
+Later reads and each backfill pass repeat the attempt: `failed_rebuild_of_an_index_is_repeated`.
 
 **Test:** `read_rebuilds_a_damaged_index_each_time_and_denies_no_height` and `heights_of_an_index_that_cannot_be_rebuilt_are_unreadable_and_not_damaged` in
 `crates/storage/tests`; `checks/reproductions/removed-holder-denies-intact-blocks`.

@@ -39,7 +39,7 @@ pub enum RecoverCommand {
         /// Home directory of the node
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
-        /// Data directory of a stopped node, such as an archive follower, or a copy of one. It must be writable
+        /// Data directory of a stopped node, such as an archive follower, or a copy of one. It is not changed
         #[arg(long, value_name = "DIR")]
         from: PathBuf,
         /// Print JSON

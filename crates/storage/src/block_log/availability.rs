@@ -60,7 +60,7 @@ impl BlockReader {
     }
 
     /// Finds the segments that lack receipts or a file, or are truncated or unreadable. It reads the last commit
-    /// record of each, which takes too long for a start.
+    /// record of each, which takes too long for a start. It also finds the damage that an earlier process knew of.
     pub fn probe_segments(&self) -> StorageResult<()> {
         let sealed = self.catalog.read().sealed.clone();
         for range in sealed {
@@ -73,7 +73,7 @@ impl BlockReader {
                 }
             }
         }
-        Ok(())
+        self.verify_marked_segments()
     }
 
     /// Verifies the checksums of the commit at `height`, and updates its availability. Returns its size if it

@@ -6,6 +6,7 @@
 
 mod availability;
 mod backfill;
+mod damage_markers;
 mod extents;
 mod reader;
 mod record;
@@ -88,7 +89,8 @@ impl BlockLog {
         }
         sealed.sort_by_key(|range| (!is_backfilled(range.sequence), range.sequence));
         let catalog = Arc::new(RwLock::new(Catalog::new(sealed, active)));
-        let reader = BlockReader { disk, catalog, failed_indexes: Arc::default() };
+        let reader =
+            BlockReader { disk, catalog, failed_indexes: Arc::default(), marked_sequences: Arc::default() };
         for height in unsealed.iter().flat_map(UnsealedSegment::iter_lost_heights) {
             reader.verify_commit(height);
         }
@@ -214,9 +216,12 @@ impl BlockLog {
 pub fn remove_segments_below(disk: &dyn Disk, height: Height) -> StorageResult<usize> {
     let names = prepare_directory(disk, DIRECTORY)?;
     let ranges = names.iter().filter_map(|name| SegmentRange::parse_index_name(name));
-    let removed: Vec<_> = ranges.filter(|range| range.last_height < height).collect();
+    let (mut removed, kept): (Vec<_>, Vec<_>) = ranges.partition(|range| range.last_height < height);
+    // Files that were copied over an older copy leave a second, shorter index.
+    let kept_sequences = BTreeSet::from_iter(kept.iter().map(|range| range.sequence));
+    removed.retain(|range| !kept_sequences.contains(&range.sequence));
     removed.iter().try_for_each(|range| range.remove_files(disk))?;
-    Ok(removed.len())
+    Ok(BTreeSet::from_iter(removed.iter().map(|range| range.sequence)).len())
 }
 
 /// Makes a segment that has no index durable, and scans it.

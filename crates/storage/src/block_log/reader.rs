@@ -1,7 +1,7 @@
 //! Lookup by height and deletion of old segments, from any thread.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::record::{RecordPrefix, read_record};
+use super::reindex::FailedIndex;
 use super::segment::{SegmentRange, StoredCommit, UnsealedSegment, format_log_path, is_backfilled, open_log};
 use crate::disk::Disk;
 use crate::error::{StorageError, StorageResult};
@@ -43,9 +44,10 @@ pub(super) struct Catalog {
 pub struct BlockReader {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) catalog: Arc<RwLock<Catalog>>,
-    /// For each sequence whose index stayed unreadable, whether `rebuild_indexes` has replaced it. It is locked
-    /// during a rebuild, and before `catalog`.
-    pub(super) failed_indexes: Arc<Mutex<BTreeMap<u64, bool>>>,
+    /// The indexes that stayed unreadable, by sequence. It is locked during a rebuild, and before `catalog`.
+    pub(super) failed_indexes: Arc<Mutex<BTreeMap<u64, FailedIndex>>>,
+    /// The segments whose damage marker this process has written. It is locked before `catalog`.
+    pub(super) marked_sequences: Arc<Mutex<BTreeSet<u64>>>,
 }
 
 impl Catalog {
@@ -85,7 +87,7 @@ impl Catalog {
     }
 
     /// Yields the newest segment first.
-    fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
+    pub fn iter_ranges(&self) -> impl Iterator<Item = SegmentRange> {
         self.active.get_range().into_iter().chain(self.sealed.iter().rev().copied())
     }
 
@@ -210,6 +212,7 @@ impl BlockReader {
             && let Err(error) = &result
         {
             tracing::warn!(%height, "the backfill will replace a stored block: {error}");
+            self.mark_damaged_segments(height);
         }
         result
     }
@@ -241,7 +244,7 @@ impl BlockReader {
     }
 
     /// Returns the segments that hold `height`, with the commit offset for the active one.
-    fn locate_copies(&self, height: Height) -> Vec<(SegmentRange, Option<u64>)> {
+    pub(super) fn locate_copies(&self, height: Height) -> Vec<(SegmentRange, Option<u64>)> {
         let catalog = self.catalog.read();
         let active = &catalog.active;
         let get_offset = || active.get_commit_offset(height);

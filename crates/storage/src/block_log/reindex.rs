@@ -9,8 +9,11 @@ use super::scan::scan_log;
 use super::segment::{SegmentRange, open_log};
 use crate::error::{StorageError, StorageResult, skip_file_fault};
 
-fn iter_heights(range: SegmentRange) -> impl Iterator<Item = Height> {
-    (range.first_height.0..=range.last_height.0).map(Height)
+#[derive(Default)]
+pub(super) struct FailedIndex {
+    failed_read_count: u64,
+    /// Whether `rebuild_indexes` has written a new file.
+    is_replaced: bool,
 }
 
 fn is_damaged_or_missing(error: &StorageError) -> bool {
@@ -34,37 +37,42 @@ impl BlockReader {
         let mut failed_indexes = self.failed_indexes.lock();
         // Another thread may have rebuilt it.
         let mut result = read_entry();
-        if result.as_ref().is_err_and(is_damaged_or_missing) && !failed_indexes.contains_key(&range.sequence)
-        {
+        // A scan can fail for good, so the reads between two attempts double.
+        let is_due =
+            failed_indexes.get(&range.sequence).is_none_or(|it| it.failed_read_count.is_power_of_two());
+        if is_due && result.as_ref().is_err_and(is_damaged_or_missing) {
             result = self.rebuild_index(range).and_then(|()| read_entry());
+        }
+        if result.is_ok() && failed_indexes.get(&range.sequence).is_some_and(|index| !index.is_replaced) {
+            failed_indexes.remove(&range.sequence);
         }
         result.map_err(|error| {
             if !self.catalog.read().has_segment(range.sequence) {
                 return error;
             }
-            failed_indexes.entry(range.sequence).or_insert(false);
+            failed_indexes.entry(range.sequence).or_default().failed_read_count += 1;
             let (path, cause) = (range.format_index_path(), io::Error::other(error));
             StorageError::Unreadable { operation: "read", path, cause }
         })
     }
 
-    /// Rebuilds each index that is unreadable, or that a read could not rebuild, at most once per start. Returns
-    /// whether there was one.
+    /// Rebuilds each index that is unreadable, or that a read could not rebuild, unless it has already replaced that
+    /// index. Returns whether it replaced one.
     pub fn rebuild_indexes(&self) -> StorageResult<bool> {
-        let mut failed_indexes = self.failed_indexes.lock();
-        let mut ranges = self.catalog.read().sealed.clone();
-        ranges.retain(|range| {
-            failed_indexes
-                .get_mut(&range.sequence)
-                .is_some_and(|is_rebuilt| !std::mem::replace(is_rebuilt, true))
-        });
-        ranges.iter().try_for_each(|range| skip_file_fault(self.rebuild_index(*range)).map(drop))?;
+        let (mut failed_indexes, mut replaced) = (self.failed_indexes.lock(), Vec::new());
+        let sealed = self.catalog.read().sealed.clone();
+        for range in sealed {
+            if let Some(index) = failed_indexes.get_mut(&range.sequence).filter(|index| !index.is_replaced) {
+                index.is_replaced = skip_file_fault(self.rebuild_index(range))?.is_some();
+                replaced.extend(index.is_replaced.then_some(range));
+            }
+        }
         drop(failed_indexes);
-        let heights = ranges.iter().copied().flat_map(iter_heights);
+        let heights = replaced.iter().flat_map(|range| range.iter_heights());
         heights
             .filter(|height| !self.is_available(*height))
             .for_each(|height| _ = self.verify_commit(height));
-        Ok(!ranges.is_empty())
+        Ok(!replaced.is_empty())
     }
 
     /// The caller holds the lock of `failed_indexes`.
@@ -76,7 +84,7 @@ impl BlockReader {
                 .read_commit_offset(&*self.disk, height)
                 .unwrap_or_else(|_| segment.get_commit_offset(height))
         };
-        range.write_index(&*self.disk, iter_heights(range).map(find_offset))?;
+        range.write_index(&*self.disk, range.iter_heights().map(find_offset))?;
         tracing::warn!(sequence = range.sequence, "rebuilt the index of a block log segment");
         Ok(())
     }

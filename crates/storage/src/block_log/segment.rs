@@ -133,6 +133,10 @@ impl SegmentRange {
         Some(self.first_height..self.last_height + 1).filter(|heights| !heights.is_empty())
     }
 
+    pub fn iter_heights(self) -> impl Iterator<Item = Height> + Clone {
+        (self.first_height.0..=self.last_height.0).map(Height)
+    }
+
     pub fn contains_height(&self, height: Height) -> bool {
         (self.first_height..=self.last_height).contains(&height)
     }

@@ -168,6 +168,61 @@ fn heights_of_an_index_that_cannot_be_rebuilt_are_unreadable_and_not_damaged() {
 }
 
 #[test]
+fn failed_rebuild_of_an_index_is_repeated() {
+    type Retry = fn(&BlockReader);
+    let retries: [Retry; 2] = [
+        |reader| assert!(reader.rebuild_indexes().unwrap()),
+        |reader| assert!((0..4).any(|_| reader.verify_commit(Height(1)).is_some())),
+    ];
+    for retry_rebuild in retries {
+        let disk = build_disk(1..=4);
+        let reader = open_log(&disk).get_reader().clone();
+        disk.edit_file(INDEX_PATH, |bytes| bytes[0] ^= 1).unwrap();
+        // Each attempt reads the file header, and then fails in its scan.
+        let fail_scan = |success_count| {
+            let path_prefix = "blocks/0000000000.log".to_owned();
+            disk.set_read_fault(Some(ReadFault {
+                path_prefix,
+                success_count,
+                failure_count: u64::MAX,
+                affects_open: false,
+            }))
+        };
+        fail_scan(2);
+        assert!(reader.read_block(Height(1)).is_err());
+        fail_scan(1);
+        reader.rebuild_indexes().unwrap();
+        disk.set_read_fault(None);
+        retry_rebuild(&reader);
+        assert_commits(&reader, 1..=4);
+    }
+}
+
+#[test]
+fn known_damage_is_found_again_after_each_restart_until_it_is_repaired() {
+    for path in ["blocks/0000000000.log", "blocks/0000000001.log"] {
+        let disk = build_disk(1..=6);
+        let probe_log = || {
+            disk.lose_power(0);
+            let log = open_log(&disk);
+            log.get_reader().probe_segments().unwrap();
+            (log.get_reader().find_missing_height(Height(6)).0, log)
+        };
+        let (_, log) = probe_log();
+        disk.edit_file(path, |bytes| bytes[100] ^= 1).unwrap();
+        let height =
+            (1..=6).find(|height| log.get_reader().verify_commit(Height(*height)).is_none()).unwrap();
+        assert_eq!([probe_log().0, probe_log().0], [height; 2]);
+
+        let mut writer = probe_log().1.create_backfill_writer();
+        writer.append_commit(&build_certified_block(height), &build_output(height)).unwrap();
+        writer.seal_segment().unwrap();
+        assert_eq!(probe_log().0, 0);
+        assert_eq!(disk.to_shared().list_files("damaged-segments").unwrap(), [""; 0]);
+    }
+}
+
+#[test]
 fn damage_found_in_the_active_segment_costs_no_later_commit() {
     let disk = SimulatedDisk::new();
     let mut log = BlockLog::open_log(disk.to_shared(), u64::MAX).unwrap();
@@ -273,6 +328,9 @@ fn outdated_second_index_makes_retention_delete_no_later_block() {
     let (disk, newer_disk) = (build_disk(1..=1), build_disk(1..=5));
     open_log(&disk);
     disk.overwrite_files(&newer_disk);
+    let pruned_disk = disk.take_snapshot();
+    assert_eq!(jonquil_storage::remove_segments_below(&pruned_disk, Height(2)).unwrap(), 0);
+    assert_commits(open_log(&pruned_disk).get_reader(), 2..=5);
     let reader = open_log(&disk).get_reader().clone();
     reader.remove_blocks_below(Height(2)).unwrap();
     assert_commits(&reader, 2..=5);
