@@ -174,6 +174,24 @@ except UnreachableError:
     assert run_script(localnet, script) == ["not cached", "cached"]
 
 
+def test_forked_process_frees_the_client_of_its_parent_without_its_runtime(localnet: Localnet) -> None:
+    """Waking the parent's runtime takes a lock that its threads may have held, and writes to its eventfd."""
+    script = """
+import time
+client.get_status()
+for _ in range(20):
+    time.sleep(0.02)
+    if not os.fork():
+        def count_writes():
+            return next(line for line in open("/proc/self/io") if line.startswith("syscw"))
+        write_count = count_writes()
+        del client
+        os._exit(count_writes() != write_count)
+    print(os.wait()[1])
+"""
+    assert run_script(localnet, script) == ["0"] * 20
+
+
 def test_stream_timeout_during_a_handshake_blocks_no_other_call(
     localnet: Localnet, silent_server: socket.socket
 ) -> None:

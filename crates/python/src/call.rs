@@ -14,6 +14,7 @@ use tokio::task::AbortHandle;
 
 use crate::conversion::{ToPython, convert_seconds};
 use crate::errors::build_closed_error;
+use crate::process_local::ProcessLocal;
 
 /// The longest delay of Ctrl-C, because only a thread that holds the GIL can run a signal handler.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -21,7 +22,7 @@ const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 #[pyclass(frozen, generic, module = "jonquil._native")]
 pub struct Call {
     slot: Arc<Slot>,
-    task: AbortHandle,
+    task: ProcessLocal<AbortHandle>,
 }
 
 #[derive(Default)]
@@ -66,7 +67,7 @@ impl Call {
             }
             drop(guard);
         });
-        Self { slot, task: task.abort_handle() }
+        Self { slot, task: ProcessLocal::new(task.abort_handle()) }
     }
 
     fn wait_until_complete(&self, py: Python<'_>, timeout: Duration) -> PyResult<()> {
@@ -112,7 +113,9 @@ impl Call {
     }
 
     fn cancel_task(&self) {
-        self.task.abort();
+        if let Some(task) = self.task.get_local() {
+            task.abort();
+        }
     }
 }
 

@@ -15,12 +15,13 @@ use crate::changes::build_change;
 use crate::conversion::{ToPython, build_value_error, convert_argument, convert_seconds};
 use crate::errors::{Returned, Submitted, convert_error};
 use crate::executor::Executor;
+use crate::process_local::ProcessLocal;
 use crate::signing::Transaction;
 use crate::stream::{BookSource, UpdateSource, open_stream};
 
 #[pyclass(frozen, module = "jonquil._native")]
 pub struct NativeClient {
-    client: Client,
+    client: ProcessLocal<Client>,
     executor: Arc<Executor>,
 }
 
@@ -95,7 +96,7 @@ impl NativeClient {
         let genesis = Genesis::read_file(&genesis).map_err(build_value_error)?;
         let client = Client::new(&genesis, &endpoints, build_config(options)?);
         Ok(Self {
-            client: client.map_err(|error| convert_error(py, &error))?,
+            client: ProcessLocal::new(client.map_err(|error| convert_error(py, &error))?),
             executor: Arc::new(Executor::new()?),
         })
     }

@@ -10,6 +10,7 @@ mod conversion;
 mod delivery;
 mod errors;
 mod executor;
+mod process_local;
 mod record_class;
 mod records;
 mod signing;

@@ -15,6 +15,7 @@ use crate::conversion::{PythonResult, ToPython};
 use crate::delivery::guard_delivery;
 use crate::errors::{build_closed_error, convert_error};
 use crate::executor::Executor;
+use crate::process_local::ProcessLocal;
 
 /// The task pauses while this many updates are waiting for the caller.
 const MAX_QUEUED_UPDATES: usize = 64;
@@ -27,8 +28,8 @@ pub struct BookState(pub Verified<BookUpdate>, pub OrderBook);
 
 #[pyclass(frozen, generic, module = "jonquil._native")]
 pub struct NativeStream {
-    queue: watch::Sender<UpdateQueue>,
-    task: AbortHandle,
+    queue: ProcessLocal<watch::Sender<UpdateQueue>>,
+    task: ProcessLocal<AbortHandle>,
     executor: Arc<Executor>,
 }
 
@@ -106,6 +107,7 @@ pub async fn open_stream<S: UpdateSource>(
 ) -> Result<OpenedStream, ClientError> {
     let (source, queue) = (subscription.await?, watch::Sender::default());
     let task = tokio::spawn(QueueWriter(queue.clone()).receive_updates(source)).abort_handle();
+    let (queue, task) = (ProcessLocal::new(queue), ProcessLocal::new(task));
     Ok(OpenedStream(Mutex::new(Some(NativeStream { queue, task, executor }))))
 }
 
@@ -178,9 +180,9 @@ impl NativeStream {
     #[getter(guarded_update)]
     fn take_guarded_update<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         self.convert_next_update(py, |update, take_count| {
-            let (queue, executor) = (self.queue.clone(), Arc::downgrade(&self.executor));
+            let queue = ProcessLocal::new(self.queue.clone());
             guard_delivery(update, move || {
-                if executor.upgrade().is_some_and(|executor| !executor.is_forked()) {
+                if let Some(queue) = queue.get_local() {
                     queue.send_modify(|queue| queue.restore_update(take_count));
                 }
             })
