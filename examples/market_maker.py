@@ -15,6 +15,7 @@ import math
 import os
 import signal
 import sys
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,7 +26,8 @@ MAX_PENDING_BATCHES = 8
 # A batch that is delayed for longer can no longer replace newer quotes with stale ones.
 BATCH_LIFETIME_SECONDS = 2
 CANCEL_TIMEOUT_SECONDS = 5
-# Both grow in proportion to a block interval above this.
+EXIT_RETRY_SECONDS = 30
+# These three grow in proportion to a block interval above this.
 MAX_UNSCALED_INTERVAL_US = 1_000_000
 POLL_INTERVAL_SECONDS = 0.5
 # Order IDs are unique per account, so each market has its own range.
@@ -188,12 +190,24 @@ class MarketMaker:
                 self.pending_batches.add(task)
                 task.add_done_callback(self.pending_batches.discard)
 
+    async def submit_cancel(self, operation: jonquil.CancelAll) -> jonquil.Confirmation:
+        """Retry after a refusal. A cancel that executes twice costs only a fee."""
+        deadline = time.monotonic() + EXIT_RETRY_SECONDS * self.time_scale
+        while True:
+            try:
+                return await self.client.submit_transaction(self.signer.sign_operation(operation))
+            except jonquil.SubmissionError as error:
+                if time.monotonic() >= deadline:
+                    raise
+                print(f"repeating the cancel: {error}", file=sys.stderr)
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     async def cancel_orders(self) -> None:
         """Cancel until a block follows the expiry of every batch that may be in flight."""
         from_order_id, started_at_us = 0, 0
         while from_order_id or started_at_us < self.last_expiry_us:
             operation = jonquil.CancelAll(market=self.options.market, from_order_id=from_order_id)
-            confirmation = await self.client.submit_transaction(self.signer.sign_operation(operation))
+            confirmation = await self.submit_cancel(operation)
             if not isinstance(confirmation.receipt, jonquil.CancelledAll):
                 raise ValueError(f"the orders are still open: {confirmation.failure_reason}")
             if from_order_id == 0:

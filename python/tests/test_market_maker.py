@@ -1,12 +1,16 @@
 """examples/market_maker.py quotes with a trade key, reacts to a fill, and cancels its orders on exit."""
 
+import argparse
+import asyncio
 import re
+import runpy
 import signal
 import subprocess
 import sys
 import time
 from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -136,3 +140,15 @@ def test_quotes_follow_the_tick_size_and_the_block_interval(tmp_path: Path) -> N
         ) as process:
             wait_until(lambda: list_prices() == [985, 990, 1015, 1020])
             process.kill()
+
+
+def test_final_cancel_is_repeated_after_a_refusal(client: Client, signer: Signer) -> None:
+    confirmation = client.submit_transaction(signer.sign_operation(jonquil.CancelAll(market=0)))
+    refusing_client = mock.AsyncMock()
+    refusing_client.submit_transaction.side_effect = [jonquil.TransactionRefusedError(), confirmation]
+    maker_class = runpy.run_path(str(REPOSITORY / "examples/market_maker.py"))["MarketMaker"]
+    options = argparse.Namespace(market=0, quantity=10)
+    maker = maker_class(refusing_client, signer, options, client.get_parameters())
+    maker.last_expiry_us = confirmation.time_us
+    asyncio.run(maker.cancel_orders())
+    assert refusing_client.submit_transaction.await_count == 2

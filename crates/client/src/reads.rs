@@ -2,9 +2,9 @@
 
 use jonquil_api::locks::Mutex;
 use jonquil_api::{
-    BlockDetail, EvidenceResult, GetAccountParameters, GetBlockParameters, GetBlockTimelinesParameters,
-    GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters, NodeStatus, StateResult,
-    TransactionResult, methods,
+    BlockDetail, ErrorKind, EvidenceResult, GetAccountParameters, GetBlockParameters,
+    GetBlockTimelinesParameters, GetOpenOrdersParameters, GetOrderBookParameters, GetTransactionParameters,
+    NodeStatus, StateResult, TransactionResult, methods,
 };
 use jonquil_exchange::{
     Account, AccountQuery, AllOpenOrdersQuery, CancelDeadline, CancelDeadlineQuery, MAX_QUERY_LIMIT,
@@ -86,16 +86,20 @@ impl Client {
             min_height,
             known_heights,
         };
-        let result = self
-            .read_state(methods::GET_ORDER_BOOK, OrderBookQuery { market, depth }, build_parameters)
-            .await;
-        match result {
+        let read_book =
+            || self.read_state(methods::GET_ORDER_BOOK, OrderBookQuery { market, depth }, build_parameters);
+        let is_denial =
+            |error: &ClientError| error.get_rpc_error().is_some_and(|it| it.kind == ErrorKind::InvalidParams);
+        match read_book().await {
             Ok(book) if book.value.bids.is_empty() && book.value.asks.is_empty() => {
                 Box::pin(self.check_market(market)).await.map(|()| book)
             }
             // The error may be that of one faulty endpoint, whatever the others answered.
             Err(error @ ClientError::Rpc { .. }) => match Box::pin(self.check_market(market)).await {
                 Err(unknown @ ClientError::UnknownMarket { .. }) => Err(unknown),
+                // A denial has no proof, and may come from a node that lacked the block that listed the market.
+                Ok(()) if is_denial(&error) => Box::pin(read_book()).await,
+                Err(check_error) if is_denial(&error) => Err(check_error),
                 _ => Err(error),
             },
             result => result,

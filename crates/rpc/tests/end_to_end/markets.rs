@@ -81,3 +81,27 @@ async fn a_running_client_follows_a_parameter_change_and_the_node_refuses_an_inv
         [client.get_block_interval(), client.get_parameters().await.unwrap().value.block_interval];
     assert_eq!(intervals, [Duration::from_millis(50); 2]);
 }
+
+#[tokio::test]
+async fn denial_of_a_market_is_reported_only_with_a_proof() {
+    let chain = Chain::new(4);
+    let node = chain.start_node().await;
+    chain.commit_block(Vec::new());
+    let damage_proof = |result: &mut Value| {
+        if let Some(proof) = result.get_mut("proof") {
+            *proof = json!("");
+        }
+    };
+    let client = chain.build_client(&[start_proxy(node.get_endpoint(), |_| (), damage_proof).await]);
+    let result = client.get_order_book(2, 10).await;
+    assert!(matches!(result, Err(ClientError::Verification { .. })), "{result:?}");
+
+    fn deny_once(request: &mut Value) {
+        static HAS_DENIED: std::sync::Once = std::sync::Once::new();
+        if request["method"] == "getOrderBook" {
+            HAS_DENIED.call_once(|| set_market::<2>(request));
+        }
+    }
+    let client = chain.build_client(&[start_proxy(node.get_endpoint(), deny_once, |_| ()).await]);
+    assert_eq!(client.get_order_book(1, 10).await.unwrap().value.market, 1);
+}
