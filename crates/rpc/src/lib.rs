@@ -4,6 +4,7 @@
 //! blocks the thread that reports, and everything but the receipts that are marked unproven comes from committed state.
 
 mod backend;
+mod barrier;
 mod blocks;
 mod connection;
 mod dispatch;

@@ -12,6 +12,7 @@ use jonquil_api::{ErrorKind, RpcError};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use crate::barrier::share_barrier;
 use crate::connection::Connection;
 use crate::limits::{MAX_BATCH_CALLS, MAX_BATCH_RESPONSE_BYTES};
 use crate::memory::{Charge, Json};
@@ -209,6 +210,18 @@ impl Request {
 
     /// Runs the calls one after another.
     pub async fn run_calls(
+        self,
+        service: &Arc<Service>,
+        connection: &Arc<Connection>,
+    ) -> (Message, Vec<StreamTask>) {
+        if self.is_batch {
+            Box::pin(share_barrier(self.answer_calls(service, connection))).await
+        } else {
+            self.answer_calls(service, connection).await
+        }
+    }
+
+    async fn answer_calls(
         self,
         service: &Arc<Service>,
         connection: &Arc<Connection>,

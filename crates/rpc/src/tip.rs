@@ -9,6 +9,7 @@ use jonquil_types::{Height, NodePhase, Timestamp};
 use tokio::sync::{Semaphore, watch};
 
 use crate::Backend;
+use crate::barrier::start_barrier;
 use crate::limits::{HEIGHT_WAIT_TIMEOUT, MAX_HEIGHT_WAITERS};
 
 /// A loaded node is `Syncing` for moments, and keeps serving reads meanwhile.
@@ -128,7 +129,7 @@ impl ChainTip {
     /// without a wait.
     pub async fn pass_read_barrier(&self) -> Result<Height, RpcError> {
         self.check_following()?;
-        self.backend.start_read_barrier().await.map_err(|_| {
+        start_barrier(&*self.backend).await.map_err(|_| {
             self.check_following().err().unwrap_or_else(|| self.build_lag_error(ErrorKind::NodeBehind))
         })
     }

@@ -1,6 +1,6 @@
 //! Holds a transaction that was refused for its fee, because this node may not have committed a payment that
 //! another node has already confirmed to the client. The transaction is submitted again after each block, and a
-//! refusal is final only after a read barrier.
+//! refusal is final only after a read barrier. The same holds for a nonce, which a later block may have released.
 //!
 //! The hold is here and not in the engine, so that it delays no other client of a follower's feed.
 
@@ -13,12 +13,13 @@ use jonquil_mempool::AdmissionError;
 use jonquil_state::{Application, ScanCounts};
 use jonquil_types::{Height, Transaction, verify_transactions};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Submissions;
 use super::signer_order::OrderedCall;
 use crate::SubmissionSource;
+use crate::barrier::{BarrierResult, start_barrier};
 use crate::outbox::Priority;
 
 /// Limit on the summed sizes of the held transactions. Further ones get `RateLimited`.
@@ -38,7 +39,7 @@ pub struct HoldCapacity {
 
 enum Barrier {
     NotStarted,
-    Started(oneshot::Receiver<Height>),
+    Started(BarrierResult),
     /// The state has reached this height.
     Passed(Height),
 }
@@ -55,12 +56,13 @@ pub struct FeeHold<'a> {
     permit: Option<SemaphorePermit<'a>>,
 }
 
-pub fn build_hold_error(kind: ErrorKind, reason: &str) -> RpcError {
-    kind.with_message(format!("{}, and {reason}", AdmissionError::InsufficientFee))
+/// Returns `error` of a hold, with the refusal that has caused the hold.
+pub fn build_hold_error(cause: AdmissionError, error: &RpcError) -> RpcError {
+    error.kind.with_message(format!("{cause}, and {}", error.message))
 }
 
 fn build_lag_error() -> RpcError {
-    build_hold_error(ErrorKind::NodeBehind, "this node may lack the latest blocks")
+    ErrorKind::NodeBehind.with_message("this node may lack the latest blocks")
 }
 
 impl Default for HoldCapacity {
@@ -124,11 +126,11 @@ impl<'a> FeeHold<'a> {
     }
 
     /// Waits until the held transactions of `call` may be submitted. `sizes` has the bytes of those that the latest
-    /// submission could not pay for. An error answers all of them, and allows a retry.
+    /// submission has added to them. An error answers all of them, and allows a retry.
     pub async fn wait_for_retry(&mut self, sizes: &[usize], call: &OrderedCall<'_>) -> Result<(), RpcError> {
         // A call that waits behind another also starts it, so that their barriers do not add up.
         if matches!(self.barrier, Barrier::NotStarted) {
-            self.barrier = Barrier::Started(self.submissions.backend.start_read_barrier());
+            self.barrier = Barrier::Started(start_barrier(&*self.submissions.backend));
         }
         let deadline = self.deadline;
         let wait = async {
@@ -151,9 +153,9 @@ impl<'a> FeeHold<'a> {
             let byte_count: usize = sizes.iter().map(|size| MIN_CHARGED_BYTES.max(*size)).sum();
             let held_bytes = &self.submissions.hold_capacity.held_bytes;
             let permit = held_bytes.try_acquire_many(byte_count.min(MAX_HELD_BYTES) as u32);
-            self.permit = Some(permit.map_err(|_| {
-                build_hold_error(ErrorKind::RateLimited, "too many transactions wait for a payment")
-            })?);
+            self.permit = Some(
+                permit.map_err(|_| ErrorKind::RateLimited.with_message("too many transactions are held"))?,
+            );
         }
         Ok(())
     }
@@ -168,7 +170,7 @@ impl<'a> FeeHold<'a> {
             return tokio::select! {
                 biased;
                 () = sleep_until(self.started_at + UPSTREAM_LAG_TIMEOUT) => {
-                    Err(build_hold_error(ErrorKind::NodeBehind, reason))
+                    Err(ErrorKind::NodeBehind.with_message(reason))
                 }
                 () = wait_for_block => Ok(()),
             };

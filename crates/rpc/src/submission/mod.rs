@@ -66,6 +66,10 @@ struct Candidate<'a> {
     registration: Registration<'a>,
     /// The highest height at which an acceptance shows that no block has the transaction.
     max_pending_height: Height,
+    /// The refusal for which it is held. One that only waits behind another counts as held for the fee.
+    hold_cause: AdmissionError,
+    /// Whether a later transaction of its signer has been accepted during its hold.
+    is_overtaken: bool,
 }
 
 /// A refused transaction that may already be committed.
@@ -152,6 +156,11 @@ fn build_confirmed_result(
         confirmation: Some(confirmation),
         was_pending: false,
     }
+}
+
+fn build_overtaken_error(hold_cause: AdmissionError) -> RpcError {
+    let error = ErrorKind::RateLimited.with_message("a later transaction of its signer has been accepted");
+    build_hold_error(hold_cause, &error)
 }
 
 /// Removes each candidate whose refusal for the fee is not final, and its result in `admission`.
@@ -254,14 +263,8 @@ impl Submissions {
         }
         self.decide_candidates(candidates, sequence, received_at, deadline, connection, &mut results).await;
         if !resends.is_empty() {
-            self.resolve_resends(
-                Height(0),
-                None,
-                resends,
-                &mut results,
-                connection.get_options().has_outcomes,
-            )
-            .await;
+            self.resolve_resends(Height(0), resends, &mut results, connection.get_options().has_outcomes)
+                .await;
         }
         results
             .into_iter()
@@ -292,7 +295,15 @@ impl Submissions {
                 return Err(PossibleResend { index, transaction, refusal, is_indexed });
             }
         };
-        Ok(Candidate { index, transaction, predecessor: None, registration, max_pending_height })
+        Ok(Candidate {
+            index,
+            transaction,
+            predecessor: None,
+            registration,
+            max_pending_height,
+            hold_cause: AdmissionError::InsufficientFee,
+            is_overtaken: false,
+        })
     }
 
     /// Whether a follower refuses every new transaction, because its index lacks the recent blocks.
@@ -350,27 +361,39 @@ impl Submissions {
                 let unpaid = pairs.filter(|it| *it.1 == Err(AdmissionError::InsufficientFee.into()));
                 call.end_exclusive_submission(unpaid.map(|(item, _)| item.transaction.get_signer()));
             }
-            let unpaid = extract_held(&hold, &mut candidates, &mut admission).await;
-            unpaid.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
+            let mut refused = extract_held(&hold, &mut candidates, &mut admission).await;
+            refused.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
             let accepted = candidates.iter().zip(&admission.results).filter(|it| *it.1 == Ok(Inserted::New));
-            call.end_submission(accepted.map(|(item, _)| (item.transaction.get_signer(), item.index)));
+            let accepted =
+                Vec::from_iter(accepted.map(|(item, _)| (item.transaction.get_signer(), item.index)));
             let has_outcomes = connection.get_options().has_outcomes;
-            self.record_admission(admission, hold.get_barrier_height(), candidates, results, has_outcomes)
+            let contested = self
+                .record_admission(admission, hold.get_barrier_height(), candidates, results, has_outcomes)
                 .await;
-            let sizes: Vec<_> = unpaid.iter().map(|item| item.transaction.get_size()).collect();
-            held.extend(unpaid);
+            contested.iter().for_each(|item| call.hold_signer(item.transaction.get_signer()));
+            call.end_submission(accepted.into_iter());
+            refused.extend(contested);
+            let sizes: Vec<_> = refused.iter().map(|item| item.transaction.get_size()).collect();
+            held.extend(refused);
+            held.sort_by_key(|item| item.index);
             if held.is_empty() {
                 return;
             }
             if let Err(error) = hold.wait_for_retry(&sizes, &call).await {
-                return held.iter().for_each(|item| results[item.index] = Some(Err(error.clone())));
+                return held.iter().for_each(|item| {
+                    results[item.index] = Some(Err(build_hold_error(item.hold_cause, &error)))
+                });
             }
-            for item in
-                held.extract_if(.., |item| call.is_overtaken(item.transaction.get_signer(), item.index))
-            {
-                let reason = "a later transaction of its signer has been accepted";
-                results[item.index] = Some(Err(build_hold_error(ErrorKind::RateLimited, reason)));
-            }
+            held.retain_mut(|item| {
+                if !call.is_overtaken(item.transaction.get_signer(), item.index) {
+                    return true;
+                }
+                results[item.index] = Some(Err(build_overtaken_error(item.hold_cause)));
+                // As its own predecessor it cannot be accepted, but a refusal for its nonce is still repeated.
+                item.predecessor = Some(item.transaction.get_nonce());
+                item.is_overtaken = item.hold_cause != AdmissionError::InsufficientFee;
+                item.is_overtaken
+            });
             candidates = std::mem::take(&mut held);
             candidates.iter().for_each(|item| _ = call.submit_or_hold(item.transaction.get_signer()));
             // While a follower asks its further upstreams, no later transaction of the signer may reach the first.
@@ -412,18 +435,20 @@ impl Submissions {
         receiver
     }
 
-    async fn record_admission(
+    /// Sets the result of each of `candidates`. Returns those to hold: before a read barrier, the uncommitted ones that
+    /// are refused for their nonces.
+    async fn record_admission<'a>(
         &self,
         Admission { height, results: decisions }: Admission,
         barrier_height: Option<Height>,
-        candidates: Vec<Candidate<'_>>,
+        candidates: Vec<Candidate<'a>>,
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
-    ) {
-        let mut possible_resends = Vec::new();
+    ) -> Vec<Candidate<'a>> {
+        use AdmissionError::{NonceConflict, NonceUsed, PredecessorMissing};
+        let (mut possible_resends, mut contested) = (Vec::new(), Vec::new());
         for (candidate, decision) in candidates.into_iter().zip(decisions) {
-            let Candidate { index, transaction, registration, max_pending_height, .. } = candidate;
-            registration.record_decision(decision.is_ok());
+            let Candidate { index, ref transaction, max_pending_height, .. } = candidate;
             let was_pending = decision == Ok(Inserted::AlreadyPending);
             let pending = TransactionResult {
                 id: transaction.get_id(),
@@ -432,16 +457,34 @@ impl Submissions {
                 confirmation: None,
                 was_pending,
             };
-            results[index] = Some(decision.map(|_| pending).map_err(Refusal::to_error));
+            results[index] = Some(match decision {
+                Err(Refusal::Refused(PredecessorMissing)) if candidate.is_overtaken => {
+                    Err(build_overtaken_error(candidate.hold_cause))
+                }
+                decision => decision.map(|_| pending).map_err(Refusal::to_error),
+            });
             if let Err(refusal) = decision
                 && (refusal.may_hide_commit() || self.needs_search(refusal))
             {
+                let transaction = transaction.clone();
                 possible_resends.push(PossibleResend { index, transaction, refusal, is_indexed: false });
+            }
+            match decision {
+                Err(Refusal::Refused(hold_cause @ (NonceUsed | NonceConflict)))
+                    if barrier_height.is_none() =>
+                {
+                    contested.push(Candidate { hold_cause, ..candidate })
+                }
+                _ => candidate.registration.record_decision(decision.is_ok()),
             }
         }
         if !possible_resends.is_empty() {
-            self.resolve_resends(height, barrier_height, possible_resends, results, has_outcomes).await;
+            let height = height.max(barrier_height.unwrap_or_default());
+            let absent_indexes = self.resolve_resends(height, possible_resends, results, has_outcomes).await;
+            let decided = contested.extract_if(.., |item| !absent_indexes.contains(&item.index));
+            decided.for_each(|item| item.registration.record_decision(false));
         }
+        contested
     }
 
     /// Whether `refusal` is final, and a node that lags can give it to a committed transaction. A validator refuses
@@ -454,14 +497,14 @@ impl Submissions {
 
     /// Replaces the refusal of each transaction that is already committed with its confirmation, and each final refusal
     /// that the blocks of this node do not prove with an error that allows a retry. The refusals are of `height`.
+    /// Returns the indexes of the transactions that no block has.
     async fn resolve_resends(
         &self,
         height: Height,
-        barrier_height: Option<Height>,
         resends: Vec<PossibleResend>,
         results: &mut [Option<ItemResult>],
         has_outcomes: bool,
-    ) {
+    ) -> HashSet<usize> {
         let needs_verdict = |resend: &PossibleResend| resend.is_indexed || self.needs_search(resend.refusal);
         let build_subject = |PossibleResend { transaction, refusal, .. }: &PossibleResend| {
             if refusal.matches_resend() {
@@ -471,21 +514,23 @@ impl Submissions {
             }
         };
         let subjects: Vec<_> = resends.iter().map(build_subject).collect();
-        let (height, verdicts) = if resends.iter().any(needs_verdict) {
-            match self.wait_for_search_tip(height.max(barrier_height.unwrap_or_default())).await {
-                Ok(tip) => {
-                    self.decide_final_verdicts(&subjects, tip, barrier_height.is_some(), Priority::High).await
-                }
-                Err(error) => (height, subjects.iter().map(|_| Err(error.clone())).collect()),
-            }
+        let tip = if resends.iter().any(needs_verdict) {
+            self.wait_for_search_tip(height).await
         } else {
             // No refusal is final, so the client should try another node without a delay.
             let tip = self.tip.read_state_tip();
             if tip.height == Height(0) || self.backend.get_phase() == NodePhase::Recovering {
-                return;
+                return HashSet::new();
             }
-            (tip.height, self.decide_verdicts(&subjects, tip, Priority::High).await)
+            Ok(tip)
         };
+        let (height, verdicts) = match tip {
+            Ok(tip) => (tip.height, self.decide_verdicts(&subjects, tip, Priority::High).await),
+            Err(error) => (height, subjects.iter().map(|_| Err(error.clone())).collect()),
+        };
+        let absent =
+            resends.iter().zip(&verdicts).filter(|(_, verdict)| matches!(verdict, Ok(Verdict::Absent)));
+        let absent_indexes = absent.map(|(resend, _)| resend.index).collect();
         let (mut sent_heights, mut receipt_bytes) = (HashSet::new(), 0);
         for (resend, verdict) in resends.iter().zip(verdicts) {
             results[resend.index] = Some(match verdict {
@@ -517,5 +562,6 @@ impl Submissions {
                 _ => continue,
             });
         }
+        absent_indexes
     }
 }

@@ -5,7 +5,6 @@ use jonquil_types::{Height, Transaction};
 
 use super::verdict::{Subject, Verdict};
 use super::{ItemResult, Submissions, build_confirmed_result};
-use crate::outbox::Priority;
 
 impl Submissions {
     pub async fn get_transaction(
@@ -41,9 +40,9 @@ impl Submissions {
         let is_uncommitted = is_dispatched
             && !self.backend.is_forwarding()
             && window.is_some_and(|it| tip.time < it.expires_at);
-        let (height, mut verdicts) =
-            self.decide_final_verdicts(&[subject], tip, false, Priority::Normal).await;
-        let status = match verdicts.remove(0) {
+        let result = self.decide_final_verdict(subject, tip).await;
+        let height = result.as_ref().map_or(tip.height, |(height, _)| *height);
+        let status = match result.map(|(_, verdict)| verdict) {
             Ok(Verdict::Confirmed(inclusion)) => {
                 let needs_header = !known_heights.contains(&inclusion.0.summary.height);
                 return Ok(build_confirmed_result(&inclusion, height, needs_header, has_outcomes));

@@ -11,7 +11,6 @@ use crate::outbox::Priority;
 use crate::tip::StateTip;
 
 /// What is known of a transaction before the search.
-#[derive(Clone)]
 pub enum Subject {
     /// No block before `valid_from` can include it.
     Id { id: TransactionId, valid_from: Timestamp },
@@ -25,7 +24,7 @@ pub enum Verdict {
     Confirmed(Inclusion),
     /// It is authentic, its window has ended, and no block of that window includes it.
     Expired,
-    /// No block up to the tip includes it. After `Submissions::decide_final_verdicts`, neither does any block that was
+    /// No block up to the tip includes it. After `Submissions::decide_final_verdict`, neither does any block that was
     /// confirmed before the call, unless it is `Subject::Accepted`.
     Absent,
 }
@@ -58,33 +57,23 @@ impl Submissions {
         Ok(tip)
     }
 
-    /// As [`Self::decide_verdicts`], but searches again for the absent transactions after a read barrier, unless
-    /// `is_tip_current` says that `tip` follows one. Also returns the last searched height.
-    pub(super) async fn decide_final_verdicts(
+    /// As [`Self::decide_verdicts`], but searches again for an absent transaction after a read barrier. Also returns
+    /// the last searched height.
+    pub(super) async fn decide_final_verdict(
         &self,
-        subjects: &[Subject],
+        subject: Subject,
         tip: StateTip,
-        is_tip_current: bool,
-        priority: Priority,
-    ) -> (Height, Vec<Result<Verdict, RpcError>>) {
-        let mut verdicts = self.decide_verdicts(subjects, tip, priority).await;
-        let is_denial = |(subject, verdict): &(&Subject, &mut Result<_, _>)| {
-            matches!(verdict, Ok(Verdict::Absent)) && !matches!(subject, Subject::Accepted { .. })
-        };
-        let denials = subjects.iter().zip(&mut verdicts).filter(is_denial);
-        let (subjects, denials): (Vec<_>, Vec<_>) =
-            denials.map(|(subject, it)| (subject.clone(), it)).unzip();
-        if is_tip_current || subjects.is_empty() {
-            return (tip.height, verdicts);
+    ) -> Result<(Height, Verdict), RpcError> {
+        let (is_accepted, subjects) = (matches!(subject, Subject::Accepted { .. }), [subject]);
+        let verdict = self.decide_verdicts(&subjects, tip, Priority::Normal).await.remove(0)?;
+        if is_accepted || !matches!(verdict, Verdict::Absent) {
+            return Ok((tip.height, verdict));
         }
-        let wait_for_tip = async { self.wait_for_search_tip(self.tip.pass_read_barrier().await?).await };
-        let (height, results) = match wait_for_tip.await {
-            Ok(current) if current.height == tip.height => return (tip.height, verdicts),
-            Ok(current) => (current.height, self.decide_verdicts(&subjects, current, priority).await),
-            Err(error) => (tip.height, subjects.iter().map(|_| Err(error.clone())).collect()),
-        };
-        denials.into_iter().zip(results).for_each(|(verdict, result)| *verdict = result);
-        (height, verdicts)
+        let current = self.wait_for_search_tip(self.tip.pass_read_barrier().await?).await?;
+        if current.height == tip.height {
+            return Ok((tip.height, verdict));
+        }
+        Ok((current.height, self.decide_verdicts(&subjects, current, Priority::Normal).await.remove(0)?))
     }
 
     /// Returns one result for each of `subjects`.

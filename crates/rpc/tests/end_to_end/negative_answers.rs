@@ -1,5 +1,6 @@
 //! `expired`, `unknown` and a final refusal need an authentic transaction, and every block that could include it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use jonquil_mempool::AdmissionError;
@@ -97,11 +98,63 @@ async fn an_active_node_denies_no_transaction_that_was_confirmed_before_the_call
             "confirmed"
         );
         let barriers = node.backend.behavior.lock().open_barriers.take().unwrap();
-        barriers.into_iter().for_each(|barrier| barrier.send(height).unwrap());
+        barriers.into_iter().for_each(|barrier| _ = barrier.send(height));
     };
     let (lookup, submission, ()) = tokio::join!(lookup_call, submission_call, publish_block);
     assert_eq!(lookup["result"]["status"], "confirmed", "{lookup}");
     assert_eq!(submission["result"]["status"], "confirmed", "{submission}");
+}
+
+#[tokio::test]
+async fn a_refusal_for_the_nonce_is_final_only_if_it_is_repeated_after_a_read_barrier() {
+    for cause in [AdmissionError::NonceUsed, AdmissionError::NonceConflict] {
+        for expected in ["pending", "InvalidTransaction"] {
+            let chain = Chain::new(1);
+            let node = start_indexed_node(&chain).await;
+            node.backend.behavior.lock().refusal = Some(cause.into());
+            node.backend.behavior.lock().is_unaware_of_nonces = true;
+            node.backend.behavior.lock().open_barriers = Some(Vec::new());
+            let call = fetch_verdict(&node, "sendTransaction", build_submission(&chain.sign_transfer(1)));
+            let pass_barrier = async {
+                wait_until(async || !node.backend.behavior.lock().open_barriers.as_ref().unwrap().is_empty())
+                    .await;
+                let mut behavior = node.backend.behavior.lock();
+                behavior.refusal.take_if(|_| expected == "pending");
+                behavior.open_barriers.take().unwrap().remove(0).send(Height(1)).unwrap();
+            };
+            assert_eq!(tokio::join!(call, pass_barrier).0, expected, "{cause:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_lookups_of_a_batch_share_one_read_barrier() {
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().open_barriers = Some(Vec::new());
+    let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"id": chain.sign_transfer(1).get_id()});
+    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getTransaction", "params": parameters});
+    let barrier_count = Cell::new(0);
+    let pass_barriers = wait_until(async || {
+        for barrier in node.backend.behavior.lock().open_barriers.as_mut().unwrap().drain(..) {
+            barrier_count.set(barrier_count.get() + 1);
+            barrier.send(Height(1)).unwrap();
+        }
+        false
+    });
+    let send_batches = async {
+        for expected_count in 1..=2 {
+            client.send_json(json!(vec![call.clone(); 20])).await;
+            let response = client.receive_json().await;
+            assert!(
+                response.as_array().unwrap().iter().any(|it| it["result"]["status"] == "unknown"),
+                "{response}"
+            );
+            assert_eq!(barrier_count.get(), expected_count);
+        }
+    };
+    tokio::select! { () = pass_barriers => {}, () = send_batches => {} }
 }
 
 #[tokio::test]
