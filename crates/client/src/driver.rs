@@ -16,7 +16,7 @@ use crate::client::Context;
 use crate::connection::Purpose;
 use crate::endpoint::Endpoint;
 use crate::routing::{Action, CallId, EndpointIndex, Event, Reply, Resolution, RouteId, Router};
-use crate::{Delivery, SubmissionTrace};
+use crate::{ClientError, Delivery, ErrorKind, SubmissionTrace};
 
 pub(crate) type Completion = (Resolution, SubmissionTrace);
 /// The last member has the predecessors.
@@ -115,6 +115,9 @@ impl Context {
     fn apply_event(self: &Arc<Self>, state: &mut State, event: Event, delivery: Option<Delivery>) {
         if matches!(event, Event::Certified { .. } | Event::Replied { .. }) {
             state.router.set_block_interval(&self.config, self.get_block_interval());
+            if let Some(latest) = self.chain.verifier.get_highest_header() {
+                state.router.record_block_time(latest.header.time);
+            }
         }
         state.router.handle_event(
             event,
@@ -208,6 +211,10 @@ async fn run_timer(
     }
 }
 
+fn has_refusal(replies: &[Reply], kind: ErrorKind) -> bool {
+    replies.iter().any(|it| matches!(it, Reply::Failed(ClientError::Rpc { error, .. }) if error.kind == kind))
+}
+
 /// Numbers the calls to one endpoint in order, and does not wait for their replies.
 async fn start_calls(
     context: Weak<Context>,
@@ -233,6 +240,13 @@ async fn start_calls(
                     Err(error) => Err(error),
                 };
                 let replies = result.unwrap_or_else(|error| vec![Reply::Failed(error); transactions.len()]);
+                // The invalid predecessor may have expired on the chain, whatever the local clock says.
+                if [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing]
+                    .iter()
+                    .all(|kind| has_refusal(&replies, *kind))
+                {
+                    _ = endpoint.fetch_tip(Vec::new()).await;
+                }
                 endpoint.context.handle_event(Event::Replied { call, replies });
             });
         }

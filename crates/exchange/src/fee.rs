@@ -9,7 +9,7 @@ use crate::{BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET, Receipt};
 
 impl Operation {
     /// Whether the operation can only remove orders or a trade key.
-    pub(crate) fn is_removal(&self) -> bool {
+    pub fn is_removal(&self) -> bool {
         let is_removal_item = |item: &Self| {
             matches!(item, Self::Cancel { .. } | Self::CancelAll { .. } | Self::RevokeKey { .. })
         };

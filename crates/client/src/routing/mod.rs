@@ -17,7 +17,7 @@ mod streams;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use jonquil_types::{Height, MonotonicTime, Now, Transaction, TransactionId};
+use jonquil_types::{Height, MonotonicTime, Now, Timestamp, Transaction, TransactionId};
 
 pub use self::health::Fault;
 use self::overdue::OverdueChecks;
@@ -178,6 +178,11 @@ impl<C> Router<C> {
         let resend_timeout = config.scale_resend_timeout(block_interval);
         self.streams.set_resend_timeout(resend_timeout);
         self.checks.set_timing(resend_timeout, block_interval);
+    }
+
+    /// Takes the time of a verified block. A transaction whose window it has passed holds back no later one.
+    pub fn record_block_time(&mut self, time: Timestamp) {
+        self.streams.record_block_time(time);
     }
 
     /// Returns the route with `order` as its preference. `order` must not be empty.

@@ -33,6 +33,18 @@ impl Fixture {
         Self { route: router.add_route(order), router, now, calls: Vec::new(), refused_count: 0 }
     }
 
+    /// Nonce 0 was accepted and is now invalid, so nonce 1 has been refused.
+    fn with_invalid_transaction() -> Self {
+        let mut fixture = Fixture::new(&[0]);
+        fixture.submit_transaction(0);
+        fixture.answer_call(&[ACCEPTANCE]);
+        fixture.submit_transaction(1);
+        let replies = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing].map(build_refusal);
+        fixture.answer_call(&replies[1..]);
+        assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (Vec::new(), 1));
+        fixture
+    }
+
     /// Returns what is sent in the next `duration`.
     fn advance_time(&mut self, duration: Duration) -> Sends {
         self.now.monotonic = self.now.monotonic + duration;
@@ -107,18 +119,32 @@ fn node_that_has_lost_a_predecessor_gets_the_stream_again_a_bounded_number_of_ti
 }
 
 #[test]
-fn only_a_cancel_passes_an_invalid_transaction_that_may_be_pending() {
+fn only_a_removal_passes_an_invalid_transaction_that_may_be_pending() {
+    let cancel = Operation::CancelAll { market: None, from_order_id: 0 };
+    for removal in [cancel, Operation::RevokeKey { key: PublicKey([8; 32]) }] {
+        let mut fixture = Fixture::with_invalid_transaction();
+        assert_eq!(
+            fixture.submit_payload(2, &Payload::from(removal).to_bytes(), Duration::ZERO),
+            [(2, None)]
+        );
+        fixture.answer_call(&[ACCEPTANCE]);
+        assert_eq!(fixture.submit_transaction(3), [(3, Some(0))]);
+    }
+}
+
+#[test]
+fn transaction_whose_window_has_ended_is_no_predecessor() {
+    let mut fixture = Fixture::with_invalid_transaction();
+    fixture.router.record_block_time(build_default_window(fixture.now.wall).expires_at);
+    assert_eq!(fixture.submit_transaction(2), [(2, None)]);
+
     let mut fixture = Fixture::new(&[0]);
-    fixture.submit_transaction(0);
+    let mut window = build_default_window(fixture.now.wall);
+    window.expires_at = fixture.now.wall + Duration::from_millis(30);
+    let short = Transaction::sign_externally(PublicKey([7; 32]), 0, window, b"", |_| Signature([0; 64]));
+    fixture.handle_event(Event::Submitted { route: fixture.route, transaction: short.unwrap() });
     fixture.answer_call(&[ACCEPTANCE]);
-    fixture.submit_transaction(1);
-    let replies = [ErrorKind::InvalidTransaction, ErrorKind::PredecessorMissing].map(build_refusal);
-    fixture.answer_call(&replies[1..]);
-    assert_eq!((fixture.answer_call(&replies), fixture.refused_count), (Vec::new(), 1));
-    let cancel = Payload::from(Operation::CancelAll { market: None, from_order_id: 0 }).to_bytes();
-    assert_eq!(fixture.submit_payload(2, &cancel, Duration::ZERO), [(2, None)]);
-    fixture.answer_call(&[ACCEPTANCE]);
-    assert_eq!(fixture.submit_transaction(3), [(3, Some(0))]);
+    assert_eq!(fixture.submit_transaction(1), [(1, None)]);
 }
 
 #[test]

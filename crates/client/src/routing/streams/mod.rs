@@ -55,6 +55,7 @@ struct Entry {
     has_priority: bool,
     submitted_at: MonotonicTime,
     expires_at: MonotonicTime,
+    window_ends_at: MonotonicTime,
     /// No copy is sent before the window has started, or soon after the previous copy of this attempt.
     valid_at: MonotonicTime,
     next_copy_at: MonotonicTime,
@@ -113,7 +114,7 @@ struct Stream {
     accepted_sequence: u64,
     /// The highest `valid_from` of the transactions that were not post-dated.
     latest_valid_from: Timestamp,
-    /// The latest transaction that was abandoned as invalid. Cancels may have passed it.
+    /// The latest transaction that was abandoned as invalid. Removals may have passed it.
     invalid_id: Option<TransactionId>,
     mode: Mode,
     /// The endpoints that the stream has left since it was on the active one.
@@ -140,6 +141,8 @@ pub(super) struct Streams<C> {
     resolutions: VecDeque<Action<C>>,
     /// Resends during an overload for which no new submission has been refused yet.
     resend_debt: usize,
+    /// The highest verified time of a block.
+    block_time: Timestamp,
     /// The source of sequences and attempt numbers.
     last_number: u64,
 }
@@ -219,6 +222,7 @@ impl<C> Streams<C> {
             paced_keys: BTreeSet::new(),
             resolutions: VecDeque::new(),
             resend_debt: 0,
+            block_time: Timestamp(0),
             last_number: 0,
         }
     }
@@ -245,6 +249,7 @@ impl<C> Streams<C> {
             submitted_at: now.monotonic,
             // A transaction whose window has ended is sent too, because a node answers with its confirmation.
             expires_at: now.monotonic + (window.expires_at - now.wall).max(self.config.request_timeout),
+            window_ends_at: now.monotonic + (window.expires_at - now.wall),
             valid_at: now.monotonic + (window.valid_from - now.wall),
             next_copy_at: now.monotonic,
             copy_count: 0,

@@ -17,7 +17,7 @@ impl Entry {
         self.has_priority && self.is_cancel()
     }
 
-    pub(super) fn is_cancel(&self) -> bool {
+    fn is_cancel(&self) -> bool {
         let is_cancel =
             |item: &Operation| matches!(item, Operation::Cancel { .. } | Operation::CancelAll { .. });
         Payload::from_bytes(self.transaction.get_payload())
@@ -103,7 +103,7 @@ impl<C> Streams<C> {
         let (id, kind, is_node_fault) =
             (attempt.id, error.get_rpc_error().map(|it| it.kind), Fault::from_error(&error).is_some());
         let lacks_predecessor = kind == Some(ErrorKind::PredecessorMissing);
-        let is_blocked = lacks_predecessor && self.is_predecessor_unsettled(attempt);
+        let is_blocked = lacks_predecessor && self.is_predecessor_unsettled(attempt, now);
         let entry = self.entries.get_mut(&id).expect("the transaction is unresolved");
         // A node that fails internally, as a follower does that loses its upstream, may have forwarded it.
         let is_refusal = matches!(error, ClientError::Unreachable { .. })
@@ -215,7 +215,7 @@ impl<C> Streams<C> {
             let entry = &self.entries[id];
             // A resend is the only prompt way to an outcome for a transaction that may be pending.
             let is_overtaken = entry.sequence < stream.accepted_sequence && entry.is_unaccepted();
-            let can_send = self.can_send(entry);
+            let (can_send, has_ended) = (self.can_send(entry), self.has_window_ended(entry, now));
             let next_endpoint = match entry.state {
                 _ if is_overtaken || !can_send => None,
                 State::Refused { can_fail_over: true } => {
@@ -227,7 +227,7 @@ impl<C> Streams<C> {
             let entry = self.entries.get_mut(id).expect("the transaction is unresolved");
             let can_retry_now = |entry: &Entry| {
                 !must_wait
-                    && (!has_abandoned_entry || entry.is_cancel())
+                    && (!has_abandoned_entry || entry.is_removal())
                     && (!is_overloaded || !entry.is_unaccepted() || entry.is_priority_cancel())
             };
             match entry.state {
@@ -237,14 +237,14 @@ impl<C> Streams<C> {
                 State::Blocked if target.is_some() => {}
                 State::Blocked if can_send && !is_overtaken && can_retry_now(entry) => held_ids.push(*id),
                 _ if entry.is_unaccepted() => refused_ids.push(*id),
-                _ if entry.is_invalid || !can_send => entry.state = State::Abandoned,
+                _ if entry.is_invalid || !can_send || has_ended => entry.state = State::Abandoned,
                 // Its resends would make the signer's current transactions wait until its window begins.
                 _ if entry.valid_at > now && entry.sequence < stream.accepted_sequence => {
                     entry.state = State::Abandoned
                 }
                 _ => must_wait = true,
             }
-            if entry.state == State::Abandoned && entry.valid_at <= now {
+            if entry.state == State::Abandoned && entry.valid_at <= now && !has_ended {
                 has_abandoned_entry = true;
                 invalid_id = entry.is_invalid.then_some(*id).or(invalid_id);
             }
