@@ -38,15 +38,6 @@ fn wait_for_vote(operator: &Operator, set: &Value) {
     operator.wait_for_metric("last_vote_height", set["firstHeight"].as_f64().unwrap());
 }
 
-/// Runs `command`, and waits until validator 3 serves a block of the new set. It alone is in every set and never
-/// restarts, so after a change it may be the only endpoint that can answer the next command.
-fn submit_change(workspace: &Workspace, command: &str) -> Value {
-    let (set, endpoint) = (workspace.run_json(command), workspace.endpoints.split(',').nth(3).unwrap());
-    let query = format!("query block {} --endpoints {endpoint}", set["firstHeight"]);
-    wait_until("the new set has committed a block", || workspace.run_command(&query).status.success());
-    set
-}
-
 /// Two changes follow the start of a validator at once, so it repeats its handshake while another one is down.
 #[test]
 fn set_changes_under_load_without_a_halt() {
@@ -71,7 +62,7 @@ fn set_changes_under_load_without_a_halt() {
         .assert_failure(&sign_change(workspace, "add", addition, &homes[..2]), "2 approvals, but needs 3");
     workspace.assert_failure(&sign_change(workspace, "add", addition, &["added"]), "not a validator");
     let rival = sign_change(workspace, "rival", "--remove validator-3", &homes[1..]);
-    let set = submit_change(workspace, &sign_change(workspace, "add", addition, &homes[1..]));
+    let set = workspace.run_json(&sign_change(workspace, "add", addition, &homes[1..]));
     workspace.assert_failure(&rival, "another change ended epoch 0");
     wait_for_vote(&added, &set);
     let status = workspace.run_json(&format!("status {added_endpoint}"));
@@ -80,7 +71,7 @@ fn set_changes_under_load_without_a_halt() {
     // Validator 2 is down for this change, and the chain then needs it for the next.
     localnet.kill_node(2).unwrap();
     let signers = [homes[1], homes[2], homes[3], "added"];
-    submit_change(workspace, &sign_change(workspace, "remove", "--remove validator-0", &signers));
+    workspace.run_json(&sign_change(workspace, "remove", "--remove validator-0", &signers));
     localnet.start_node(2).unwrap();
     let rotation =
         sign_change(workspace, "rotate", "--remove validator-1 --add rotated/validator.json", &signers);
@@ -90,7 +81,7 @@ fn set_changes_under_load_without_a_halt() {
             workspace.run_command(&format!("status --json --endpoints {}", localnet.get_endpoints()[2]));
         serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()[0]["status"]["phase"] == "active"
     });
-    let set = submit_change(workspace, &rotation);
+    let set = workspace.run_json(&rotation);
     assert_eq!(list_names(&set), ["validator-2", "validator-3", "added", "rotated"]);
     assert_eq!(workspace.run_json("validators list --save-checkpoint checkpoint.json"), set);
     assert_eq!(workspace.run_json("validators import --home rotated --checkpoint checkpoint.json"), set);
