@@ -252,7 +252,9 @@ class State:
         return next((alias for alias in order.aliases if alias.grant_id == self.origin.grant_id), None)
 
     def list_other_aliases(self, order: Order) -> list[Alias]:
-        return [alias for alias in order.aliases if alias.grant_id != self.origin.grant_id]
+        """Leaves out those of revoked grants."""
+        grant_ids = {None, *(it for (account, _), it in self.grants.items() if account == order.owner)}
+        return [alias for alias in order.aliases if alias.grant_id in grant_ids - {self.origin.grant_id}]
 
     def find_aliased_orders(self, owner: str, operation: Json) -> list[Order]:
         aliases = self.list_aliases(owner, operation["orderId"])

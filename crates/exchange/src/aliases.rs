@@ -12,9 +12,10 @@ use jonquil_types::{Address, Timestamp};
 use crate::execution::TransactionContext;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{
-    AliasId, Order, OrderAliases, QueueEntry, build_alias_key, build_alias_prefix, build_order_key,
+    AliasId, Order, OrderAliases, QueueEntry, build_alias_key, build_alias_prefix, build_grant_prefix,
+    build_order_key, decode_value,
 };
-use crate::{MarketId, Operation, OrderId};
+use crate::{GrantId, MarketId, Operation, OrderId};
 
 /// Orders in the list of one [`AliasId`]. From rules version 4 on they have the same `valid_from`, so all but the last
 /// `MAX_NAMED_ORDERS` have an empty range.
@@ -121,7 +122,26 @@ impl Ledger<'_, '_> {
         Some((alias, aliased))
     }
 
-    fn can_have_alias(&self, order: Order) -> bool {
+    /// Returns whether `order` can get an alias of the current signer. If it has no room, it first loses the aliases of
+    /// revoked grants.
+    fn reserve_alias(&mut self, order: Order) -> bool {
+        if self.split_aliases(order).1.is_full() {
+            let prefix = build_grant_prefix(self.account);
+            let grants = self.overlay.iter_prefix(&prefix, &prefix);
+            let grant_ids: Vec<GrantId> =
+                grants.map(|(_, value)| decode_value(value).expect(SCHEMA_INVARIANT)).chain([0]).collect();
+            let (entry, origin) = QueueEntry::decode_stored(self.read_queue_value(order));
+            let (current, revoked): (Vec<_>, Vec<_>) = self
+                .split_aliases(order)
+                .1
+                .into_iter()
+                .partition(|alias| grant_ids.contains(&alias.grant_id));
+            revoked.into_iter().for_each(|alias| self.delete_alias(entry, alias));
+            self.overlay.put_value(
+                &order.level.build_queue_key(order.sequence),
+                &entry.encode_value(origin, &current),
+            );
+        }
         self.is_within_reserve() && !self.split_aliases(order).1.is_full()
     }
 
@@ -222,8 +242,8 @@ impl TransactionContext<'_, '_, '_> {
                     aliased.into_iter().chain(named.map(|it| (order_id, it))).enumerate()
                 {
                     // Without an alias, the cancel that ends the chain would not reach the order.
-                    let can_alias = index < MAX_NAMED_ORDERS && self.ledger.can_have_alias(order);
-                    if is_voided || order_id != new_order_id && !can_alias {
+                    let mut can_alias = || index < MAX_NAMED_ORDERS && self.ledger.reserve_alias(order);
+                    if is_voided || order_id != new_order_id && !can_alias() {
                         self.ledger.cancel_order(self.ledger.account, order_id, order);
                     } else {
                         let valid_from = self.ledger.order_origin.valid_from;

@@ -15,6 +15,8 @@ pub const MAX_BLOCK_MATCHES: u32 = 51_200;
 pub const MAX_BLOCK_CANCELS: u32 = 16_384;
 /// Orders of other markets that the cancel-all operations of one block can skip.
 pub const MAX_BLOCK_SKIPS: u32 = 131_072;
+/// The skips that one skipped alias counts as. It takes several seeks, where an order takes one step of an iterator.
+pub const ALIAS_SKIP_COUNT: u32 = 16;
 /// Matches and cancels of one all-or-nothing batch, plus those of the block's aborted batches before it.
 pub const MAX_BLOCK_REVERSIBLE_STEPS: u32 = 8192;
 /// Pages of the cancel log that the overtaken orders of one block can read.

@@ -3,7 +3,7 @@
 
 use jonquil_types::Address;
 
-use crate::budget::Step;
+use crate::budget::{ALIAS_SKIP_COUNT, Step};
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::prefetch::PREFETCH_BATCH_LENGTH;
 use crate::schema::{Order, build_order_key, build_order_prefix, decode_value, get_key_suffix};
@@ -36,7 +36,8 @@ impl Ledger<'_, '_> {
             order_count += count;
             let Some(alias) = alias.filter(|_| next_order_id.is_none()) else { break next_order_id };
             let orders = self.select_aliased_orders(market, alias, later_items);
-            let mut has_step = !orders.is_empty() || self.budget.take_step(Step::Skip);
+            let mut has_step =
+                !orders.is_empty() || (0..ALIAS_SKIP_COUNT).all(|_| self.budget.take_step(Step::Skip));
             for (order_id, order) in orders {
                 has_step = has_step && self.budget.take_step(Step::Cancel);
                 if has_step {

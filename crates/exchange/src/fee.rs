@@ -5,7 +5,7 @@ use jonquil_types::Address;
 use crate::execution::Request;
 use crate::ledger::{Ledger, SCHEMA_INVARIANT};
 use crate::schema::{InlineBytes, Order, build_grant_key, build_order_key, build_order_prefix, decode_value};
-use crate::{BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET, Receipt};
+use crate::{ALIAS_SKIP_COUNT, BatchMode, Delegation, Operation, Parameters, QUOTE_ASSET, Receipt};
 
 impl Operation {
     /// Whether the operation can only remove orders or a trade key.
@@ -48,7 +48,7 @@ impl Ledger<'_, '_> {
     }
 
     /// Returns the state key of the first order or trade key of `owner` that `operation` removes, if it is a
-    /// removal. It writes nothing. Each order or alias that it skips decrements `skip_limit`, and the
+    /// removal. It writes nothing. What it skips is subtracted from `skip_limit`, and the
     /// search for a cancel-all fails at 0.
     pub fn find_removed_key(
         &mut self,
@@ -97,7 +97,8 @@ impl Ledger<'_, '_> {
                     if let Some((order_id, _)) = self.find_aliased_orders(market, alias).pop() {
                         return Some(build_order_key(owner, order_id));
                     }
-                    (*skip_limit, start_id) = (skip_limit.checked_sub(1)?, alias.checked_add(1)?);
+                    (*skip_limit, start_id) =
+                        (skip_limit.checked_sub(ALIAS_SKIP_COUNT)?, alias.checked_add(1)?);
                 }
             }
             Operation::RevokeKey { key } => {

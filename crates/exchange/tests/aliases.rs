@@ -7,6 +7,7 @@ use jonquil_types::RulesVersion;
 use support::{Chain, build_batch, build_cancel, build_order, build_replacement, get_address};
 
 const ACCOUNT: u64 = 1;
+const ALIAS_TAG: u8 = 19;
 
 fn build_chain(order_ids: impl Iterator<Item = OrderId>) -> Chain {
     let mut chain = Chain::new(0, [(ACCOUNT, 0, u64::MAX)]);
@@ -83,6 +84,18 @@ fn truncated_cancel_all_continues_with_the_remaining_aliases() {
 }
 
 #[test]
+fn skipped_alias_is_charged_by_its_cost() {
+    let max_skip_count =
+        MAX_BLOCK_SKIPS + compute_reserve_share(MAX_BLOCK_SKIPS) + TRANSACTION_STEP_ALLOWANCE;
+    let order_count = u64::from(max_skip_count / ALIAS_SKIP_COUNT) + 1;
+    let mut chain = build_chain(0..order_count);
+    let replacements = (0..order_count).map(|id| (ACCOUNT, build_failing_replacement(id, order_count + id)));
+    chain.commit_operations(replacements);
+    let receipt = chain.commit_timed(ACCOUNT, 1, build_cancel_all(Some(1), order_count));
+    assert_eq!(receipt, Receipt::CancelledAll { order_count: 0, next_order_id: Some(2 * order_count - 1) });
+}
+
+#[test]
 fn aborted_batch_that_starts_with_a_cancel_all_can_be_repeated() {
     let mut chain = build_chain(1..2);
     for price in [0, 1] {
@@ -122,4 +135,23 @@ fn order_is_cancelled_if_it_has_no_room_for_the_alias_of_another_signer() {
     assert_eq!(chain.list_order_ids(ACCOUNT), [1]);
     chain.commit_timed(ACCOUNT, 2, build_failing_replacement(1, 10));
     assert_eq!(chain.list_order_ids(ACCOUNT), [0; 0]);
+}
+
+#[test]
+fn aliases_of_revoked_grants_leave_room_for_another() {
+    let (mut chain, key) = (build_chain(1..2), get_address(ACCOUNT + 1));
+    chain.commit_timed(ACCOUNT, 1, build_failing_replacement(1, 20));
+    for grant_id in 1..=3 * MAX_ORDER_ALIASES as u64 {
+        chain.commit_operations([(ACCOUNT, Operation::GrantKey { key })]);
+        let delegation = Some(Delegation { account: get_address(ACCOUNT), grant_id });
+        let payload = Payload { delegation, ..build_failing_replacement(1, 10).into() };
+        assert_eq!(chain.commit_timed(ACCOUNT + 1, 1, payload), FailureReason::ZeroAmount.into());
+        chain.commit_operations([(ACCOUNT, Operation::RevokeKey { key })]);
+        assert_eq!(chain.list_order_ids(ACCOUNT), [1]);
+    }
+    assert_eq!(chain.commit_timed(ACCOUNT, 2, build_cancel(20)), Receipt::EMPTY_SUCCESS);
+    assert!(
+        chain.state.iter_from(&[]).all(|(key, _)| key[0] != ALIAS_TAG),
+        "an alias has outlived its order"
+    );
 }

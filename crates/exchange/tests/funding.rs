@@ -200,6 +200,17 @@ fn cancel_of_an_alias_is_a_removal() {
 }
 
 #[test]
+fn search_for_a_removal_charges_an_alias_by_its_cost() {
+    let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 1_000_000)]), ScanCounts::default());
+    let build_aliased = |id| [build_order(id, Side::Buy, 1, 1), build_replacement(id, 1000 + id, 0)];
+    spend_whole_balance(&mut chain, 0, (0..100).flat_map(build_aliased).collect());
+    let cancel_all = Operation::CancelAll { market: Some(1), from_order_id: 1000 };
+    assert!(!has_own_removal(&chain, 0, cancel_all, &mut scan_counts));
+    // The allowance of a transaction covers 64 skips.
+    assert_eq!(scan_counts.total, 100 * ALIAS_SKIP_COUNT - 64);
+}
+
+#[test]
 fn searches_of_one_payer_leave_a_share_to_the_others() {
     let (mut chain, mut scan_counts) = (Chain::new(FEE, [(1, 0, 1_000_000)]), ScanCounts::default());
     let (side, time_in_force) = (Side::Buy, TimeInForce::Gtc);
