@@ -55,6 +55,8 @@ pub const SEQUENCE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 pub const MAX_RUNNING_DISK_READS: usize = 2;
 /// Disk reads that run or wait. Further ones get `RateLimited`.
 pub const MAX_QUEUED_DISK_READS: usize = 256;
+/// Lookups that search the disk again after a read barrier. Further ones wait.
+pub const MAX_REPEATED_SEARCHES: usize = 32;
 /// Blocks that one call may load from the disk. Further transactions of the call get `RateLimited`.
 pub const MAX_BLOCK_LOADS_PER_CALL: usize = 16;
 /// Receipt bytes in one response. Further transactions of the call get `RateLimited`.

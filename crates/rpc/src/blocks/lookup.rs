@@ -25,6 +25,11 @@ impl BlockStore {
         self.index.search_window(id, valid_from)
     }
 
+    /// Whether the memory alone proves that no block of `heights` has `id`.
+    pub fn is_absent_from_recent(&self, id: &TransactionId, heights: RangeInclusive<Height>) -> bool {
+        self.index.is_absent_from_memory(id, heights)
+    }
+
     /// Looks for each of `ids` in the stored blocks. `None` means that none of `heights` has it.
     pub async fn find_inclusions(
         self: &Arc<Self>,

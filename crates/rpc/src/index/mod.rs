@@ -78,6 +78,8 @@ struct Memory {
     active: Run,
     /// The run that is being written.
     frozen: Option<Arc<Run>>,
+    /// The live heights above this one are in `active`.
+    frozen_height: Height,
     gaps: Gaps,
     /// Every block of the log up to this height is indexed, except those of `gaps` and `unreadable_heights`.
     indexed_height: Height,
@@ -208,6 +210,15 @@ impl TransactionIndex {
 
     pub fn find_in_memory(&self, id: &TransactionId) -> Option<Location> {
         self.memory.read().find_location(get_key(id))
+    }
+
+    /// Whether every block of `heights` is indexed in memory, and none has `id`.
+    pub fn is_absent_from_memory(&self, id: &TransactionId, heights: RangeInclusive<Height>) -> bool {
+        let memory = self.memory.read();
+        *heights.start() > memory.frozen_height
+            && memory.live_heights.contains(heights.start())
+            && memory.live_heights.contains(heights.end())
+            && memory.find_location(get_key(id)).is_none()
     }
 
     /// Returns the location of `id`, and whether the search covered every stored block of `heights`. May block.

@@ -194,7 +194,7 @@ impl Writer {
         // Reserved now, so that the map is not rehashed on the confirmation path.
         let locations = HashMap::with_capacity(memory.active.locations.len().min(RUN_ENTRY_COUNT));
         let run = Arc::new(std::mem::replace(&mut memory.active, Run { locations, accounts: Vec::new() }));
-        memory.frozen = Some(run.clone());
+        (memory.frozen, memory.frozen_height) = (Some(run.clone()), memory.live_heights.end - 1);
         self.stored_height = memory.indexed_height;
         memory.gaps.add_missing_blocks(Height(1)..lowest_height.min(self.stored_height + 1));
         let gaps = memory.gaps.clone();

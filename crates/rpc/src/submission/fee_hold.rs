@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::Submissions;
 use super::signer_order::OrderedCall;
+use super::{Candidate, Submissions};
 use crate::SubmissionSource;
 use crate::barrier::{BarrierResult, start_barrier};
 use crate::outbox::Priority;
@@ -102,11 +102,17 @@ impl<'a> FeeHold<'a> {
     /// Returns whether the refusal is final for each of `transactions`, which the latest submission could not pay for.
     /// An upstream may lag or lie, so a follower requires that its own state cannot pay either.
     pub async fn check_refusals(&self, transactions: Vec<Transaction>) -> Vec<bool> {
-        let Submissions { backend, blocks, hold_capacity, .. } = self.submissions;
         let (has_passed, count) = (self.get_barrier_height().is_some(), transactions.len());
-        if !has_passed || !backend.is_forwarding() || count == 0 {
+        if !has_passed || !self.submissions.backend.is_forwarding() || count == 0 {
             return vec![has_passed; count];
         }
+        self.find_unpayable(transactions).await
+    }
+
+    /// Returns for each of `transactions` whether the committed state proves that it cannot pay.
+    async fn find_unpayable(&self, transactions: Vec<Transaction>) -> Vec<bool> {
+        let (Submissions { backend, blocks, hold_capacity, .. }, count) =
+            (self.submissions, transactions.len());
         let (backend, scan_counts) = (backend.clone(), hold_capacity.scan_counts.clone());
         let check = blocks.read_with_priority(Priority::High, move |_| {
             let chain_id = backend.get_validator_history().get_latest().chain_id;
@@ -125,22 +131,37 @@ impl<'a> FeeHold<'a> {
         check.await.ok().filter(|verdicts| verdicts.len() == count).unwrap_or_else(|| vec![false; count])
     }
 
-    /// Waits until the held transactions of `call` may be submitted. `sizes` has the bytes of those that the latest
-    /// submission has added to them. An error answers all of them, and allows a retry.
-    pub async fn wait_for_retry(&mut self, sizes: &[usize], call: &OrderedCall<'_>) -> Result<(), RpcError> {
+    /// Waits until the `held` transactions of `call` may be submitted. `sizes` has the bytes of those that the
+    /// latest submission has refused. Returns whether a follower may refuse them all again without asking an upstream,
+    /// which saves a round trip. An error answers all of them, and allows a retry.
+    pub(super) async fn wait_for_retry(
+        &mut self,
+        sizes: &[usize],
+        held: &[Candidate<'_>],
+        call: &OrderedCall<'_>,
+    ) -> Result<bool, RpcError> {
         // A call that waits behind another also starts it, so that their barriers do not add up.
         if matches!(self.barrier, Barrier::NotStarted) {
             self.barrier = Barrier::Started(start_barrier(&*self.submissions.backend));
         }
         let deadline = self.deadline;
         let wait = async {
+            let unpaid_count =
+                held.iter().filter(|it| it.hold_cause == AdmissionError::InsufficientFee).count();
             if !sizes.is_empty() {
                 self.charge_bytes(sizes)?;
-                self.wait_for_progress().await?;
+                self.wait_for_progress(unpaid_count > 0).await?;
             }
+            let checked_height = self.submissions.tip.get_dispatched_height();
+            let is_unpayable = self.submissions.backend.is_forwarding()
+                && [sizes.len(), unpaid_count] == [held.len(); 2]
+                && !self
+                    .find_unpayable(held.iter().map(|it| it.transaction.clone()).collect())
+                    .await
+                    .contains(&false);
             call.wait_for_turn().await;
-            self.submission_height = self.submissions.tip.get_dispatched_height();
-            Ok(())
+            self.submission_height = checked_height;
+            Ok(is_unpayable)
         };
         match deadline {
             Some(deadline) => timeout_at(deadline, wait).await.unwrap_or_else(|_| Err(build_lag_error())),
@@ -160,8 +181,8 @@ impl<'a> FeeHold<'a> {
         Ok(())
     }
 
-    /// Returns at the next block, or when the barrier is passed.
-    async fn wait_for_progress(&mut self) -> Result<(), RpcError> {
+    /// Returns when the barrier is passed. After that, or if `awaits_payment`, it also returns at the next block.
+    async fn wait_for_progress(&mut self, awaits_payment: bool) -> Result<(), RpcError> {
         let (tip, previous_height) = (&self.submissions.tip, self.submission_height);
         let mut heights = tip.watch_dispatched_height();
         let wait_for_block = async { drop(heights.wait_for(|height| *height > previous_height).await) };
@@ -178,7 +199,7 @@ impl<'a> FeeHold<'a> {
         let height = tokio::select! {
             biased;
             result = receiver => result.map_err(|_| build_lag_error())?,
-            () = wait_for_block => return Ok(()),
+            () = wait_for_block, if awaits_payment => return Ok(()),
         };
         self.barrier = Barrier::Passed(tip.wait_for_height(height).await.map_err(|_| build_lag_error())?);
         Ok(())

@@ -21,7 +21,7 @@ use jonquil_api::{
 use jonquil_mempool::AdmissionError;
 use jonquil_mempool::Inserted;
 use jonquil_types::{Height, NodePhase, Transaction, TransactionId};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use self::certificates::CertificateSender;
@@ -34,7 +34,7 @@ use self::waiting::CommitSignals;
 use crate::blocks::{BlockStore, Inclusion};
 use crate::connection::Connection;
 use crate::index::WindowSearch;
-use crate::limits::MAX_RECEIPT_BYTES_PER_CALL;
+use crate::limits::{MAX_RECEIPT_BYTES_PER_CALL, MAX_REPEATED_SEARCHES};
 use crate::outbox::Priority;
 use crate::tip::ChainTip;
 use crate::{Admission, Backend, CallArrival, Refusal, SubmissionSource};
@@ -54,6 +54,8 @@ pub struct Submissions {
     pub commit_signals: CommitSignals,
     pub certificates: CertificateSender,
     hold_capacity: HoldCapacity,
+    /// The calls of one barrier resume together, so their searches wait here and not in the queue of disk reads.
+    repeated_searches: Semaphore,
 }
 
 /// A well-formed transaction of a call.
@@ -158,6 +160,12 @@ fn build_confirmed_result(
     }
 }
 
+fn build_refusal_reply(transaction_count: usize, refusal: Refusal) -> oneshot::Receiver<Admission> {
+    let (reply, receiver) = oneshot::channel();
+    _ = reply.send(Admission::refuse_all(transaction_count, refusal));
+    receiver
+}
+
 fn build_overtaken_error(hold_cause: AdmissionError) -> RpcError {
     let error = ErrorKind::RateLimited.with_message("a later transaction of its signer has been accepted");
     build_hold_error(hold_cause, &error)
@@ -190,6 +198,7 @@ impl Submissions {
             tracker: Tracker::default(),
             commit_signals: CommitSignals::default(),
             hold_capacity: HoldCapacity::default(),
+            repeated_searches: Semaphore::new(MAX_REPEATED_SEARCHES),
         }
     }
 
@@ -379,11 +388,14 @@ impl Submissions {
             if held.is_empty() {
                 return;
             }
-            if let Err(error) = hold.wait_for_retry(&sizes, &call).await {
-                return held.iter().for_each(|item| {
-                    results[item.index] = Some(Err(build_hold_error(item.hold_cause, &error)))
-                });
-            }
+            let is_unpayable = match hold.wait_for_retry(&sizes, &held, &call).await {
+                Ok(is_unpayable) => is_unpayable,
+                Err(error) => {
+                    let build_result =
+                        |item: &Candidate| Some(Err(build_hold_error(item.hold_cause, &error)));
+                    return held.iter().for_each(|item| results[item.index] = build_result(item));
+                }
+            };
             held.retain_mut(|item| {
                 if !call.is_overtaken(item.transaction.get_signer(), item.index) {
                     return true;
@@ -398,10 +410,15 @@ impl Submissions {
             candidates.iter().for_each(|item| _ = call.submit_or_hold(item.transaction.get_signer()));
             // While a follower asks its further upstreams, no later transaction of the signer may reach the first.
             // One such round serves all open calls of the signer, or else their waits would add up.
-            is_exclusive = hold.get_source() == SubmissionSource::Client && !call.is_covered();
+            is_exclusive =
+                !is_unpayable && hold.get_source() == SubmissionSource::Client && !call.is_covered();
             let source =
                 if is_exclusive { SubmissionSource::Client } else { SubmissionSource::HoldingClient };
-            reply = self.request_admission(&candidates, source, build_arrival(Instant::now()));
+            reply = if is_unpayable {
+                build_refusal_reply(candidates.len(), AdmissionError::InsufficientFee.into())
+            } else {
+                self.request_admission(&candidates, source, build_arrival(Instant::now()))
+            };
             if !is_exclusive {
                 call.release_signers();
             }
@@ -415,23 +432,14 @@ impl Submissions {
         source: SubmissionSource,
         arrival: CallArrival,
     ) -> oneshot::Receiver<Admission> {
-        let (reply, receiver) = oneshot::channel();
-        match self.get_phase_refusal() {
-            None if !candidates.is_empty() => {
-                let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
-                let predecessors = candidates.iter().map(|item| item.predecessor).collect();
-                self.backend.submit_with_source(
-                    source,
-                    CallArrival { predecessors, ..arrival },
-                    transactions,
-                    reply,
-                );
-            }
-            refusal => {
-                let refusal = refusal.unwrap_or(Refusal::ChainStalled);
-                _ = reply.send(Admission::refuse_all(candidates.len(), refusal));
-            }
+        let refusal = self.get_phase_refusal();
+        if refusal.is_some() || candidates.is_empty() {
+            return build_refusal_reply(candidates.len(), refusal.unwrap_or(Refusal::ChainStalled));
         }
+        let (reply, receiver) = oneshot::channel();
+        let transactions = candidates.iter().map(|item| item.transaction.clone()).collect();
+        let predecessors = candidates.iter().map(|item| item.predecessor).collect();
+        self.backend.submit_with_source(source, CallArrival { predecessors, ..arrival }, transactions, reply);
         receiver
     }
 

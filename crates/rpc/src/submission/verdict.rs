@@ -70,9 +70,13 @@ impl Submissions {
             return Ok((tip.height, verdict));
         }
         let current = self.wait_for_search_tip(self.tip.pass_read_barrier().await?).await?;
-        if current.height == tip.height {
-            return Ok((tip.height, verdict));
+        let is_still_absent = |id| self.blocks.is_absent_from_recent(id, tip.height + 1..=current.height);
+        if current.height == tip.height
+            || matches!(&subjects, [Subject::Id { id, .. }] if is_still_absent(id))
+        {
+            return Ok((current.height, verdict));
         }
+        let _permit = self.repeated_searches.acquire().await;
         Ok((current.height, self.decide_verdicts(&subjects, current, Priority::Normal).await.remove(0)?))
     }
 

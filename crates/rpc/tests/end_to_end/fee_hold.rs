@@ -75,6 +75,19 @@ async fn a_refusal_for_the_fee_is_not_final_below_the_barrier_or_against_the_sta
     }
 }
 
+#[tokio::test]
+async fn a_follower_asks_its_upstream_once_about_a_transaction_that_its_own_state_cannot_pay_for() {
+    let chain = Chain::with_fee(4, 10);
+    let transaction = chain.build_signer(ACCOUNT_COUNT).sign_operation(build_transfer(1), &[]).unwrap();
+    let node = start_refusing_node(&chain).await;
+    node.backend.behavior.lock().open_barriers = None;
+    assert_eq!(fetch_verdict(&node, "getTransaction", json!({"id": transaction.get_id()})).await, "unknown");
+    node.backend.behavior.lock().has_stale_upstream = true;
+    let parameters = json!({"transaction": encode_transaction(&transaction)});
+    assert_eq!(fetch_verdict(&node, "sendTransaction", parameters).await, "InvalidTransaction");
+    assert_eq!(node.backend.submitted_ids.lock().len(), 1);
+}
+
 /// Returns a node that refuses every transaction for its fee, and leaves its read barriers open.
 async fn start_refusing_node(chain: &std::sync::Arc<Chain>) -> Node {
     chain.commit_block(Vec::new());

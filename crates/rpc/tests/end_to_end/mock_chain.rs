@@ -147,9 +147,13 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 impl Chain {
     /// Each chain has its own ID, because the clients of one chain share a certificate cache.
     pub fn new(validator_count: usize) -> Arc<Self> {
+        Self::with_fee(validator_count, 0)
+    }
+
+    pub fn with_fee(validator_count: usize, fee: u64) -> Arc<Self> {
         static NEXT_SEED: AtomicU64 = AtomicU64::new(0);
         let seed = NEXT_SEED.fetch_add(1, Ordering::Relaxed);
-        let parameters = Parameters { asset_count: 3, market_count: 2, fee: 0, fee_account: get_address(0) };
+        let parameters = Parameters { asset_count: 3, market_count: 2, fee, fee_account: get_address(0) };
         let allocate = |account| {
             [0, 1, 2].map(|asset| Allocation {
                 address: get_address(account),

@@ -158,6 +158,38 @@ async fn the_lookups_of_a_batch_share_one_read_barrier() {
 }
 
 #[tokio::test]
+async fn the_lookups_that_one_read_barrier_resumes_overflow_no_queue() {
+    /// This is more than the queue of disk reads holds.
+    const CALL_COUNT: usize = 400;
+    let chain = Chain::new(1);
+    let node = start_indexed_node(&chain).await;
+    node.backend.behavior.lock().open_barriers = Some(Vec::new());
+    let mut client = RawConnection::connect_to(&node.get_endpoint()).await;
+    let parameters = json!({"id": chain.sign_transfer(1).get_id()});
+    let count_barriers = || node.backend.behavior.lock().open_barriers.as_ref().unwrap().len();
+    // One call at a time reaches its barrier, so the first searches fill no queue.
+    while let barrier_count @ ..CALL_COUNT = count_barriers() {
+        client
+            .send_json(json!({"jsonrpc": "2.0", "id": 1, "method": "getTransaction", "params": parameters}))
+            .await;
+        tokio::select! {
+            () = wait_until(async || count_barriers() > barrier_count) => {}
+            // On a loaded machine, a call may be shed on its arrival.
+            _ = client.receive_json() => {}
+        }
+    }
+    let height = chain.commit_block(Vec::new());
+    let barriers = node.backend.behavior.lock().open_barriers.take().unwrap();
+    let lookup = json!({"id": parameters["id"], "minHeight": height});
+    assert_eq!(fetch_verdict(&node, "getTransaction", lookup).await, "unknown");
+    barriers.into_iter().for_each(|barrier| barrier.send(height).unwrap());
+    for _ in 0..CALL_COUNT {
+        let response = client.receive_json().await;
+        assert_eq!(response["result"]["status"], "unknown", "{response}");
+    }
+}
+
+#[tokio::test]
 async fn an_accepted_transaction_is_expired_only_while_the_blocks_of_its_window_are_stored() {
     let chain = Chain::new(1);
     let node = start_indexed_node(&chain).await;
